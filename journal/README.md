@@ -396,6 +396,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | H22 | [A sound link to a restarted I/O node was called lossy for good](bug-gone-counts-as-loss.md) | fixed |
 | H23 | [A path whose routers were all far away was never `up`](bug-far-routers.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
+| H25 | [With a long `linger_us`, a gate that dies after a false alarm resets fast BFD](bug-linger-stretches-a-false-alarm.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
@@ -424,6 +425,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R25 | [A circuit that was removed within a second of another had only the rest of that second for its Cease](bug-second-removed-circuit.md) | fixed |
 | R26 | [Brief faults that recur keep a dead router's routes for ever](bug-brief-faults-keep-a-dead-router.md) | fixed |
+| R27 | [With GoBGP as reflector, a customer that leaves a VPN stays in its former partner's table](bug-gobgp-keeps-a-route-that-lost-its-target.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

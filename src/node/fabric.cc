@@ -238,14 +238,17 @@ Time Fabric::poll(Time now) {
 Time Fabric::tend(Time now, Link& link) {
   if (link.liveness_ == Liveness::gone) return kNever;
 
-  const bool is_given_longer = link.is_busy_ || now < link.false_alarm_until_;
-  const Duration silent_after =
-      is_given_longer ? ownership::kFailOverAfterFalseAlarm : ownership::kFailOverAfter;
-  const std::array thresholds{
-      Threshold{doubt_after(link), Liveness::up},
-      Threshold{std::min(stretched(silent_after), ownership::kDownAfter), Liveness::doubted},
-      Threshold{ownership::kDownAfter, Liveness::silent},
-      Threshold{ownership::kLongDownAfter, Liveness::down}};
+  // Lingering stretches neither BFD's time nor that between busy notices.
+  Duration silent_after = stretched(ownership::kFailOverAfter);
+  if (link.is_busy_) {
+    silent_after = doubt_after() + (ownership::kFailOverAfterFalseAlarm - ownership::kDoubtAfter);
+  } else if (now < link.false_alarm_until_) {
+    silent_after = std::max(silent_after, ownership::kFailOverAfterFalseAlarm);
+  }
+  const std::array thresholds{Threshold{doubt_after(link), Liveness::up},
+                              Threshold{std::min(silent_after, ownership::kDownAfter), Liveness::doubted},
+                              Threshold{ownership::kDownAfter, Liveness::silent},
+                              Threshold{ownership::kLongDownAfter, Liveness::down}};
   const auto* const threshold =
       std::ranges::find_if(thresholds, [&](Threshold t) { return now - link.heard_at_ < t.silence; });
   if (link.liveness_ != Liveness::refused) {

@@ -35,7 +35,7 @@ DAEMONS = {
     "frr": "/usr/lib/frr/bgpd -Z -S -P 0 -f $PWD/config -i $PWD/pid --vty_socket $PWD --log stdout",
     "gobgp": "gobgpd -t toml -f config --pprof-disable",
 }
-VPNV4, VPNV6, TARGET_CONSTRAINT = (1, 128), (2, 128), (1, 132)
+VPNV4, VPNV6 = (1, 128), (2, 128)
 
 
 def write_config(daemon, folder, *options):
@@ -97,10 +97,10 @@ def routes_of(name):
     return {VPNV4: rd + b"\x0a\x01\x02", VPNV6: rd + b"\x20\x01\x0d"}
 
 
-def open_session(name, constrain):
+def open_session(name):
     """Plays a sandbox."""
     address = socket.inet_aton(ADDRESSES[name])
-    families = [VPNV4, VPNV6] + [TARGET_CONSTRAINT] * constrain
+    families = [VPNV4, VPNV6]
     capabilities = b"".join(struct.pack("!BBHH", 1, 4, *family) for family in families)
     capabilities += struct.pack("!BBI", 65, 4, ASN)
     hello = struct.pack("!BHH4sBBB", 4, ASN, 180, address, len(capabilities) + 2, 2, len(capabilities)) + capabilities
@@ -113,10 +113,8 @@ def open_session(name, constrain):
         except OSError:
             pass
         time.sleep(0.2)
-    exported, imported, _ = CUSTOMERS[name]
+    exported, _, _ = CUSTOMERS[name]
     session.sendall(message(4))
-    for target in imported * constrain:
-        session.sendall(update(TARGET_CONSTRAINT, address, struct.pack("!BI", 96, ASN) + TARGETS[target]))
     for family, route in routes_of(name).items():
         next_hop = bytes(8) + (address if family == VPNV4 else bytes(10) + b"\xff\xff" + address)
         session.sendall(update(family, next_hop, b"\x70\x00\x01\x01" + route, TARGETS[exported]))
@@ -131,7 +129,7 @@ def play_the_sandboxes(daemon):
     subprocess.run(f"""set -e; ip link set lo up; ip link add core type veth; ip link set veth0 up
         ip link set core up; ip address add {REFLECTOR}/16 dev core; ip route add local 100.64.128.0/24 dev lo
         {DAEMONS[daemon]} &""", shell=True, check=True)
-    sessions = {name: open_session(name, constrain=daemon == "gobgp") for name in CUSTOMERS}
+    sessions = {name: open_session(name) for name in CUSTOMERS}
     heard = dict.fromkeys(CUSTOMERS, b"")
 
     def listen(seconds):

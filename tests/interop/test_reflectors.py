@@ -116,7 +116,23 @@ def test_extranet(backbone):
 
 @as_reflector("extranet, by RT constraint (RFC 4684)", needs="rt_constraint")
 def test_route_target_constraint(backbone):
+    """Only GoBGP has it, and what we print leaves it off."""
+    family = "[[peer-groups.afi-safis]]\n"
+    backbone.edit_reflector_config = lambda printed: printed.replace('["to-perch"]', "[]").replace(
+        family, f'{family}config = {{afi-safi-name = "rtc"}}\n{family}', 1)
     imports_another_target(backbone, lambda: None)
+
+
+@as_reflector("a route that loses a target", short=3)
+def test_a_customer_that_leaves_a_vpn_is_gone_from_it(backbone):
+    add_site(backbone, "near", A, A6)
+    far = add_site(backbone, "far")
+    backbone.start()
+    backbone.expect_prefixes(far.router, A, A6)
+    backbone.customers[0].config["vpn"]["export_targets"] = ["64500:9"]
+    backbone.apply()
+    backbone.expect_prefixes(far.router)
+    backbone.assert_no_reset()
 
 
 @as_reflector("route refresh, when the filters came first")

@@ -103,5 +103,12 @@ TEST_F(FabricTest, APeerIsGivenLongerForAWhileAfterAFalseAlarm) {
   EXPECT_EQ(stall(), Liveness::silent);
 }
 
+TEST_F(FabricTest, LingeringDoesNotStretchTheTimeAfterAFalseAlarm) {
+  gate.fabric.set_linger(8ms);
+  gate.fabric.note_false_alarm(host.self.incarnation);
+  run_for(ownership::kFailOverAfterFalseAlarm + 1ms, true, false);
+  EXPECT_EQ(host_liveness(), Liveness::silent);
+}
+
 }  // namespace
 }  // namespace perch::node

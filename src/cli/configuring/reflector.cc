@@ -13,12 +13,15 @@ namespace {
 // The longest that a reflector may keep a dead sandbox's routes. Sandboxes themselves ask for less.
 constexpr int kStaleS = 120;
 
+constexpr uint64_t kFourByteAsType = 2;  // RFC 5668
+
 struct Sandbox {
   std::string name;
   Ipv4Address address;
   std::vector<std::string> targets;  // as "64500:7"
   // As 64500L:7, with a short AS number in a four-byte field. No daemon has a notation for these.
   std::vector<config::ExtendedCommunity> padded_targets;
+  std::vector<config::ExtendedCommunity> all_targets;
 };
 
 struct Reflector {
@@ -164,10 +167,56 @@ deny to group perch
                      reflector.asn, reflector.address, neighbours, filters);
 }
 
-// GoBGP has route target constraint (RFC 4684), so each sandbox sets its own filter.
+// GoBGP matches a target as it prints it, which for an AS number of four bytes is with a dot.
+std::string gobgp_pattern(config::ExtendedCommunity target) {
+  const uint64_t bits = raw(target);
+  if (bits >> 56 == kFourByteAsType)
+    return fmt::format("'rt:^{}[.]{}:{}$'", bits >> 32 & UINT16_MAX, bits >> 16 & UINT16_MAX,
+                       bits & UINT16_MAX);
+  const std::string text = config::to_string(target);
+  return fmt::format("'rt:^{}$'", text.substr(text.find(':') + 1));
+}
+
+// A policy of a neighbour's own is only for clients of a route server, so all go into one. An inverted match
+// would look only at a route's last community.
+std::string gobgp_filters(const std::vector<Sandbox>& clients) {
+  std::string sets;
+  std::string statements;
+  for (const Sandbox& client : clients) {
+    sets += fmt::format(R"(
+[[defined-sets.neighbor-sets]]
+neighbor-set-name = "{0}"
+neighbor-info-list = ["{0}"]
+)",
+                        client.address);
+    const std::string to_client = fmt::format(R"([[policy-definitions.statements]]
+conditions.match-neighbor-set.neighbor-set = "{}"
+)",
+                                              client.address);
+    if (!client.all_targets.empty()) {
+      std::vector<std::string> patterns;
+      std::ranges::transform(client.all_targets, std::back_inserter(patterns), gobgp_pattern);
+      sets += fmt::format(R"([[defined-sets.bgp-defined-sets.ext-community-sets]]
+ext-community-set-name = "{}"
+ext-community-list = [{}]
+)",
+                          client.address, fmt::join(patterns, ", "));
+      statements += to_client +
+                    fmt::format(R"(conditions.bgp-conditions.match-ext-community-set.ext-community-set = "{}"
+actions.route-disposition = "accept-route"
+)",
+                                client.address);
+    }
+    statements += to_client + "actions.route-disposition = \"reject-route\"\n";
+  }
+  return sets + "\n[[policy-definitions]]\nname = \"to-perch\"\n" + statements;
+}
+
+// Not with route target constraint (RFC 4684): if a route loses the target for which a client was sent it,
+// version 3.10 never withdraws it from that client.
 std::string for_gobgp(const Reflector& reflector) {
   std::string families;
-  for (const char* family : {"l3vpn-ipv4-unicast", "l3vpn-ipv6-unicast", "rtc"}) {
+  for (const char* family : {"l3vpn-ipv4-unicast", "l3vpn-ipv6-unicast"}) {
     families += fmt::format(R"([[peer-groups.afi-safis]]
 config = {{afi-safi-name = "{}"}}
 mp-graceful-restart.config = {{enabled = true}}
@@ -177,8 +226,11 @@ long-lived-graceful-restart.config = {{enabled = true, restart-time = {}}}
   }
   std::string out = fmt::format(
       R"(# GoBGP 3.10 reflects no route with AS {0} in its path, so allowas_in ends at the sandbox.
+# Do not turn on `rtc` for sandboxes: a route that loses a target is then never withdrawn.
+# After loading new filters, run `gobgp neighbor all softresetout`.
 [global]
 config = {{as = {0}, router-id = "{1}", local-address-list = ["{1}"]}}
+apply-policy.config = {{export-policy-list = ["to-perch"], default-export-policy = "accept-route"}}
 
 [[peer-groups]]
 config = {{peer-group-name = "perch", peer-as = {0}}}
@@ -193,7 +245,7 @@ graceful-restart.config = {{enabled = true, notification-enabled = true, long-li
         "\"{}\"}}\n",
         client.address, client.name);
   }
-  return out;
+  return out + gobgp_filters(reflector.clients);
 }
 
 const std::map<std::string_view, std::string (*)(const Reflector&)> kWriters{
@@ -205,6 +257,7 @@ Sandbox sandbox_of(const config::Customer& customer) {
             customer.name);
   Sandbox sandbox{customer.name, *customer.identity.address};
   for (const config::ExtendedCommunity target : customer.vpn.import_targets) {
+    sandbox.all_targets.push_back(target);
     const std::string text = config::to_string(target);
     if (text.find('L') != std::string::npos) {
       sandbox.padded_targets.push_back(target);

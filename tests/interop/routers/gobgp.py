@@ -2,6 +2,8 @@ import base64
 import json
 import signal
 
+from world import eventually
+
 from .router import Route, Router, sandbox_mark
 
 ESTABLISHED = 6
@@ -77,6 +79,18 @@ long-lived-graceful-restart.config = {{enabled = {long_lived}, restart-time = {s
 
     def reload(self):
         self.processes[0].signal(signal.SIGHUP)
+
+    def reflect(self, config):
+        if not self.processes:
+            return super().reflect(config)
+        before = self._filters()
+        is_new = config != (self.machine.folder / "config").read_text()
+        super().reflect(config)
+        eventually(lambda: not is_new or self._filters() != before)
+        self.run("gobgp neighbor all softresetout")
+
+    def _filters(self):
+        return self.run("gobgp policy ext-community")
 
     def announce(self, *routes):
         for route in routes:
