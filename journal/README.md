@@ -401,6 +401,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
+| I5 | [A quarantined customer's crash loop freezes its neighbours on the core](bug-crashed-solo-spins-its-deputy.md) | fixed |
 | J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
 | J2 | [An owner that reached no controller kept its customer on old config, though the shadow took orders](bug-owner-without-controllers.md) | fixed |
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
@@ -426,6 +427,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R25 | [A circuit that was removed within a second of another had only the rest of that second for its Cease](bug-second-removed-circuit.md) | fixed |
 | R26 | [Brief faults that recur keep a dead router's routes for ever](bug-brief-faults-keep-a-dead-router.md) | fixed |
 | R27 | [With GoBGP as reflector, a customer that leaves a VPN stays in its former partner's table](bug-gobgp-keeps-a-route-that-lost-its-target.md) | fixed |
+| R28 | [A partition from BIRD reflectors stops forwarding between sandboxes](bug-partition-from-bird-stops-forwarding.md) | fixed |
+| R29 | [A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN](bug-restarted-reflector-waits-too-long.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

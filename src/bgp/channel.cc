@@ -141,7 +141,7 @@ void Channel::send_keepalive(Time now) {
 
 Duration Channel::keepalive_interval() const {
   const Duration interval = Duration(hold_time()) / kKeepalivesPerHoldTime;
-  return sent_.asn == received_.asn ? std::min(interval, kLongestInternalSilence) : interval;
+  return internal() ? std::min(interval, kLongestInternalSilence) : interval;
 }
 
 Time Channel::send_hold_deadline(Duration send_hold) const {

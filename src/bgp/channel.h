@@ -58,6 +58,7 @@ class Channel {
   [[nodiscard]] Time last_heard() const { return last_heard_; }
   void hear(Time now) { last_heard_ = now; }
   [[nodiscard]] bool outbound() const { return outbound_; }
+  [[nodiscard]] bool internal() const { return sent_.asn == received_.asn; }
   [[nodiscard]] const Open& sent() const { return sent_; }
   [[nodiscard]] const Open& received() const { return received_; }
   [[nodiscard]] AfiSafiSet families() const { return sent_.families & received_.families; }

@@ -26,6 +26,11 @@ bool keeps_routes(const Channel& channel, const Ending& ending) {
   if (ending.cause != Ending::Cause::sent && ending.cause != Ending::Cause::received) {
     return channel.graceful();
   }
+  // BIRD has no N bit, but with long-lived restart it keeps our routes through the same silence.
+  if (ending.notification.code == ErrorCode::hold_timer_expired && channel.internal() && channel.graceful() &&
+      channel.received().long_lived) {
+    return true;
+  }
   return channel.graceful_notification() && ending.notification.code != ErrorCode::hard_reset;
 }
 

@@ -62,6 +62,9 @@ void StaleRoutes::on_established(Time now, AdjRibIn routes, const Channel& chann
   if (open.graceful_restart && phase_ != Phase::long_lived) {
     forwarding = forwarding | open.graceful_restart->forwarding;
   }
+  // A reflector that was only cut off has lost nothing, and forwards nothing.
+  if (channel.internal() && channel.graceful() && !open.graceful_restart->restarted)
+    forwarding = channel.families();
   phase_ = Phase::refreshing;
   deadline_ = now + kRefreshTime;
   narrow(routes, by_family(channel.graceful() ? channel.families() & forwarding : AfiSafiSet{}));

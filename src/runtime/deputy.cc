@@ -75,7 +75,10 @@ void Deputy::run(const std::stop_token& stop) {
   if (!ask_for_real_time()) ask_for_short_turns();
   while (!stop.stop_requested()) {
     uint64_t expiries = 0;
-    if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) continue;
+    if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) {
+      if (errno == EINTR) continue;
+      return;  // a process that has crashed closes its files while it waits to start again
+    }
     // A thread that has had its core so far may lose it before the next notice is due.
     for (Duration waited{}; is_stuck() && waited < BusyNotices::kInterval / 2; waited += kRearmGap)
       std::this_thread::sleep_for(kRearmGap);

@@ -238,6 +238,23 @@ def test_a_reflector_that_restarts_waits_for_every_sandbox(backbone):
     assert far.router.updates_from(far.session.address) == before
 
 
+@as_reflector("a restart outlasts an absent sandbox", needs="restart", short=0)
+def test_a_reflector_that_restarts_gives_up_on_a_sandbox_in_time(backbone):
+    add_site(backbone, "near", A)
+    far = add_site(backbone, "far")
+    add_site(backbone, "absent")
+    backbone.start()
+    backbone.expect_prefixes(far.router, A)
+    before = far.router.updates_from(far.session.address)
+    backbone.reflector.kill()
+    backbone.expect(lambda: backbone.customers[1].peer()["stale"] == 1)
+    backbone.reflector.run(f"ip route add blackhole {backbone.customers[2].address}")
+    backbone.reflector.start(restarted=True)
+    backbone.expect(lambda: backbone.customers[1].peer()["stale"] == 0, within_s=130)
+    assert far.router.prefixes() == {A}
+    assert far.router.updates_from(far.session.address) == before
+
+
 @as_reflector("long-lived restart (RFC 9494)", needs="llgr", short=0)
 def test_routes_of_a_lost_reflector_are_tagged_stale(backbone):
     """With its usual restart time of 120 s, they would be gone before the long-lived time began."""

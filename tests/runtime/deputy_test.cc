@@ -1,6 +1,9 @@
 #include "runtime/deputy.h"
 
+#include <ctime>
+
 #include <gtest/gtest.h>
+#include <unistd.h>
 
 #include "runtime/system.h"
 
@@ -49,6 +52,17 @@ TEST_F(DeputyTest, SaysNothingForAThreadThatIsBlocked) {
                            [] { std::this_thread::sleep_for(300ms); });
   }).join();
   EXPECT_EQ(count, 0);
+}
+
+TEST(DeputyDeathTest, DoesNotSpinOnceItsFilesAreClosed) {
+  const auto close_and_wait = [] {
+    const Deputy deputy{-1, {}};
+    const std::clock_t before = std::clock();
+    closefrom(STDERR_FILENO + 1);
+    std::this_thread::sleep_for(1s);
+    _exit(std::clock() - before < CLOCKS_PER_SEC / 10 ? 0 : 1);
+  };
+  EXPECT_EXIT(close_and_wait(), testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

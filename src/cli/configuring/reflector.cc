@@ -13,6 +13,9 @@ namespace {
 // The longest that a reflector may keep a dead sandbox's routes. Sandboxes themselves ask for less.
 constexpr int kStaleS = 120;
 
+// A reflector that restarts waits so long for a sandbox that is absent. The others keep its routes for 115 s.
+constexpr int kDeferralS = 60;
+
 constexpr uint64_t kFourByteAsType = 2;  // RFC 5668
 
 struct Sandbox {
@@ -35,6 +38,7 @@ struct Reflector {
 
 std::string for_bird(const Reflector& reflector) {
   std::string out = fmt::format(R"(router id {0};
+graceful restart wait {3};
 vpn4 table perch4;
 vpn6 table perch6;
 protocol device {{}}
@@ -53,7 +57,7 @@ template bgp perch {{
   vpn6 mpls {{ table perch6; import all; extended next hop on; }};
 }}
 )",
-                                reflector.address, reflector.asn, kStaleS);
+                                reflector.address, reflector.asn, kStaleS, kDeferralS);
   for (const Sandbox& client : reflector.clients) {
     std::string accept;
     for (std::string target : client.targets)
@@ -236,9 +240,9 @@ apply-policy.config = {{export-policy-list = ["to-perch"], default-export-policy
 config = {{peer-group-name = "perch", peer-as = {0}}}
 transport.config = {{passive-mode = true}}
 route-reflector.config = {{route-reflector-client = true, route-reflector-cluster-id = "{1}"}}
-graceful-restart.config = {{enabled = true, notification-enabled = true, long-lived-enabled = true}}
+graceful-restart.config = {{enabled = true, notification-enabled = true, long-lived-enabled = true, deferral-time = {3}}}
 {2})",
-      reflector.asn, reflector.address, families);
+      reflector.asn, reflector.address, families, kDeferralS);
   for (const Sandbox& client : reflector.clients) {
     out += fmt::format(
         "\n[[neighbors]]\nconfig = {{neighbor-address = \"{}\", peer-group = \"perch\", description = "
