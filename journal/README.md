@@ -429,6 +429,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R27 | [With GoBGP as reflector, a customer that leaves a VPN stays in its former partner's table](bug-gobgp-keeps-a-route-that-lost-its-target.md) | fixed |
 | R28 | [A partition from BIRD reflectors stops forwarding between sandboxes](bug-partition-from-bird-stops-forwarding.md) | fixed |
 | R29 | [A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN](bug-restarted-reflector-waits-too-long.md) | fixed |
+| R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

@@ -196,6 +196,16 @@ def test_the_routes_of_a_session_that_nobody_closed_go_when_the_peers_timers_run
     assert Sessions(story, excuses(down(*LAYOUT.forwarders), for_s=120)).may_withdraw(FAULT_AT + after_s) == is_excused
 
 
+@pytest.mark.parametrize("what, after_s, is_excused", [("routers_away", 70, False), ("routers_away", 105, True), ("cut", 105, False)])
+def test_the_routes_of_a_router_that_stays_away_go_when_a_replacement_gives_it_up(what, after_s, is_excused):
+    ours = wire.Stream(0)
+    ours.messages = [wire.Message(FAULT_AT, wire.KEEPALIVE, b"")]
+    session = SimpleNamespace(established=10, ended=None, streams={True: ours})
+    story = SimpleNamespace(customer=CUSTOMER, lost=[], sessions={name: [session] for name in plan.ROUTER_ADDRESS})
+    faults = cut(LAYOUT.io_nodes, LAYOUT.edges) | {"what": what}
+    assert Sessions(story, excuses(faults, for_s=135)).may_withdraw(FAULT_AT + after_s) == is_excused
+
+
 def test_a_majority_is_controllers_that_run_and_reach_each_other():
     link = cut(["controller-0"], ["controller-1"])
     assert excuses(link).has_a_majority(FAULT_AT + 3)

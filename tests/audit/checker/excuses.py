@@ -255,6 +255,9 @@ class Excuses:
     def has_lost_every_host(self, at):
         return any(fault["what"] == "kill_all_hosts" or set(fault["down"]) >= set(self._layout.forwarders) for fault in self.faults_at(at))
 
+    def are_routers_away(self, at):
+        return any(fault["what"] == "routers_away" for fault in self.faults_at(at))
+
     def allow_withdrawal(self, customer, at):
         """Only if the sandbox could not hear its routers for a hold time, or nothing was left to replace it."""
         def is_a_quick_restart(fault):  # which graceful restart must hide, however old the leader is

@@ -14,6 +14,7 @@ from .excuses import FAR_ROUTES_FROM, HOLD_S
 LEARNING_S = 1  # for a new session's first routes
 RELEARNING_S = 40  # and for all of them
 TIMER_SLACK_S = 2
+ABSENT_ROUTER_S = 75  # after which a replacement withdraws its routes (docs/bgp.md)
 
 Span = collections.namedtuple("Span", "start end")
 
@@ -34,6 +35,10 @@ class Sessions:
         self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.absences()] + [
             Span(expiry, span.end) for peer, sessions in story.sessions.items() for each, span in zip(sessions, self._spans[peer])
             if (expiry := self._expiry(peer, each.streams[True])) < span.end and excuses.has_lost_every_host(expiry)]
+        self._without_a_session += [
+            Span(given_up, span.end) for peer, sessions in story.sessions.items() if peer in plan.ROUTER_ADDRESS
+            for each, span in zip(sessions, self._spans[peer])
+            if (given_up := each.streams[True].messages[-1].at + ABSENT_ROUTER_S - TIMER_SLACK_S) < span.end and excuses.are_routers_away(given_up)]
         self._without_far_route = list(self._find_far_route_gaps())
 
     def _hold_s(self, peer):
