@@ -110,6 +110,13 @@ def test_a_drain_touches_only_the_nodes_that_it_names_and_can_be_followed(perch)
     assert "site-2/host-1 may take customers again" in perch("undrain", "site-2/host-1", "site-0/host-2").stdout
 
 
+def test_the_advice_to_wait_again_repeats_unprotected(perch):
+    hosts = [f"site-1/host-{i}" for i in range(3)]  # so it cannot end
+    said = perch("drain", *hosts, "--unprotected", "--timeout", "0.001", exits=1).stderr
+    perch("undrain", *hosts)
+    assert " --unprotected` waits again" in said
+
+
 def test_what_controllers_hand_out_never_collides(perch, write, fleet):
     for site in SITES:
         perch("--site", site, "apply", "-f", write(*[customer(f"own-{i}", 910000 + i) for i in range(5)]))
@@ -281,6 +288,7 @@ def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_sit
             (tmp_path / "began").unlink(missing_ok=True)
 
     with restarts(fleet, tmp_path) as (command, restarted):
+        assert "the patch of site-0 is unfinished" in perch("patch", "--only", "host", "--site", "site-2", *patch[-2:], "--run", command, "--resume").stderr
         perch(*patch, "--run", command, "--resume", "--sites-at-once", "3")
         assert sorted(restarted) == [(site, f"host-{i}", 0) for site in SITES for i in range(3) if (site, i) != ("site-1", 2)]
         assert not any("patch" in site for site in perch.json("status")["sites"])

@@ -101,21 +101,22 @@ void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, 
 
   const bool in_time = wait_for_drains(client, progress, nodes.names, drains,
                                        [&] { show_drains(progress, drains, nodes.listed()); });
+  const char* options = arguments.unprotected ? " --unprotected" : "";
   if (!in_time || count_in(drains, "done") != drains.size()) {
-    give_up(Cause::failed,
-            "{0} is NOT safe to switch off: the drain {1}{2}\n"
-            "It goes on as far as it can. `perch drain {0}` waits again; `perch undrain {0}` calls it off.",
-            nodes.listed(),
-            in_time ? "is blocked" : fmt::format("is not done after {} s", arguments.timeout_s),
-            blockers(drains) + lost_sessions(drains));
+    give_up(
+        Cause::failed,
+        "{0} is NOT safe to switch off: the drain {1}{2}\n"
+        "It goes on as far as it can. `perch drain {0}{3}` waits again; `perch undrain {0}` calls it off.",
+        nodes.listed(), in_time ? "is blocked" : fmt::format("is not done after {} s", arguments.timeout_s),
+        blockers(drains) + lost_sessions(drains), options);
   }
   const std::string lost = lost_sessions(drains);
   if (!lost.empty() && !arguments.allow_lost_sessions) {
     give_up(Cause::failed,
             "{0} is drained, but customers that were on it have lost sessions{1}\n"
             "`perch show peers CUSTOMER` says why. If their own routers are at fault, go on with "
-            "`perch drain {0} --allow-lost-sessions`; otherwise `perch undrain {0}`.",
-            nodes.listed(), lost);
+            "`perch drain {0}{2} --allow-lost-sessions`; otherwise `perch undrain {0}`.",
+            nodes.listed(), lost, options);
   }
   if (!lost.empty()) fmt::print(stderr, "customers have lost sessions{}\n", lost);
   if (arguments.json) return;

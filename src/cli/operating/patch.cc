@@ -384,7 +384,9 @@ void patch(const Arguments& arguments) {
 
   PatchLog log(arguments.patch.log, arguments.patch.resume);
   Tally tally;
+  std::set<std::string> names;
   for (const Site& site : sites) {
+    names.insert(site.name());
     tally.total += site.nodes.size();
     for (const Json& node : site.nodes)
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
@@ -397,7 +399,11 @@ void patch(const Arguments& arguments) {
             log.empty() ? "Nothing was touched."
                         : "What is drained stays so. To go on, repeat the command with --resume.");
   }
-  log.remove();
+  if (const auto other = log.unfinished_site_beside(names)) {
+    fmt::print(stderr, "{} is kept, as the patch of {} is unfinished\n", arguments.patch.log, *other);
+  } else {
+    log.remove();
+  }
   if (arguments.json)
     return print_json({{"patched", tally.done.load()}, {"took_s", to_seconds(tally.stopwatch.elapsed())}});
   fmt::print("all {} nodes are patched ({})\n", tally.done.load(),

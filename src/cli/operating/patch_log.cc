@@ -69,6 +69,14 @@ bool PatchLog::awaits_restart(const std::string& site) const {
   });
 }
 
+std::optional<std::string> PatchLog::unfinished_site_beside(const std::set<std::string>& sites) const {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [place, entry] : entries_) {
+    if (entry.stage != Stage::done && !sites.contains(place.first)) return place.first;
+  }
+  return std::nullopt;
+}
+
 void PatchLog::append(const std::string& line) {
   fmt::print(stream_.get(), "{}\n", line);
   if (std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <string>
 
 namespace perch::cli {
@@ -28,6 +30,9 @@ class PatchLog {
 
   // Whether a command has succeeded in the site, and its node has not been seen to return.
   [[nodiscard]] bool awaits_restart(const std::string& site) const;
+
+  // Another site than these, in which a node has been taken and is not done.
+  [[nodiscard]] std::optional<std::string> unfinished_site_beside(const std::set<std::string>& sites) const;
 
   // The same only for patches that the log's lock keeps apart, so --resume can take over a dead one's claims.
   [[nodiscard]] std::string id() const;

@@ -52,7 +52,7 @@ Response cannot_roll_back(const Edit& edit, config::Problem problem) {
   if (std::sscanf(problem.path.c_str(), "customers[%zu]", &index) == 1) {
     problem.path.replace(0, problem.path.find(']') + 1, edit.document->customers.at(index).name);
   }
-  return conflict(to_string(problem) + "; roll back one revision at a time");
+  return conflict(to_string(problem) + "; if this undoes several, roll back one revision at a time");
 }
 
 Answer submit(const Call& call, Edit edit, const char* action) {
