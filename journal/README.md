@@ -349,6 +349,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
 | A57 | [A follower that ran through a sole-survivor step could overlook the new leader's pulse](bug-pulse-of-a-lost-history.md) | fixed |
 | A58 | [A resumed patch skipped a controller that was about to restart, and took the next](bug-skipped-controller-yet-to-restart.md) | fixed |
+| A59 | [A sole survivor counted a replaced machine toward its majority](bug-survivor-counts-a-replaced-machine.md) | fixed |
+| A60 | [A controller that had missed a second replacement never asked at the new address](bug-second-replacement-is-missed.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

@@ -206,6 +206,37 @@ def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_befo
     site.await_leader()
 
 
+def test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record(site):
+    old, other = site[0], site[1]
+    kill(old)
+    replace(site, old, address_of(7))
+    site.await_whole()
+    kill(*site)
+    record = other.data / "record.json"
+    earlier = int(ipaddress.IPv4Address(address_of(4)))
+    record.write_text(json.dumps({**json.loads(record.read_text()), "moved": {old.name: earlier}}))
+    start(*site[:2])
+    site.await_whole(site[:2])
+
+
+def test_a_sole_survivor_does_not_count_a_replaced_machine(site):
+    give_each_machine_its_own_files(site)
+    old, survivor = site[1], site[2]
+    kill(old)
+    replace(site, old, address_of(7))
+    eventually(lambda: old.name in survivor.standing()["record"]["moved"])  # it is given no new files
+    kill(*site)
+    old.swap_disk("empty")
+    (survivor.data / "sole-survivor").touch()
+    start(old)
+    try:
+        eventually(lambda: old.standing()["state"] == "waiting")
+        start(survivor)
+        stays_out(survivor, "2 controllers must answer, and 1 do")
+    finally:
+        kill(old)
+
+
 @pytest.mark.parametrize("site", [1], indirect=True)
 def test_an_empty_site_takes_another_sites_backup_only_if_it_is_named(site):
     backup = site.folder / "backup"

@@ -9,18 +9,21 @@ namespace perch::daemon::etcd {
 constexpr Duration kAnswerTimeout = 300ms;  // for each step
 constexpr Duration kExchangeTimeout = 1s;
 
-std::vector<Standing> Others::standings(bool files_are_new) {
+std::vector<Standing> Others::standings(const IsFormer& is_former) {
   const size_t revoked = config_.credentials ? config_.credentials->revocations().count() : 0;
   if (std::exchange(revoked_, revoked) != revoked || !api_)
     api_.emplace(config_.address, config_.credentials);
-  std::vector<std::future<std::optional<Standing>>> answers;
+  std::vector<std::future<std::optional<std::pair<Standing, Ipv4Address>>>> answers;
   for (const controller::Peer& peer : config_.controllers) {
     if (peer.name != config_.name)
-      answers.push_back(std::async(std::launch::async, &Others::standing_of, this, peer, files_are_new));
+      answers.push_back(std::async(std::launch::async, &Others::standing_of, this, peer, is_former));
   }
   std::vector<Standing> standings;
   for (auto& answer : answers) {
-    if (auto standing = answer.get()) standings.push_back(*std::move(standing));
+    auto found = answer.get();
+    if (!found) continue;
+    found_at_[found->first.name] = found->second;
+    standings.push_back(std::move(found->first));
   }
   return standings;
 }
@@ -29,7 +32,7 @@ std::optional<Client> Others::find_quorum(const std::vector<Standing>& standings
   for (const Standing& other : standings) {
     // A member that is still starting takes connections and leaves them unanswered.
     if (other.state != State::voting) continue;
-    Client member(address_of(other.name), config_);
+    Client member(found_at_.at(other.name), config_);
     if (member.commit_nothing()) return member;
   }
   return std::nullopt;
@@ -50,14 +53,16 @@ std::optional<Standing> Others::standing_at(Ipv4Address address) {
   return result ? parse_standing(result->body) : std::nullopt;
 }
 
-std::optional<Standing> Others::standing_of(const controller::Peer& peer, bool files_are_new) {
+std::optional<std::pair<Standing, Ipv4Address>> Others::standing_of(const controller::Peer& peer,
+                                                                    const IsFormer& is_former) {
   const auto ask_at = [&](Ipv4Address address) {
     auto standing = standing_at(address);
-    return standing && standing->name == peer.name ? standing : std::nullopt;
+    return standing && standing->name == peer.name ? std::optional(std::pair(*std::move(standing), address))
+                                                   : std::nullopt;
   };
   const Ipv4Address recorded = address_of(peer.name);
-  auto standing = ask_at(recorded);
-  return !standing && files_are_new && recorded != peer.address ? ask_at(peer.address) : standing;
+  auto found = ask_at(recorded);
+  return !found && recorded != peer.address && is_former(recorded) ? ask_at(peer.address) : found;
 }
 
 }  // namespace perch::daemon::etcd

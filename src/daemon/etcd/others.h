@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "daemon/etcd/client.h"
@@ -17,9 +18,11 @@ class Others {
  public:
   Others(const NodeConfig& config, const Record& record) : config_(config), record_(record) {}
 
-  // Of those that answer. With `files_are_new`, one that is not where `record` has it is sought at its
-  // address in node.yaml.
-  std::vector<Standing> standings(bool files_are_new);
+  // Whether this controller's files are newer than its record of that address.
+  using IsFormer = std::function<bool(Ipv4Address)>;
+
+  // Of those that answer. One that does not at a former address is sought at that in node.yaml.
+  std::vector<Standing> standings(const IsFormer& is_former);
 
   // Of whichever controller is there. Only after standings().
   std::optional<Standing> standing_at(Ipv4Address address);
@@ -30,12 +33,14 @@ class Others {
 
  private:
   [[nodiscard]] Ipv4Address address_of(const std::string& name) const;
-  std::optional<Standing> standing_of(const controller::Peer& peer, bool files_are_new);
+  std::optional<std::pair<Standing, Ipv4Address>> standing_of(const controller::Peer& peer,
+                                                              const IsFormer& is_former);
 
   const NodeConfig& config_;
   const Record& record_;
   std::optional<security::ApiConnections> api_;
-  size_t revoked_ = 0;  // when its connections were made
+  std::map<std::string, Ipv4Address> found_at_;  // by the last standings()
+  size_t revoked_ = 0;                           // when its connections were made
 };
 
 }  // namespace perch::daemon::etcd
