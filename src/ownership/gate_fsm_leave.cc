@@ -25,7 +25,7 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
   const Members& running = active_->members();
   if (active_->epoch() != running.epoch && running.standby &&
       from.incarnation == running.standby->incarnation)
-    port_.send(from, StandbyCheck{running.epoch, paths_, revision_, /*is_promoted=*/true});
+    port_.send(from, StandbyCheck{running.epoch, paths_.abridged(), revision_, /*is_promoted=*/true});
   const bool is_from_standby =
       running.has_standby_term(request.next) && from.incarnation == running.standby->incarnation;
   const bool is_from_latest =
@@ -81,7 +81,7 @@ Time GateFsm::report_lost_paths(Time now) {
     // The first ones may be spent on an exchange of keys.
     const bool is_heard = port_.liveness(*members.standby) != Liveness::doubted;
     report_paths_at_ = now + (is_heard ? kRepeat : port_.stretched(kRepeatUrgent));
-    const StandbyCheck check{members.epoch, paths_, revision_, active_->epoch() != members.epoch};
+    const StandbyCheck check{members.epoch, paths_.abridged(), revision_, active_->epoch() != members.epoch};
     port_.send(*members.standby, check);
     if (!paths_.lost.empty() && port_.liveness(*members.standby) >= Liveness::silent)
       members.for_each_host([&](const Process& host) { port_.send(host, check); });

@@ -114,7 +114,7 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   how.witnessed = witnessed;
   how.is_unpledged = kind_ == Kind::standby && pledge.is_free_in(previous_term(members_.epoch));
   if (kind_ == Kind::committed) how.owner = members_.owner.incarnation;
-  if (paths.are_impaired()) how.paths = paths;
+  if (paths.are_impaired()) how.paths = paths.abridged();
   const std::optional<Epoch> epoch = fencing_.poll(now, how) ? first_epoch(now, revisions) : std::nullopt;
   if (epoch != promoted(members_.epoch) || pledges_.allow_shadow()) return epoch;
   pledges_.poll(now, {.owner = true, .standby = true});

@@ -4,6 +4,7 @@
 // frames. Any of them may be lost, repeated or late.
 
 #include <algorithm>
+#include <span>
 #include <variant>
 
 #include "base/time.h"
@@ -22,7 +23,25 @@ struct SwitchPaths {
   std::vector<Ipv4Address> poor;   // that lose packets, or have just stopped answering
   std::vector<Ipv4Address> clean;  // reached, and losing none
 
+  // So many fit into a record of the fabric, with the rest of a signal.
+  static constexpr size_t kMostTold = 1700;
+
   [[nodiscard]] bool are_impaired() const { return !lost.empty() || !poor.empty(); }
+
+  // For a signal: the worst first, as far as there is room. Nobody needs to know which are clean.
+  [[nodiscard]] SwitchPaths abridged() const {
+    size_t room = kMostTold;
+    const auto take = [&room](const std::vector<Ipv4Address>& list) {
+      const auto taken = std::span(list).first(std::min(room, list.size()));
+      room -= taken.size();
+      return std::vector(taken.begin(), taken.end());
+    };
+    SwitchPaths told;
+    told.lost = take(lost);
+    told.poor = take(poor);
+    told.reached = take(reached);
+    return told;
+  }
 
   // These have every path that `other` has. And they have one that `other` has lost, or are clean where it is
   // poor and poor nowhere else.
@@ -31,6 +50,9 @@ struct SwitchPaths {
       return [&list](Ipv4Address address) { return std::ranges::binary_search(list, address); };
     };
     if (!std::ranges::all_of(other.reached, in(reached))) return false;
+    // It may reach any that it had no room for.
+    const bool is_full = other.reached.size() + other.lost.size() + other.poor.size() >= kMostTold;
+    if (is_full && !std::ranges::includes(other.lost, lost)) return false;
     return std::ranges::any_of(other.lost, in(reached)) ||
            (std::ranges::any_of(other.poor, in(clean)) && std::ranges::all_of(poor, in(other.poor)));
   }

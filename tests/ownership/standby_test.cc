@@ -1,13 +1,28 @@
 // Rule 6, and rule 4 as it bears on a failover.
 
+#include <set>
+
 #include "../known_bug.h"
+#include "base/archive.h"
 #include "gate_fixture.h"
+#include "wire/fabric.h"
 
 namespace perch::ownership {
 namespace {
 
 const Ipv4Address kSwitch{1};
 const Ipv4Address kOtherSwitch{2};
+
+// Of a hub with one office off, or more. The addresses are as long in an archive as any can be.
+SwitchPaths paths_of_hub(uint32_t offices, const std::set<uint32_t>& off) {
+  SwitchPaths paths;
+  for (uint32_t office = 0; office < offices; ++office)
+    (off.contains(office) ? paths.lost : paths.reached).push_back({0xf000'0000 + office});
+  paths.clean = paths.reached;
+  return paths;
+}
+
+bool fits_a_record(const Signal& signal) { return save(signal).size() <= wire::kMaxPayloadBytes; }
 
 class Standby : public GateTest {
  protected:
@@ -219,6 +234,24 @@ TEST_F(Standby, TakesOverOnlyIfItHasEveryPathOfTheGatesAndMore) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
 }
 
+TEST_F(Standby, OfAHubAsksInASignalThatCanBeRead) {
+  const SwitchPaths paths = paths_of_hub(10'000, {9000});
+  gate.set_paths(paths);
+  tell(kGate, StandbyCheck{Epoch{2}, paths.abridged()});
+  tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
+  EXPECT_TRUE(fits_a_record(peers.take<LeaveRequest>(kShadow).value()));
+}
+
+TEST_F(Standby, OfAHubDoesNotTakeOverWithoutAPathThatTheGateHadNoRoomToName) {
+  const StandbyCheck check{Epoch{2}, paths_of_hub(10'000, {5, 9000}).abridged()};
+  gate.set_paths(paths_of_hub(10'000, {9001}));
+  tell(kGate, check);
+  EXPECT_FALSE(peers.take<LeaveRequest>(kGate));
+  gate.set_paths(paths_of_hub(10'000, {9000}));
+  tell(kGate, check);
+  EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
+}
+
 TEST_F(Standby, ThatHasLostASwitchWaitsUnlessTheGateHadLostItToo) {
   const SwitchPaths paths{.reached = {kOtherSwitch}, .lost = {kSwitch}};
   const Ready ready{.term = Epoch{4}, .served = Epoch{2}};
@@ -354,6 +387,15 @@ TEST_F(GateWithStandby, TellsTheStandbyOfItsLostSwitchesAsATermStarts) {
   tell(kOwner, left_for(2, 6));
   ASSERT_EQ(gate.epoch(), Epoch{6});
   EXPECT_EQ(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).paths.lost, std::vector{kSwitch});
+}
+
+TEST_F(GateWithStandby, OfAHubTellsOfItsLostSwitchesInASignalThatCanBeRead) {
+  const SwitchPaths paths = paths_of_hub(10'000, {9000});
+  gate.set_paths(paths);
+  wait(kRepeat);
+  const StandbyCheck check = peers.take<StandbyCheck>(kStandby).value();
+  EXPECT_TRUE(fits_a_record(check));
+  EXPECT_EQ(check.paths.lost, paths.lost);
 }
 
 TEST_F(GateWithStandby, MovesNothingUntilTheNextStandbyHoldsItsTerm) {
