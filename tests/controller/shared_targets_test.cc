@@ -527,6 +527,84 @@ TEST_F(PassedOnTarget, IsReturnedInTimeThoughTwoCustomersWaitForEachOther) {
   EXPECT_TRUE(settles(30s));
 }
 
+TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerSharedItWithAll) {
+  store({member("stranger", {"*"})});
+  restore(backup);
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
+TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerChangesAgain) {
+  store({member("stranger")});
+  restore(backup);
+  run_for(5s);
+  ASSERT_EQ(apply({member("stranger", {}, "64500:999")}).status, 200);
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
+TEST_F(PassedOnTarget, CostsACustomerThatOnlyWaitsForAnExchangeNoRestart) {
+  const auto hand_out = [&](int bank, int stranger, int florist) {
+    const auto on = [](const char* name, int number) {
+      return member(name, {}, fmt::format("64500:{}", number));
+    };
+    store({on("bank", bank), on("stranger", stranger), on("florist", florist)});
+    run_for(125s);
+  };
+  hand_out(901, 902, 903);
+  disk = etcd.list("");
+  const Json id = customer("florist")["id"];
+  hand_out(911, 912, 913);
+  hand_out(903, 901, 913);
+  store({member("bank", {}, "64500:902")});
+  set_etcd_back_to(disk);
+  EXPECT_TRUE(settles(150s));
+  EXPECT_EQ(customer("florist")["id"], id);
+}
+
+// Two customers that have a target each, and at times share both.
+class FormerPartners : public HoldsAfterARestore {
+ protected:
+  FormerPartners() {
+    stage.gates_recall_terms = true;
+    split();
+  }
+
+  void split() { store({member("bank"), member("branch", {}, "64500:8")}); }
+
+  void join() {
+    const auto on_both = [](const char* name, const char* other) {
+      Json both = member(name, {other});
+      both["vpn"]["export_targets"].push_back("64500:8");
+      both["vpn"]["shared_targets"].push_back({{"target", "64500:8"}, {"with", {other}}});
+      return both;
+    };
+    store({on_both("bank", "branch"), on_both("branch", "bank")});
+  }
+};
+
+TEST_F(FormerPartners, AreRepairedAtOnceAfterASplitThatFollowsARestore) {
+  join();
+  restore(get("/v1/backup"));
+  run_for(10s);
+  split();
+  for (const std::string& name : names("host")) power_off(name);
+  replace_leader();
+  for (const std::string& name : names("host")) start(name);
+  run_for(2s);
+  EXPECT_TRUE(settles(20s));
+}
+
+TEST_F(FormerPartners, AreNotMadeAnewIfTheirJoiningIsLostAndTheirHostsReportLate) {
+  const Listing before = etcd.list("");
+  const Json id = customer("bank")["id"];
+  join();
+  cut(names("controller"), names("host"));
+  set_etcd_back_to(before);
+  run_for(5s);
+  heal();
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(customer("bank")["id"], id);
+}
+
 TEST_F(HoldsAfterARestore, DelayNoCustomerThatHasHadItsTargetAllAlong) {
   stage.gates_recall_terms = true;
   store({member("bank", {"partner"}), member("partner", {"bank"})});

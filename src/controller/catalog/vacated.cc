@@ -30,6 +30,54 @@ std::string doubt_about(const std::string& what, std::chrono::seconds held_for) 
       what, held_for.count());
 }
 
+// The route targets that may have passed on in the lost writes. A dated hold is of a change that etcd knows,
+// which was checked against every customer that has a term.
+class UndatedHolds {
+ public:
+  struct Conflict {
+    CustomerId holder{};
+    std::string message;
+  };
+
+  explicit UndatedHolds(const std::map<CustomerId, VacatedRecord>& records) {
+    for (const auto& [id, record] : records) {
+      if (id == Vacated::kUnknown || record.revision != Revision{}) continue;
+      for (const config::SharedTarget& use : record.targets)
+        holds_[use.target].push_back({id, &record.customer, &use.with});
+    }
+  }
+
+  // A holder that has named the customer is no stranger, but a partner that has left.
+  [[nodiscard]] std::vector<Conflict> against(const config::Customer& customer) const {
+    std::vector<Conflict> conflicts;
+    for (const config::SharedTarget& use : config::targets_used_by(customer)) {
+      const auto found = holds_.find(use.target);
+      if (found == holds_.end()) continue;
+      for (const auto& [id, name, with] : found->second) {
+        const bool is_named = config::names_customer(*with, customer.name);
+        const bool is_for_all = std::ranges::count(*with, "*") != 0;
+        if (*name == customer.name || (is_named && (!is_for_all || config::names_customer(use.with, *name))))
+          continue;
+        conflicts.push_back(
+            {id,
+             fmt::format("{} was used by customer {}, and {} does not name {} for it in vpn.shared_targets",
+                         config::to_string(use.target), *name, is_named ? customer.name : *name,
+                         is_named ? *name : customer.name)});
+      }
+    }
+    return conflicts;
+  }
+
+ private:
+  struct Hold {
+    CustomerId id{};
+    const std::string* name = nullptr;
+    const std::vector<std::string>* with = nullptr;
+  };
+
+  std::map<config::ExtendedCommunity, std::vector<Hold>> holds_;
+};
+
 }  // namespace
 
 void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
@@ -45,7 +93,10 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
   // One that may have been held back from these targets must not take them back at once.
-  record.revision = customer.record.term && !cell_.may_gain_no_target(customer) ? revision : Revision{};
+  const bool may_be_held = !customer.record.term || (cell_.predates_era(customer) &&
+                                                     (cell_.era.is_gathering || !customer.held_back.empty()));
+  const bool holds_undated = record.revision == Revision{} && !record.targets.empty();
+  record.revision = may_be_held || holds_undated ? Revision{} : revision;
   record.vnis.merge(vnis);
   for (const config::SharedTarget& use : targets) {
     std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
@@ -111,10 +162,15 @@ void Vacated::review_heirs() {
   if (heirs_.empty()) return;
   const LongStep step(cell_.ledger);
   const TargetUsers former = former_users();
+  const UndatedHolds undated(records_);
   const Targets known = known_targets();
   const auto obstacle_to = [&](const Customer& heir) -> std::string {
     if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
     if (const auto problem = check_label(heir.config())) return problem->message;
+    if (heir.record.term) {
+      const auto conflicts = undated.against(heir.config());
+      return conflicts.empty() ? "" : conflicts.front().message;
+    }
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
@@ -134,21 +190,28 @@ void Vacated::review_heirs() {
   });
 }
 
-// A held-back customer that has a term does not let go of what the lost writes gave it. So whoever waits for
-// none of those will be freed in time, and the rest never.
+// A held-back customer that has a term does not let go of what the lost writes gave it. Whoever waits for
+// none of those will be freed in time, and so will one for which none waits, once the rest are made anew.
 std::vector<CustomerId> Vacated::deadlocked_heirs() const {
-  std::vector<CustomerId> waiting;
+  const UndatedHolds undated(records_);
+  std::set<std::pair<CustomerId, CustomerId>> waits;
   for (const CustomerId id : heirs_) {
     const Customer* heir = cell_.find(id);
-    if (heir && !heir->deleted && cell_.predates_era(*heir) && records_.contains(id)) waiting.push_back(id);
+    if (!heir || heir->deleted || !cell_.predates_era(*heir)) continue;
+    for (const UndatedHolds::Conflict& conflict : undated.against(heir->config()))
+      waits.emplace(id, conflict.holder);
   }
   for (;;) {
-    TargetUsers holders;
-    for (const CustomerId id : waiting) holders.add(records_.at(id).customer, records_.at(id).targets);
-    const auto will_be_freed = [&](CustomerId id) {
-      return !holders.check_as_former(std::array{CustomerEdit{nullptr, &cell_.find(id)->config()}});
+    std::set<CustomerId> waiting;
+    std::set<CustomerId> awaited;
+    for (const auto& [heir, holder] : waits) {
+      waiting.insert(heir);
+      awaited.insert(holder);
+    }
+    const auto will_end = [&](const auto& wait) {
+      return !awaited.contains(wait.first) || !waiting.contains(wait.second);
     };
-    if (std::erase_if(waiting, will_be_freed) == 0) return waiting;
+    if (std::erase_if(waits, will_end) == 0) return {waiting.begin(), waiting.end()};
   }
 }
 
@@ -224,7 +287,7 @@ void Vacated::hold_lost(config::Hold claim) {
   }
   VacatedRecord& record = records_[id];
   if (record.customer.empty()) record.customer = is_stored ? customer->name() : claim.name;
-  if (is_stored) record.revision = {};
+  record.revision = {};
   if (!is_stored && !record.label && claim.address && claim.label) {
     record.address = claim.address;
     record.label = claim.label;

@@ -1,0 +1,15 @@
+# After a restore, customers that had been partners were held back or made anew
+
+Bug A62. Fixed.
+
+**Found by** a tester.
+
+**How it showed.** Two customers stopped sharing their route targets, at any time after a restore, and the site lost power within 120 s. Both stayed down for good. If the lost writes had joined them, and their hosts reported late, both were made anew. So was a customer that only waited for two that had exchanged targets.
+
+**Cause.** [A55's fix](bug-survivor-returns-a-passed-on-target.md) judged a customer with an old term as one that joins its own targets, against every hold, until it was seen to run. A new leader has seen nothing.
+
+**Fix.** Such a customer waits only for holds that have no revision, which those of the lost writes now keep, and not for a holder that has named it, unless as `"*"`. Only those that both wait and are waited for are made anew.
+
+**Test.** `tests/controller/shared_targets_test.cc`: `FormerPartners.*`, `CostsACustomerThatOnlyWaitsForAnExchangeNoRestart`, and as controls `IsNotReturnedThough*`.
+
+**Cost.** A customer goes back at once to a target whose later user had named it, though it has not named that user. I/O nodes remember a target for 300 s, so one that passed between strangers so shortly before the backup or the disk ended still counts against a customer that is not seen to run.
