@@ -12,4 +12,4 @@ Bug R27. Fixed.
 
 **Test.** `tests/interop/test_reflectors.py`: `test_a_customer_that_leaves_a_vpn_is_gone_from_it`. `test_route_target_constraint` now turns `rtc` on itself.
 
-**Cost.** GoBGP's filters must be printed again when import targets change, as the other daemons' must, and then need a soft reset. A GoBGP config of the operator's own with `rtc` still has the defect.
+**Cost.** GoBGP's filters must be printed again when import targets change, as the other daemons' must, and then need a soft reset. GoBGP filters no withdrawal, so it now sends each to every sandbox. With 200 customers on shared cores, 5,000 withdrawals took it 34 s and not 13, and held up another VPN's for 14 s and not 2. A GoBGP config of the operator's own with `rtc` still has the defect.

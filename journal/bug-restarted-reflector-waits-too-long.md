@@ -12,4 +12,4 @@ Bug R29. Fixed.
 
 **Test.** `tests/interop/test_reflectors.py`: `test_a_reflector_that_restarts_gives_up_on_a_sandbox_in_time`, which only `scripts/interop` runs.
 
-**Cost.** A sandbox that takes over 60 s to send its table to a restarted reflector has the rest withdrawn from the others meanwhile.
+**Cost.** A sandbox that takes over 60 s to send its table to a restarted reflector has the rest withdrawn from the others meanwhile. If one is absent, a reflector that was down for over 55 s still begins too late: after 80 s, routes were missing for 27 s.

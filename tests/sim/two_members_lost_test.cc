@@ -147,6 +147,31 @@ TEST_F(TwoMembersLost, AGateAndAShadowThatAreCutOffLetNothingOut) {
   EXPECT_EQ(&holder_of("owner"), owner);
 }
 
+// The gate tells the leader that it lacks a pledge, and would never hear of a term that made the shadow
+// owner.
+class GateThatCannotHearTheLeader : public TwoMembersLost,
+                                    public testing::WithParamInterface<Underlay::Cut> {};
+
+TEST_P(GateThatCannotHearTheLeader, IsGivenNoTermThatWouldStopTheOwner) {
+  for (const Machine* other : site.all()) {
+    if (other == gate || other == shadow) continue;
+    for (const Machine* parted : {gate, shadow}) {
+      if (std::ranges::count(site.controllers(), other) != 0) {
+        underlay.set_delay(other->address(), parted->address(), 1h);
+      } else {
+        underlay.cut(other->address(), parted->address(), GetParam());
+        underlay.cut(parted->address(), other->address(), GetParam());
+      }
+    }
+  }
+  timeline.run_for(10s);
+  EXPECT_EQ(resets(), 0u);
+  EXPECT_LT(finish().packets_lost, 1500u) << "a gate that the leader hears is given up after a second";
+}
+
+INSTANTIATE_TEST_SUITE_P(, GateThatCannotHearTheLeader,
+                         testing::Values(Underlay::Cut::drops, Underlay::Cut::rejects));
+
 // The leader must not take a pledged standby's word for proof.
 TEST_F(TwoMembersLost, AShadowThatWasPromotedBeforeTheCutStaysTheOnlyOwner) {
   at_next<ownership::Pledged>([&] { part_from_the_rest({gate, shadow}); }, 1ms);

@@ -88,10 +88,8 @@ class SitePatch {
   }
 
   void run() {
-    for (const std::string& name : site_.excused) {
-      refuse_if_restart_is_due(name);
-      promises_.excuse(name);
-    }
+    for (const std::string& name : site_.left_out) refuse_if_restart_is_due(name);
+    for (const std::string& name : site_.excused) promises_.excuse(name);
     // What an earlier run took away comes back before anything else is taken.
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
@@ -121,8 +119,8 @@ class SitePatch {
     const Json node = client_.get(node_path(skipped));
     if (node.at("role") == "controller" && is_up(node) &&
         node.at("incarnation") == entry(skipped).incarnation)
-      give_up(Cause::failed, "the command may yet restart {0}; do not skip {0}, or restart it yourself first",
-              skipped);
+      give_up(Cause::failed,
+              "the command may yet restart {0}; do not leave {0} out, or restart it yourself first", skipped);
   }
 
   [[nodiscard]] Names waiting(const std::string& role, bool away) const {

@@ -22,8 +22,10 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
       site.excused.push_back(name);
     }
     if (is_solo(name) || has(site.excused, name) ||
-        (!options.roles.empty() && !has(options.roles, node.at("role"))))
+        (!options.roles.empty() && !has(options.roles, node.at("role")))) {
+      site.left_out.push_back(name);
       continue;
+    }
     site.nodes.push_back(node);
   }
   const auto is_controller = [](const Json& node) { return node.at("role") == "controller"; };

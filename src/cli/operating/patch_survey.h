@@ -15,6 +15,7 @@ struct Site {
   std::vector<Json> nodes;  // to be patched, in that order
   Names skipped;            // as they were given
   Names excused;
+  Names left_out;  // those, and the nodes of other roles
 
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };

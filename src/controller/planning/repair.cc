@@ -237,8 +237,18 @@ class Repairer {
     return report && report->lacks_pledge() && Epoch{report->epoch()} == customer_.active;
   }
 
+  // It has had no word from us since it lost a host that we hear. A term that it never gets cannot be shown
+  // to be dead, and would keep that host from going on with another gate.
+  [[nodiscard]] bool may_be_parted_from_us(const Process& gate, const Process& host) const {
+    const Duration silence = fleet_.silence(gate, host);
+    if (!fleet_.up(host)) return false;
+    return !fleet_.up(gate) ||
+           (silence > 0s && now_ - fleet_.running(gate)->reported_after + ownership::kDoubtAfter > silence);
+  }
+
   [[nodiscard]] bool lost(const Process& host, const Process& gate, Duration limit) const {
-    if (serving_ && host == *serving_ && lacks_pledge(gate)) return true;
+    if (serving_ && host == *serving_ && lacks_pledge(gate) && !may_be_parted_from_us(gate, host))
+      return true;
     if (fleet_.gone(host) || fleet_.silence(gate, host) >= limit) return true;
     // A gate that shares a term with the host is the better witness, until that term is overdue.
     const auto joins = [&](const Members* term) {
