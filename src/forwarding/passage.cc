@@ -11,6 +11,12 @@ namespace {
 constexpr Rate kStrangerRate{1000, 1s};
 constexpr uint16_t kBgpPort = 179;
 
+// A stranger's segment can only be refused, so these leave most of even a low limit to the sessions.
+Rate rate_of_refusals(Rate control) {
+  if (control.per_s == 0) return kStrangerRate;
+  return {std::clamp<uint64_t>(control.per_s / 4, 1, kStrangerRate.per_s), control.burst};
+}
+
 }  // namespace
 
 Referral Passage::run() {
@@ -123,7 +129,7 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
         const bool is_bgp = segment->tuple.local_port == kBgpPort || segment->tuple.remote_port == kBgpPort;
         // The core also carries BMP.
         if (!is_bgp && !in_->core) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
-        return refer_to_control(packet.source, !segment->signature.empty());
+        return refer_to_control(packet.source, &*segment);
       }
       return wire::transport_checksum(packet, packet.payload) != 0 ? Drop::bad_checksum : Drop::malformed;
     case wire::Protocol::udp:
@@ -149,12 +155,14 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   return wire::parse_bfd(packet) ? refer_to_control(packet.source) : Drop::malformed;
 }
 
-Passage::Outcome Passage::refer_to_control(const IpAddress& sender, bool is_signed) {
+Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::Segment* segment) {
   if (mode_ != Mode::owner) return Drop::standing_in;
   const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
   const bool stranger = known == nullptr || !known->configured;
-  if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, kStrangerRate).take(now_))
+  const Rate allowed = segment != nullptr ? rate_of_refusals(forwarder_.control_rate()) : kStrangerRate;
+  if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))
     return Drop::control_limit;
+  const bool is_signed = segment != nullptr && !segment->signature.empty();
   const uint64_t packets = config::control_packets_in(frame_.bytes.size(), is_signed);
   const Rate rate = forwarder_.as_of_arrival(now_, forwarder_.control_rate());
   if (!forwarder_.share_of(*in_, &ControlBuckets::frames, rate).take(now_, packets))

@@ -15,6 +15,7 @@
 // label.
 
 #include "forwarding/forwarder.h"
+#include "tcp/segment.h"
 #include "wire/icmp.h"
 
 namespace perch::forwarding {
@@ -60,7 +61,7 @@ class Passage {
   Outcome receive_labelled(Bytes labelled);
   Outcome deliver(const wire::IpPacket& packet);
   Outcome deliver_udp(const wire::IpPacket& packet);
-  Outcome refer_to_control(const IpAddress& sender, bool is_signed = false);
+  Outcome refer_to_control(const IpAddress& sender, const tcp::Segment* segment = nullptr);
 
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);

@@ -76,6 +76,8 @@ Attachment::Attachment(const config::Router& config)
   }
   std::ranges::sort(circuits_, {}, &Circuit::vni);
   for (const Circuit& circuit : circuits_) vnis_.push_back(circuit.vni);
+  for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
+  std::ranges::sort(peers_);
 }
 
 [[gnu::flatten]] Result<Plane, Drop> Attachment::admit(const Circuit& circuit,

@@ -51,6 +51,11 @@ class Attachment {
     return std::ranges::count(core_neighbours_, address) != 0;
   }
 
+  // Whether it is one of the customer's BGP neighbours.
+  [[nodiscard]] bool is_peer(const IpAddress& address) const {
+    return std::ranges::binary_search(peers_, address);
+  }
+
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] MacAddress mac() const { return mac_; }
   [[nodiscard]] const Circuit& core() const { return core_; }
@@ -69,6 +74,7 @@ class Attachment {
   Circuit core_;
   Revision revision_{};
   std::vector<Ipv4Address> core_neighbours_;
+  std::vector<IpAddress> peers_;  // sorted
 };
 
 }  // namespace perch::io

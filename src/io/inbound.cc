@@ -40,17 +40,20 @@ bool is_icmp(const wire::IpPacket& packet, const wire::IcmpMeaning& meaning) {
 }
 
 // BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
-bool is_for_control_plane(const Circuit& circuit, const wire::IpPacket& packet) {
+bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
+                          const wire::IpPacket& packet) {
   if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
   if (packet.protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet.payload);
-    return udp && udp->destination_port == wire::kBfdPort;
+    return udp && udp->destination_port == wire::kBfdPort &&
+           (circuit.is_core || attachment.is_peer(packet.source));
   }
   if (packet.protocol == wire::Protocol::tcp) {
     Reader ports(packet.payload);
     const uint16_t source = ports.u16();
     const uint16_t destination = ports.u16();
-    return circuit.is_core || source == kBgpPort || destination == kBgpPort;
+    return circuit.is_core ||
+           ((source == kBgpPort || destination == kBgpPort) && attachment.is_peer(packet.source));
   }
   return wire::is_nd(packet) || (circuit.is_core && (is_icmp(packet, wire::kExtendedEchoRequest) ||
                                                      is_icmp(packet, wire::kExtendedEchoReply)));
@@ -64,8 +67,8 @@ bool is_for_control_plane(const Circuit& circuit, const wire::IpPacket& packet) 
   const size_t size = frame.bytes.size();
   if (packet && is_icmp(*packet, wire::kEchoRequest))
     return policer.admit_ping(now, customer.attachment, circuit, size);
-  const bool is_needed =
-      packet ? is_for_control_plane(circuit, *packet) : ethernet && ethernet->type == wire::EtherType::arp;
+  const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
+                                : ethernet && ethernet->type == wire::EtherType::arp;
   return is_needed || is_multicast(frame)
              ? policer.admit(now, customer.attachment, circuit, is_multicast(frame), size)
              : policer.admit_other(now, customer.attachment, circuit, size);

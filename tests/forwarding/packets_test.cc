@@ -243,6 +243,20 @@ TEST(Limits, AFloodFromStrangersLeavesRoomForTheCustomersRouters) {
   EXPECT_EQ(ask("192.0.2.2"), 1u);
 }
 
+TEST(Limits, AStrangersSynsLeaveRoomForTheCustomersRoutersUnderALowLimit) {
+  config::Router config = edge_config();
+  config.customer.limits.control_pps = 500;
+  Edge edge(config);
+  const wire::IpHeader header{ip("10.1.0.1"), ip("192.0.2.1"), wire::Protocol::tcp};
+  Buffer syn{0xc0, 0, 0, 179, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
+  store_be(&syn[16], wire::transport_checksum(header, syn));
+  for (int i = 0; i < 1000; ++i) edge.send(kWest, packet_of(header, syn));
+  EXPECT_THAT(edge.drops(), testing::StartsWith("control_limit"));
+  EXPECT_THAT(
+      edge.send(arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.2"), ip("192.0.2.1"))),
+      testing::SizeIs(1));
+}
+
 TEST(StandIn, ForwardsButNeitherAsksForANeighbourNorSpeaksForTheSandbox) {
   Edge edge;
   Capture out;

@@ -62,6 +62,7 @@ class GateAndHost {
     router.customer.identity = {Ipv4Address{0x0a000101}, MacAddress{{2}}, config::RouteDistinguisher{1},
                                 config::Label{16}};
     router.customer.circuits.push_back({"one", Vni{2}, {{{9}, 4789}}, {}, {*Prefix::parse("192.0.2.1/30")}});
+    router.customer.neighbours.push_back({*IpAddress::parse("192.0.2.2"), 65001});
 
     node.poll();
     proto::FromController order;
