@@ -33,6 +33,9 @@ class Monitor {
   void on_routes(const Peer& peer, const routing::Via& via, const routing::Attributes* attributes,
                  std::span<const Prefix> prefixes);
 
+  // The table is discarding some of the peer's routes. The collector forgets them all, and is sent the rest.
+  void start_afresh(const Peer& peer);
+
   // One slice: reports the sessions that came or went, and walks on.
   void work(Time now, const config::Router& config, const Peers& peers, const routing::Table& table);
   [[nodiscard]] bool has_work() const { return (unfinished_ || walk_) && has_room(); }
@@ -69,7 +72,7 @@ class Monitor {
   void report_endings(Buffer& out, const Peers& peers);
   void report_beginnings(Buffer& out, const config::Router& config, const Peers& peers,
                          const routing::Table& table);
-  void walk(Buffer& out, const routing::Table& table);
+  void walk(Buffer& out, const Peers& peers, const routing::Table& table);
   void report_figures(Buffer& out, Time now, const Peers& peers, const routing::Table& table);
 
   std::optional<CollectorPath> wanted_;

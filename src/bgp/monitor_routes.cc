@@ -69,6 +69,16 @@ void Monitor::on_routes(const Peer& peer, const routing::Via& via, const routing
   tcp_.write(messages);
 }
 
+void Monitor::start_afresh(const Peer& peer) {
+  const auto watch = std::ranges::find(watches_, peer.key(), &Watch::key);
+  if (watch == watches_.end() || !watch->is_of(peer)) return;
+  Buffer message;
+  bmp::encode_peer_down(message, watch->header, nullptr);
+  tcp_.write(message);
+  watches_.erase(watch);
+  unfinished_ = true;
+}
+
 void Monitor::work(Time now, const config::Router& config, const Peers& peers, const routing::Table& table) {
   unfinished_ = !has_room();
   if (unfinished_) return;
@@ -79,7 +89,7 @@ void Monitor::work(Time now, const config::Router& config, const Peers& peers, c
     report_at_ = now + kReportEvery;
   }
   report_endings(messages, peers);
-  if (walk_) walk(messages, table);
+  if (walk_) walk(messages, peers, table);
   report_beginnings(messages, config, peers, table);
   report_figures(messages, now, peers, table);
   tcp_.write(messages);
@@ -115,14 +125,16 @@ void Monitor::report_beginnings(Buffer& out, const config::Router& config, const
 }
 
 // Stale routes are of an earlier session, for which the collector has had a Peer Down.
-void Monitor::walk(Buffer& out, const routing::Table& table) {
+void Monitor::walk(Buffer& out, const Peers& peers, const routing::Table& table) {
   walk_ =
       table.visit_received(*walk_, kWalkCost, [&](const Prefix& prefix, const routing::ReceivedPath& path) {
         const auto watch = std::ranges::find_if(watches_, [&](const Watch& each) {
           return each.walking && each.key.address == path.peer &&
                  each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
         });
-        if (watch == watches_.end()) return true;
+        // The table may not have come round to such a path yet.
+        if (watch == watches_.end() || table.discards(find(peers, watch->key)->id(), path.attributes))
+          return true;
         report_routes(out, watch->header, path.via, &path.attributes, prefix.family(),
                       routing::packed({&prefix, 1}));
         return out.size() < tcp_.writable();

@@ -1,6 +1,7 @@
 // From the table to a peer. Routes are taken from the table only as the peer's window opens, so a slow reader
 // costs a place in the table's log and no buffer.
 
+#include "bgp/monitor.h"
 #include "bgp/peer.h"
 #include "bgp/render.h"
 #include "bgp/update_writer.h"
@@ -179,6 +180,9 @@ void Peer::update_import_targets(PeerContext& context, std::span<const config::E
   const auto& targets = config_.router().customer.vpn.import_targets;
   if (!std::ranges::all_of(targets, [&](auto target) { return contains(before, target); }))
     ask_for_routes_again(context);
+  const bool has_lost_one =
+      !std::ranges::all_of(before, [&](auto target) { return contains(targets, target); });
+  if (has_lost_one && context.monitor != nullptr) context.monitor->start_afresh(*this);
 }
 
 void Peer::ask_for_routes_again(PeerContext& context) {

@@ -252,5 +252,23 @@ TEST(Monitor, IsNotToldOfAnotherVpnsRoutes) {
   EXPECT_EQ(scene.collector.routes, Routes());
 }
 
+TEST(Monitor, ForgetsTheRoutesOfATargetThatIsNoLongerImported) {
+  Scene scene;
+  auto& targets = scene.sim.config.customer.vpn.import_targets;
+  targets.push_back(extended("target:64500:8"));
+  scene.sim.start();
+  routing::Attributes other = from_backbone();
+  other.extended_communities = {targets.back()};
+  scene.sim.reflector(0).announce(many_prefixes(20'000, 100), other);
+  scene.announce(scene.sim.reflector(0), many_prefixes(5), 7);
+  scene.sim.run_for(10s);
+  ASSERT_EQ(scene.collector.routes.size(), 20'005);
+  targets.pop_back();
+  scene.sim.reconfigure();
+  scene.sim.run_for(10s);
+  ASSERT_EQ(scene.collector.routes.size(), 5);
+  EXPECT_EQ(scene.collector.routes, scene.sent);
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing
