@@ -291,6 +291,26 @@ TEST_P(Restart, AnnouncesASecondRoutersPathThoughItsCopyHasABetterOne) {
   EXPECT_FALSE(sim.reflector(0).has(kKept));
 }
 
+TEST_P(Restart, DrawsNoPacketsFromTheBackboneThatItWouldSendBack) {
+  sim.start();
+  for (const size_t n : {0, 1}) sim.reflector(n).announce(kRemote, from_backbone());
+  sim.ce(0).announce(kRemote, via_ases({sim.ce(0).open.asn, 64998, 64999}));
+  sim.settle();
+  ASSERT_FALSE(sim.reflector(1).has(kRemote));
+  sim.reflector(0).silent = true;
+  crash(1s);
+  sim.ce(0).announce(kRemote, via_ases({sim.ce(0).open.asn, 64998, 64999}));
+  for (FakeRouter& router : sim.routers) {
+    if (&router != &sim.reflector(0)) router.send_end_of_rib();
+  }
+  sim.run_for(10s);
+  EXPECT_EQ(sim.reflector(1).has(kRemote),
+            sim.lookup("20.0.2.1").at(0).kind == routing::NextHop::Kind::neighbour);
+
+  sim.run_for(120s);
+  EXPECT_TRUE(sim.reflector(1).has(kRemote));
+}
+
 TEST_P(Restart, CountsItsDeadlineFromTheFirstFault) {
   start_with_routes(sim);
   sim.ce(0).silent = true;
