@@ -74,9 +74,19 @@ void Parked::want_whole(Time now) {
   whole_until_ = now + kWholeAfterRecall * (1 << recurrences_);
 }
 
-void Parked::note_reclaimed(uint32_t from) {
+void Parked::note_reclaimed(Tickets tickets) {
   if (reclaimed_.size() == kReclaimsRemembered) reclaimed_.erase(reclaimed_.begin());
-  reclaimed_.push_back({from, next_ - from});
+  reclaimed_.push_back(tickets);
+}
+
+// If the fabric has reordered them, the host may have kept a whole frame behind the one that it refuses.
+void Parked::note_recalled(uint32_t from) {
+  for (uint32_t at = from; at != next_; ++at) {
+    const ParkingLot::Place* found = find(wire::Ticket{at});
+    if (found == nullptr || static_cast<int32_t>(found->since_ms - ms_of(whole_until_)) > 0) continue;
+    const bool follows = !reclaimed_.empty() && reclaimed_.back().first + reclaimed_.back().count == at;
+    follows ? void(++reclaimed_.back().count) : note_reclaimed({at, 1});
+  }
 }
 
 bool Parked::was_reclaimed(wire::Ticket ticket) const {

@@ -15,10 +15,11 @@
 // once, so a late answer finds nothing. That is why a host's crash delays packets and loses none.
 //
 // More can come of a frame than its answer: further fragments, or the packet itself once its next hop is
-// resolved. These *sequels* name the ticket too, and leave unless it was reclaimed.
+// resolved. These *sequels* name the ticket too, and leave unless it was reclaimed or recalled.
 //
 // The next gate would not know that. So a host says when it keeps a packet, and the gate *grants* it if that
-// answer finds the frame still here. Only a granted packet may leave by another gate.
+// answer finds the frame still here. Only a granted packet may leave by another gate. In case it is the
+// owner that fails, the gate keeps a copy; see granted_frames.h.
 //
 // A stand-in cannot resolve a next hop. It *defers* such a frame, and the gate keeps that for the owner.
 //
@@ -150,6 +151,7 @@ class Parked {
 
   // Gives `visit` that frame and all later ones, in order, and begins a new series.
   void recall(Time now, ParkingLot& lot, wire::Ticket from, auto visit) {
+    note_recalled(raw(from));
     take(lot, raw(from), [&](const ParkingLot::Place& found) { visit(found.frame()); });
     want_whole(now);
   }
@@ -158,7 +160,7 @@ class Parked {
   // have been here for over `max_age` are of no use any more.
   void reclaim(Time now, ParkingLot& lot, Duration max_age, auto visit) {
     const uint32_t from = first_unanswered();
-    if (from != next_) note_reclaimed(from);
+    if (from != next_) note_reclaimed({from, next_ - from});
     take(lot, from, [&](const ParkingLot::Place& found) {
       if ((ms_of(now) - found.since_ms) * 1ms <= max_age) visit(found.frame());
     });
@@ -193,7 +195,8 @@ class Parked {
     ++series_;
   }
 
-  void note_reclaimed(uint32_t from);
+  void note_reclaimed(Tickets tickets);
+  void note_recalled(uint32_t from);
   bool make_room(ParkingLot& lot);
   void resize(size_t places);
   void turn_away(Time now);

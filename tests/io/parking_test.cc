@@ -66,6 +66,18 @@ TEST_F(Parking, ARecallYieldsThatFrameAndTheLaterOnesAndBeginsASeries) {
   EXPECT_NE(park(5)->series, heads[4].series);
 }
 
+TEST_F(Parking, NoSequelLeavesOfAWholeFrameThatHasBeenRecalled) {
+  recall(park(0).value().ticket);
+  ASSERT_TRUE(parked.is_wanted_whole(now));
+  std::vector<wire::Ticket> tickets;
+  for (uint8_t i = 0; i < 5; ++i) tickets.push_back(park(i).value().ticket);
+  parked.remove(lot, tickets[3]);  // granted
+  recall(tickets[1]);
+  std::vector<bool> barred;
+  for (const wire::Ticket ticket : tickets) barred.push_back(parked.was_reclaimed(ticket));
+  EXPECT_THAT(barred, testing::ElementsAre(false, true, true, false, true));
+}
+
 TEST_F(Parking, ReclaimsOnceWhatIsBehindTheLastAnswer) {
   std::vector<wire::Head> heads;
   for (uint8_t i = 0; i < 4; ++i) heads.push_back(park(i).value());
