@@ -19,6 +19,12 @@ constexpr Duration kTick = 250ms;
 // The pauses between announcements.
 constexpr std::array<Duration, 5> kAnnouncementGaps{5ms, 20ms, 100ms, 400ms, 1500ms};
 
+// The gate copies an announcement for each switch of its circuit, and does nothing else meanwhile. So many
+// are made in slices, with a pause after each that is some five times its work.
+constexpr size_t kCopiesInSlice = 2048;
+constexpr Duration kPausePerCopy = 10us;
+constexpr size_t kMostSlices = UINT8_MAX / (kAnnouncementGaps.size() + 1);
+
 Time round_up(Time at) { return at + (kTick - at.time_since_epoch() % kTick) % kTick; }
 
 bool is_elsewhere(const Neighbour& neighbour, const MacAddress& mac, Ipv4Address via) {
@@ -245,11 +251,7 @@ void Neighbours::announce(Time now) {
 }
 
 void Neighbours::poll(Time now, wire::FrameSink& out) {
-  if (announce_at_ <= now) {
-    for (const Interface& interface : interfaces_->all()) announce_on(interface, out);
-    announce_at_ =
-        announcements_ < kAnnouncementGaps.size() ? now + kAnnouncementGaps[announcements_++] : kNever;
-  }
+  if (announce_at_ <= now) announce_slice(now, out);
   if (ask_at_ <= now) ask_those_due(now, out);
 }
 
@@ -292,20 +294,50 @@ void Neighbours::ask(const Interface& on, const Neighbour& neighbour, wire::Fram
                      {wire::NdType::solicitation, 0, neighbour.address, mac});
 }
 
+// Each circuit's first address has its turn before any other, as one is enough for the switches.
+void Neighbours::announce_slice(Time now, wire::FrameSink& out) {
+  size_t of_first = 0;
+  size_t of_all = 0;
+  for (const Interface& interface : interfaces_->all()) {
+    of_first += interface.circuit->addresses.empty() ? 0 : interface.circuit->switches.size();
+    of_all += interface.circuit->addresses.size() * interface.circuit->switches.size();
+  }
+  const size_t size = std::max(kCopiesInSlice, of_all / kMostSlices + 1);
+  const size_t slices = std::max<size_t>(1, (of_all + size - 1) / size);
+  const size_t round = announcements_ / slices;
+  const size_t slice = announcements_ % slices;
+
+  size_t next_first = 0;
+  size_t next_other = of_first;
+  for (const Interface& interface : interfaces_->all()) {
+    size_t* place = &next_first;
+    for (const Prefix& own : interface.circuit->addresses) {
+      if (std::min(*place / size, slices - 1) == slice) announce_on(interface, own.address, out);
+      *std::exchange(place, &next_other) += interface.circuit->switches.size();
+    }
+  }
+
+  const bool ends_round = slice == slices - 1;
+  if (ends_round && round >= kAnnouncementGaps.size()) {
+    announce_at_ = kNever;
+    return;
+  }
+  ++announcements_;
+  const Duration pause = slices > 1 ? static_cast<int>(size) * kPausePerCopy : Duration{};
+  announce_at_ = now + (ends_round ? std::max(pause, kAnnouncementGaps[round]) : pause);
+}
+
 // RFC 5227, 2.3; RFC 4861, 7.2.6.
-void Neighbours::announce_on(const Interface& interface, wire::FrameSink& out) const {
+void Neighbours::announce_on(const Interface& interface, const IpAddress& address,
+                             wire::FrameSink& out) const {
   const MacAddress& mac = interfaces_->mac();
   const wire::Port everywhere{interface.vni};
-  for (const Prefix& own : interface.circuit->addresses) {
-    const IpAddress& address = own.address;
-    if (address.family == Family::ipv4) {
-      send_arp(out, everywhere, MacAddress::broadcast(),
-               {wire::ArpOperation::request, mac, address.v4(), {}, address.v4()});
-    } else {
-      wire::add_nd_frame(out, {everywhere, mac, wire::multicast_mac(wire::kAllNodes)}, address,
-                         wire::kAllNodes,
-                         {wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, address, mac});
-    }
+  if (address.family == Family::ipv4) {
+    send_arp(out, everywhere, MacAddress::broadcast(),
+             {wire::ArpOperation::request, mac, address.v4(), {}, address.v4()});
+  } else {
+    wire::add_nd_frame(out, {everywhere, mac, wire::multicast_mac(wire::kAllNodes)}, address, wire::kAllNodes,
+                       {wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, address, mac});
   }
 }
 

@@ -123,7 +123,8 @@ class Neighbours {
                                  Ipv4Address via);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out);
-  void announce_on(const Interface& interface, wire::FrameSink& out) const;
+  void announce_slice(Time now, wire::FrameSink& out);
+  void announce_on(const Interface& interface, const IpAddress& address, wire::FrameSink& out) const;
 
   const Interfaces* interfaces_;
   std::vector<std::vector<Neighbour>> tables_;  // for each interface, in AddressOrder
@@ -132,7 +133,7 @@ class Neighbours {
   size_t configured_ = 0;
   Time ask_at_ = kNever;  // no later than any neighbour's
   Time announce_at_ = kNever;
-  uint8_t announcements_ = 0;
+  uint8_t announcements_ = 0;  // slices of them, that have been sent
   Random random_;
   uint64_t version_ = 0;
 };

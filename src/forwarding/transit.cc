@@ -5,6 +5,7 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Rate kResolutionRate{200, 1s};
+constexpr size_t kSwitchesPerResolution = 32;  // the gate copies the request for each
 
 // Options without the "copied" bit belong in the first fragment alone (RFC 791, 3.1).
 void blank_uncopied_options(MutableBytes options) {
@@ -116,9 +117,12 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     return out_.defer_original(circuit, exit.neighbour) ? Outcome{} : Drop::unresolved;
   const Neighbour* known = forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour);
   if (known == nullptr || known->is_past_asking()) {
-    if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate).take(now_) &&
+    const size_t weight =
+        (exit.interface->circuit->switches.size() + kSwitchesPerResolution - 1) / kSwitchesPerResolution;
+    if (!forwarder_.share_of(*exit.interface, &ControlBuckets::resolutions, kResolutionRate)
+             .take(now_, weight) &&
         !forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::resolutions, kResolutionRate, nullptr)
-             .take(now_))
+             .take(now_, weight))
       return Drop::unresolved;
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }

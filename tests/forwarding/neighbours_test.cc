@@ -262,6 +262,59 @@ TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
   }
 }
 
+config::Router with_switches(uint32_t count) {
+  config::Router config = edge_config();
+  for (config::Circuit& circuit : config.customer.circuits) {
+    for (uint32_t n = circuit.switches.size(); n < count; ++n)
+      circuit.switches.push_back({{0x0b000000 + n}, 4789});
+  }
+  return config;
+}
+
+TEST(Neighbours, AnnouncementsForManySwitchesAreSpreadOutAndEachCircuitsFirstGoFirst) {
+  for (const uint32_t circuits : {20, 110}) {
+    config::Router config = with_switches(256);
+    config::Circuit more = config.customer.circuits[0];
+    for (uint32_t n = 0; n < circuits; ++n) {
+      more.vni = Vni{1000 + n};
+      more.addresses.clear();
+      for (uint32_t k = 0; k < 16; ++k)
+        more.addresses.push_back(prefix(fmt::format("11.{}.{}.1/24", n, k).c_str()));
+      config.customer.circuits.push_back(more);
+    }
+    Edge edge(config);
+    edge.run_for(1min);
+    edge.links.announce(edge.now);
+    std::map<Buffer, int> times;
+    std::set<Vni> reached;
+    for (int ms = 0; ms < 40'000; ms += 10) {
+      edge.unanswered.clear();
+      edge.run_for(10ms);
+      ASSERT_LE(edge.unanswered.size(), circuits / 2 + 3);
+      for (const Sent& sent : edge.unanswered) {
+        if (raw(sent.port.vni) < 1000) continue;
+        ++times[sent.bytes];
+        if (ms < 300) reached.insert(sent.port.vni);
+      }
+    }
+    EXPECT_EQ(reached.size(), circuits);
+    EXPECT_EQ(times.size(), 16 * circuits);
+    EXPECT_THAT(times, testing::Each(testing::Pair(testing::_, 6)));
+  }
+}
+
+TEST(Neighbours, FewerAreAskedForOnACircuitOfManySwitches) {
+  const auto asked_in_scan = [](uint32_t switches) {
+    Edge edge(with_switches(switches));
+    size_t asked = 0;
+    for (int host = 10; host < 210; ++host)
+      asked += edge.send(kWest, udp({"10.1.0.1", fmt::format("198.51.100.{}", host).c_str()})).size();
+    return asked;
+  };
+  EXPECT_EQ(asked_in_scan(32), asked_in_scan(1));
+  EXPECT_LT(asked_in_scan(256), asked_in_scan(1) / 4);
+}
+
 TEST(Neighbours, AndCountersStayWithTheirCircuitWhenAnotherIsRemoved) {
   config::Router config = edge_config();
   Edge edge(config);
