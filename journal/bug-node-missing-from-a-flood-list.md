@@ -9,9 +9,18 @@ the old gate. All its packets were lost, its session reset, and the site was cal
 
 **Cause.** The reply to a probe is unicast to an address that the switch has just learned from that probe, so no probe is ever flooded. A node that is not the gate drops what is flooded to it.
 
-**Tried.** Nothing was built; two ways were argued. A probe could name an address that the switch has not learned, so that the reply is flooded. But a switch that suppresses unknown unicast, or
-inspects ARP, would then fail a test although it floods broadcasts well, and every node would get every node's replies. Or the other nodes could pass broadcasts on to the gate, which would have to tell them from the
-copies that it has had. That fails again when the only nodes in the list are down. Either is a new protocol.
+**Tried.** A test of flooding was built, in about 60 lines, and undone. Five times a second each node sent a router a probe that asked for the reply at an address from which no frame ever comes,
+so that the switch had to flood it. Nodes reported whether they heard any such reply, and the leader counted a path as lost if one node heard none while another did.
+With Linux's VXLAN for the switch, the test below passed, and the tester's drain was blocked with "cannot reach switch". But:
+
+- **It refused a safe network.** A switch that sends broadcasts to every node, and unknown unicast to one, had its other node barred and the site called degraded. Without the change that move is made, and nothing is wrong.
+- **It left the black hole** behind a switch that floods no unknown unicast, and where only one VNI's list lacks the node. Both moves were made, and the site was called healthy. Lists are kept by VNI, and only a few VNIs of a switch are probed.
+- **It broke other promises.** A router got 25 probes a second, not the 20 that its policer must allow for, which two tests in `tests/io/reachability_test.cc` hold. One test of `tests/sim/lossy_link_test.cc` went over its limit too.
+
+An ARP reply is unicast, so a probe can test only the flooding of unknown unicast, and that is not what a router's request needs.
+
+Two other ways were argued and not built. Other nodes could pass broadcasts on to the gate, but after a drain the only node in the list is off. And the sandbox's
+announcements cannot stand in for answers, as a new or restarted host makes no entry from them.
 
 **Test.** Expected to fail: `tests/interop/test_paths.py`: `test_no_gate_moves_to_a_node_that_its_broadcasts_do_not_reach`.
 
