@@ -1,19 +1,23 @@
-# Packets that wait at an owner for a neighbour's answer are lost if that owner is replaced
+# Packets that have waited for a neighbour's answer through a move or a promotion are lost if the next owner fails too
 
 Bug B39. Open.
 
 **Found by** a tester.
 
-**How it showed.** One packet every 12 ms, each to a new host that answers ARP after 300 ms, and the owner stopped for 0.8 s. In each of 21 promotions the packets of the 300 ms before the stop were lost.
-With hosts that answer in 1 ms, it is those of that 1 ms.
+**How it showed.** One packet every 12 ms, each to a new host that answers ARP after 300 ms, and the owner stopped for 0.8 s. In each of 21 promotions the packets of the 300 ms before the stop were lost, about 480 in all.
 
-**Cause.** Waiting packets are no part of a sandbox's state, and the gate frees a frame once it has granted it to the owner. Only a handover passes them on ([I4](bug-move-loses-waiting-packets.md)).
+**Cause.** Waiting packets are no part of a sandbox's state, and the gate freed a frame once it had granted it to the owner. Only a handover passed them on ([I4](bug-move-loses-waiting-packets.md)).
 
-**Tried.** Nothing was built: it was found too late to change a protocol. To journal such packets is not enough, as the shadow cannot know which have left, and would send some twice.
-The gate does know. It could keep a granted frame until the owner says that the packet has left or been dropped, and reclaim it at a promotion. That needs a new record and a new format.
+**Tried.** One failure is now mended. The gate keeps a copy of a granted frame, and the owner names its ticket when the packet leaves. At a promotion the gate sends the shadow the copies that are left
+(`io/granted_frames.h`). The tester's case then lost 2 packets in 21 promotions, which by their times had waited through two of them. In 480 stalls of 0.3 to 0.8 s in virtual time the loss fell from 6,092 packets to 1, and none came twice.
 
-**Test.** Expected to fail: `tests/sim/waiting_packet_move_test.cc`: `GrantedPacket.OutlivesItsOwner`.
+What is left: a copy is good for one term. A handover takes the packets along without their tickets, so the gate could not tell when they leave, and would send some twice. To pass the tickets on needs a new format of the journal,
+and a new gate would need the copies too. With a move just before half of those stalls, the loss fell only from 4,755 to 980. Nor is there a copy of a frame that the gate had no room to park or to keep.
 
-**Cost.** None.
+**Test.** `tests/sim/waiting_packet_move_test.cc`: `GrantedPacket.OutlivesItsOwner`, `IsNotSentByAReplacedOwnerThatWakes`, `IsNotSentAgainIfItLeftBeforeThePromotion`, `IsNotSentAgainIfItLeftAfterAMove`; `tests/io/granted_frames_test.cc`.
+Expected to fail: `GrantedPacket.OutlivesAMoveAndThenTheNewOwner`.
 
-**Until it is fixed.** Drain a host before you switch it off. Only packets to a neighbour that has yet to answer ARP or ND are lost, and their senders must send them again.
+**Cost.** A gate keeps up to 1 MB of copies for a customer and 32 MB for all, for 4 s at most. A packet that is sent again is policed and counted again, and may wait another 3 s.
+The port of a keeping splice has a meaning; if the gate or the host is of an earlier build, the packets are lost as before.
+
+**Until it is fixed.** Nothing need be done. It takes a crash within 3 s of a move or promotion. Only packets to a neighbour that has yet to answer ARP or ND are lost, and their senders must send them again.

@@ -13,4 +13,4 @@ Bug B31. Fixed.
 **Test.** `tests/sim/waiting_packet_move_test.cc`: `DeferredPacket.IsDeliveredByAnOwnerThatWakes`, `IsDeliveredByThePromotedShadow`.
 
 **Cost.** A gate keeps up to 512 kB for a customer, for 3 s at most, and those do not count toward the 3 s that the packet may then wait at the owner. Counters and policers see it at both hosts.
-An empty splice has one more meaning; a gate of an earlier build drops the frame as before. Packets that already wait at an owner are still lost if it crashes ([B39](bug-crash-loses-waiting-packets.md)).
+An empty splice has one more meaning; a gate of an earlier build drops the frame as before. Packets that already wait at an owner are another matter ([B39](bug-crash-loses-waiting-packets.md)).

@@ -115,7 +115,8 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
                (packet.original && !out.takes_sequels_of(*packet.original))) {
       ++meters_.drops[Drop::unresolved];
     } else {
-      wire::SequelSink sink(out, packet.original);
+      const bool gate_has_copy = packet.granted && out.takes_sequels_of(*packet.granted);
+      wire::SequelSink sink(out, gate_has_copy ? packet.granted : packet.original);
       Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run();
     }
   }
@@ -123,7 +124,7 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
 
 void Forwarder::on_granted(wire::Original original) {
   for (WaitingPacket& packet : waiting_) {
-    if (packet.original == original) packet.original.reset();
+    if (packet.original == original) packet.granted = std::exchange(packet.original, std::nullopt);
   }
 }
 

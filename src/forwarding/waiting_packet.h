@@ -13,6 +13,12 @@ struct WaitingPacket {
   wire::Port port;
   Buffer frame;
   std::optional<wire::Original> original;  // until its gate has granted it
+  std::optional<wire::Original> granted;   // from then on; the gate's copy is of no concern to another owner
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(since, circuit, neighbour, port, frame, original);
+  }
 };
 
 }  // namespace perch::forwarding

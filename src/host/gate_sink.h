@@ -91,7 +91,8 @@ class AnswerSink final : public wire::FrameSink {
   }
 
   [[nodiscard]] std::optional<wire::Original> keep_original() override {
-    if (!std::exchange(has_answered_, true)) gate_.add_splice({}, wire::Splice::keeping(ticket_), 0);
+    if (!std::exchange(has_answered_, true))
+      gate_.add_splice(wire::kAlwaysSequel, wire::Splice::keeping(ticket_), 0);
     return original();
   }
 

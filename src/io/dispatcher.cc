@@ -188,6 +188,18 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
   Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
 }
 
+[[gnu::noinline]] void Dispatcher::on_sequel(Time now, const Customer& customer, Epoch owner,
+                                             wire::Ticket ticket) {
+  granted_.on_sequel(now, customer.id, owner, ticket, customer.parked.find(ticket) != nullptr);
+}
+
+void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
+  Backlog frames = granted_.on_owner(now, customer.id, owner);
+  if (frames.empty()) return;
+  release_deferred(now);  // which came later
+  send_again(customer, std::move(frames));
+}
+
 [[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame,
                                          wire::Port next_hop) {
   Deferred& deferred = deferred_[customer.id];
@@ -352,8 +364,9 @@ Time Dispatcher::sweep(Time now) {
       return !customer->parked.is_in_use();
     });
     lot_.trim();
+    granted_.sweep(now);
   }
-  return parking_.empty() ? kNever : sweep_at_;
+  return parking_.empty() && granted_.empty() ? kNever : sweep_at_;
 }
 
 void Dispatcher::measure(Metrics& metrics) const {

@@ -26,6 +26,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "io/customer.h"
+#include "io/granted_frames.h"
 
 namespace perch::io {
 
@@ -52,6 +53,16 @@ class Dispatcher {
 
   // The host keeps that frame's packet, and the frame is about to be unparked.
   void grant(Customer& customer, node::Link& host, wire::Ticket ticket);
+
+  // The owner will say when that packet leaves. Until then the frame is kept for the shadow.
+  void keep_copy(Time now, const Customer& customer, Epoch owner, wire::Ticket ticket,
+                 const wire::Frame& frame) {
+    granted_.keep(now, customer.id, owner, ticket, frame);
+  }
+  void on_sequel(Time now, const Customer& customer, Epoch owner, wire::Ticket ticket);
+
+  // The customer's frames go to an owner of that epoch. If it has just been promoted, so do those copies.
+  void on_owner(Time now, Customer& customer, Epoch owner);
 
   // A stand-in cannot ask for that frame's next hop. It waits here until the owner, old or new, takes frames.
   void defer(Time now, Customer& customer, const wire::Frame& frame, wire::Port next_hop);
@@ -123,6 +134,7 @@ class Dispatcher {
   std::vector<Customer*> waiting_;  // those with a backlog, in turn
   std::map<CustomerId, Deferred> deferred_;
   size_t held_bytes_ = 0;
+  GrantedFrames granted_;
 
   Cost pool_ = kLargestPool;
   std::vector<Customer*> drawing_;                           // those that use more than the least window

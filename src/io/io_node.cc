@@ -485,6 +485,7 @@ void IoNode::follow_steering(Time now, Customer& customer) {
     customer.data = {link_to(*steering.stand_in), ownership::promoted(steering.epoch)};
   const bool lacked_stand_in = std::exchange(customer.lacks_stand_in, false);
   if (customer.data != before || lacked_stand_in) dispatcher_.reclaim(now, customer);
+  if (customer.steering == Kind::open) dispatcher_.on_owner(now, customer, steering.epoch);
 }
 
 // Drops a customer that is needed here no longer, when its time has come.

@@ -76,6 +76,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     const wire::Ticket ticket{in.u32()};
     if (!in.ok()) return drop(Drop::malformed);
     if (customer.parked.was_reclaimed(ticket)) return;
+    dispatcher_.on_sequel(now, customer, header.epoch, ticket);
   }
   if (in.empty()) return;
   const Bytes frame = in.rest();
@@ -98,6 +99,8 @@ void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
     send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
     dispatcher_.grant(customer, host, ticket);
+    if (leaver.record.header.port == wire::kAlwaysSequel)
+      dispatcher_.keep_copy(now, customer, leaver.record.header.epoch, ticket, place->frame());
   } else if (wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket)) {
     dispatcher_.defer(now, customer, place->frame(), leaver.record.header.port);
   }

@@ -33,6 +33,10 @@ struct Splice {
   bool operator==(const Splice&) const = default;
 };
 
+// In the record of a keeping splice: even once it is granted, the packet leaves by this gate only as a
+// sequel. Earlier builds do not do that, and give no port.
+inline constexpr Port kAlwaysSequel{Vni{}, {1}};
+
 // In the record of a deferring splice. IPv6 is folded, and neighbours that collide only share their room.
 inline Port next_hop_as_port(Vni circuit, const IpAddress& neighbour) {
   Port port{circuit, {}};

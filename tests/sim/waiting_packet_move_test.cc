@@ -185,13 +185,72 @@ TEST_F(GrantedPacket, OutlivesItsGate) {
 }
 
 TEST_F(GrantedPacket, OutlivesItsOwner) {
-  const KnownBug bug("B39");
   timeline.run_for(3s);
   const std::string shadow = holder_of("shadow").name();
   send_packet();
   timeline.run_for(50ms);
   holder_of("owner").power_off();
   ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, IsNotSentAgainIfItLeftBeforeThePromotion) {
+  timeline.run_for(3s);
+  const std::string shadow = holder_of("shadow").name();
+  send_packet();
+  timeline.run_for(50ms);
+  answer_arp();
+  timeline.run_for(5ms);
+  ASSERT_EQ(delivered, 1);
+  holder_of("owner").power_off();
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, IsNotSentByAReplacedOwnerThatWakes) {
+  timeline.run_for(3s);
+  Machine& owner = holder_of("owner");
+  const std::string shadow = holder_of("shadow").name();
+  send_packet();
+  timeline.run_for(50ms);
+  owner.pause();
+  answer_arp();
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  owner.resume();
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, IsNotSentAgainIfItLeftAfterAMove) {
+  timeline.run_for(3s);
+  const std::string shadow = holder_of("shadow").name();
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", shadow}});
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  answer_arp();
+  timeline.run_for(500ms);
+  holder_of("owner").power_off();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
+  const KnownBug bug("B39");
+  timeline.run_for(3s);
+  const std::string shadow = holder_of("shadow").name();
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", shadow}});
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  timeline.run_for(500ms);
+  holder_of("owner").power_off();
+  timeline.run_for(1s);
   answer_arp();
   timeline.run_for(4s);
   EXPECT_EQ(delivered, 1);
@@ -263,6 +322,28 @@ TEST_F(DeferredPacket, IsDeliveredByThePromotedShadow) {
   expect_all_delivered_once();
   EXPECT_NE(&holder_of("owner"), owner);
 }
+
+class StandIn : public WaitingPacket {};
+
+TEST_P(StandIn, HasItsPacketsCounted) {
+  const bool stalls = GetParam() == std::string_view("stalled");
+  const KnownBug bug("B44", stalls);
+  constexpr Ipv4Address kMartian{0x7f000001};
+  timeline.run_for(3s);
+  Machine& owner = holder_of("owner");
+  const Machine& gate = holder_of("gate");
+  if (stalls) owner.pause();
+  for (int i = 0; i < 25; ++i, timeline.run_for(10ms)) send_packet(gate, kMartian);
+  if (stalls) owner.resume();
+  timeline.run_for(6s);
+  int counted = 0;
+  const Json shown = get(customer + "/show/circuits");
+  for (const Json& circuit : shown["circuits"]) counted += circuit["drops"].value("martian", 0);
+  EXPECT_EQ(counted, 25);
+}
+
+INSTANTIATE_TEST_SUITE_P(Owner, StandIn, testing::Values("running", "stalled"),
+                         [](const auto& test) { return test.param; });
 
 }  // namespace
 }  // namespace perch::sim
