@@ -353,6 +353,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A60 | [A controller that had missed a second replacement never asked at the new address](bug-second-replacement-is-missed.md) | fixed |
 | A61 | [A customer with a thousand switches could not fail over while one of them was off](bug-hub-cannot-change-its-gate.md) | fixed |
 | A62 | [After a restore, customers that had been partners were held back or made anew](bug-former-partners-are-held-back.md) | fixed |
+| A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | open |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

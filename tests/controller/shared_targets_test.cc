@@ -513,20 +513,6 @@ TEST_F(PassedOnTarget, IsReturnedAtOnceIfNobodyElseHasHadIt) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(PassedOnTarget, IsReturnedInTimeThoughTwoCustomersWaitForEachOther) {
-  store({member("bank", {}, "64500:999")});
-  store({member("stranger")});
-  disk = etcd.list("");
-  store({member("bank", {}, "64500:1000"), member("stranger", {}, "64500:1001")});
-  run_for(125s);
-  store({member("bank"), member("stranger", {}, "64500:999")});
-  set_etcd_back_to(disk);
-  run_for(100s);
-  EXPECT_FALSE(is_in_effect("bank"));
-  EXPECT_FALSE(is_in_effect("stranger"));
-  EXPECT_TRUE(settles(30s));
-}
-
 TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerSharedItWithAll) {
   store({member("stranger", {"*"})});
   restore(backup);
@@ -541,23 +527,49 @@ TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerChangesAgain) {
   expect_bank_to_run_on_until_the_target_is_free();
 }
 
-TEST_F(PassedOnTarget, CostsACustomerThatOnlyWaitsForAnExchangeNoRestart) {
-  const auto hand_out = [&](int bank, int stranger, int florist) {
-    const auto on = [](const char* name, int number) {
-      return member(name, {}, fmt::format("64500:{}", number));
-    };
-    store({on("bank", bank), on("stranger", stranger), on("florist", florist)});
+// In the lost writes, bank and stranger have each taken the other's.
+class ExchangedTargets : public PassedOnTarget {
+ protected:
+  ExchangedTargets() {
+    store({member("stranger")});
+    disk = etcd.list("");
+    store({member("bank", {}, "64500:1000"), member("stranger", {}, "64500:1001")});
     run_for(125s);
-  };
-  hand_out(901, 902, 903);
-  disk = etcd.list("");
-  const Json id = customer("florist")["id"];
-  hand_out(911, 912, 913);
-  hand_out(903, 901, 913);
-  store({member("bank", {}, "64500:902")});
+    store({member("bank"), member("stranger", {}, kOther)});
+  }
+};
+
+TEST_F(ExchangedTargets, GoBackByThemselves) {
+  const KnownBug bug("A63");
   set_etcd_back_to(disk);
-  EXPECT_TRUE(settles(150s));
-  EXPECT_EQ(customer("florist")["id"], id);
+  EXPECT_TRUE(settles(300s));
+}
+
+TEST_F(ExchangedTargets, GoBackWithNoRestartIfOneIsTakenOffAsTheStatusAdvises) {
+  const int cold_starts = stage.cold_starts;
+  const Json id = customer("bank")["id"];
+  set_etcd_back_to(disk);
+  run_for(130s);
+  for (const char* name : {"bank", "stranger"}) {
+    EXPECT_EQ(customer(name)["state"], "serving");
+    EXPECT_FALSE(is_in_effect(name));
+  }
+  EXPECT_THAT(get("/v1/status").dump(), HasSubstr("they have exchanged targets"));
+  ASSERT_EQ(apply({member("bank", {}, "64500:1002")}).status, 200);
+  ASSERT_TRUE(settles(130s));
+  run_for(125s);
+  store({member("bank", {}, kOther)});
+  EXPECT_EQ(customer("bank")["id"], id);
+  EXPECT_EQ(stage.cold_starts, cold_starts);
+}
+
+TEST_F(ExchangedTargets, KeepNoCustomersDownForLongerThanTheirRoutesLive) {
+  for (const std::string& name : names("host")) power_off(name);
+  set_etcd_back_to(disk);
+  for (const std::string& name : names("host")) start(name);
+  run_for(100s);
+  EXPECT_NE(customer("bank")["state"], "serving");
+  EXPECT_TRUE(settles(40s));
 }
 
 // Two customers that have a target each, and at times share both.

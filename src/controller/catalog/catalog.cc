@@ -401,23 +401,6 @@ void Catalog::skip_to(Revision revision, CustomerId last_id) {
   store_catalog(changes_site);
 }
 
-void Catalog::replace_deadlocked() {
-  const std::vector<CustomerId> ids = vacated_.deadlocked_heirs();
-  if (ids.empty() || raw(last_id_) + ids.size() > raw(kMaxCustomerId)) return;
-  for (const CustomerId id : ids) {
-    Customer& customer = cell_.customers.at(id);
-    cell_.log({.kind = "era",
-               .customer = customer.name(),
-               .message = "it is made anew, to give up a route target that the lost writes gave it"});
-    Change change{.id = CustomerId{raw(last_id_) + 1},
-                  .record = std::make_shared<CustomerRecord>(*customer.stored)};
-    remove(customer);
-    store(change);
-  }
-  store_catalog(/*changes_site=*/false);
-  vacated_.hold_back_heirs();
-}
-
 void Catalog::store_catalog(bool changes_site) {
   const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
   cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});

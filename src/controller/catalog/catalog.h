@@ -51,10 +51,6 @@ class Catalog {
   // everyone.
   void skip_to(Revision revision, CustomerId last_id);
 
-  // Makes customers anew that exchanged route targets in the lost writes, as an Edit that `replaces` would.
-  // Call when the era has gathered.
-  void replace_deadlocked();
-
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] CustomerId last_id() const { return last_id_; }
   Vacated& vacated() { return vacated_; }

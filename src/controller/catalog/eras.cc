@@ -259,7 +259,6 @@ void Eras::tick() {
     if (node && runs_stored_config(cell_, *node)) has_changed |= era.account_for(gate.incarnation);
   }
   if (era.awaited_gates.empty()) {
-    catalog_.replace_deadlocked();
     era.is_gathering = false;
     era.accounted_for.clear();
     has_changed = true;

@@ -30,6 +30,17 @@ std::string doubt_about(const std::string& what, std::chrono::seconds held_for) 
       what, held_for.count());
 }
 
+bool may_be_running(const Customer& customer, const Fleet& fleet) {
+  bool may = false;
+  if (!customer.record.term) return may;
+  customer.record.term->for_each_term([&](const Members& members) {
+    members.for_each_host([&](const Process& host) {
+      may |= !fleet.gone(host) && (!fleet.up(host) || customer.replica(host) != nullptr);
+    });
+  });
+  return may;
+}
+
 // The route targets that may have passed on in the lost writes. A dated hold is of a change that etcd knows,
 // which was checked against every customer that has a term.
 class UndatedHolds {
@@ -188,10 +199,13 @@ void Vacated::review_heirs() {
     cell_.to_plan.insert(id);
     return (heir->held_back = may_be_held_back(*heir) ? obstacle_to(*heir) : "").empty();
   });
+  for (const CustomerId id : deadlocked_heirs())
+    cell_.find(id)->held_back +=
+        "; they have exchanged targets, so if both run, take it off one of them for a while";
 }
 
-// A held-back customer that has a term does not let go of what the lost writes gave it. Whoever waits for
-// none of those will be freed in time, and so will one for which none waits, once the rest are made anew.
+// A held-back customer that runs does not let go of what the lost writes gave it. These are the ones that
+// both wait for such a customer and are waited for.
 std::vector<CustomerId> Vacated::deadlocked_heirs() const {
   const UndatedHolds undated(records_);
   std::set<std::pair<CustomerId, CustomerId>> waits;
@@ -408,13 +422,15 @@ std::vector<Vacated::Deletion> Vacated::deletions_not_in_effect() const {
   return deletions;
 }
 
-// A deleted customer sends no route once its gates have heard. Any other must be running the new config.
+// A deleted customer sends no route once its gates have heard. Any other must be running the new config, or
+// be held back and down.
 Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const Customer* customer = cell_.find(id);
   const bool is_undated = customer && customer->record.term && record.revision == Revision{};
   const Revision needed = is_undated ? cell_.revision_of(*customer) : record.revision;
-  if (!record.gates.empty() || cell_.era.is_gathering || (customer && customer->revision_at_owner < needed))
-    return 0s;
+  const bool may_have_them = customer && customer->revision_at_owner < needed &&
+                             (customer->held_back.empty() || may_be_running(*customer, cell_.fleet));
+  if (!record.gates.empty() || cell_.era.is_gathering || may_have_them) return 0s;
   return cell_.now() - let_go_at_.try_emplace(id, cell_.now()).first->second;
 }
 
