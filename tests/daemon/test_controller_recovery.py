@@ -190,6 +190,27 @@ def test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses(site):
     site.name_circuit("later")
 
 
+@pytest.mark.parametrize("machine", ["its successor", "another controller"])
+def test_a_sole_survivors_disk_may_be_put_into_another_machine(site, machine):
+    site.write(site[0])
+    eventually(lambda: site[0].etcdctl("put", "later", "may be lost"))
+    kill(*site)
+    for controller in site[1:]:
+        controller.swap_disk("empty")
+    if machine == "its successor":
+        survivor = site[0]
+        survivor.address = address_of(6)
+        site.perch("replace-controller", site.keys, f"{survivor.name}={survivor.address}", "--unchecked")
+    else:
+        survivor = site[1]
+        site[0].data.rename(survivor.data)
+
+    (survivor.data / "sole-survivor").touch()
+    start(*site)
+    site.await_whole()
+    site.await_leader()
+
+
 def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before(site):
     survivor, new = site[2], Controller(0, site.folder)
     kill(*site)

@@ -268,7 +268,11 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   // etcd writes down that an entry is committed only along with a later one. Without this commit, a loss of
   // power would bring the members back not knowing of the promotion.
   if (const auto status = member.status(); status && !status->islearner()) {
-    if (record_.member == 0 || !remove_retired(member, config_.controllers.size())) return Ok{};
+    if (record_.member == 0) return Ok{};
+    // A forced cluster keeps the URL that its member had, and the disk may be in another machine now.
+    if (is_sole_survivor_ && !set_url(member, {.id = record_.member}, peer_url(config_, config_.address)))
+      return Ok{};
+    if (!remove_retired(member, config_.controllers.size())) return Ok{};
     pb::PutRequest history_lost;
     history_lost.set_key(controller::keys::kHistoryLost);
     if (is_sole_survivor_ && !member.call(&pb::KV::Stub::Put, history_lost)) return Ok{};
