@@ -49,7 +49,8 @@ These were argued; only the last was built.
    quorum as large as a majority of the configured controllers.
 5. **A cluster is founded only when every controller answers and none has ever known one.** The first by name starts a
    cluster of one, and the others join by rule 4. The store is closed until the quorum is a majority of the controllers. A sole survivor is
-   the same case, but [takes a snapshot first](bug-sole-survivor.md).
+   the same case, but [takes a snapshot first](bug-sole-survivor.md). If only a bare majority join,
+   [placeholders](bug-three-of-five-after-a-survivor.md) raise the quorum to that size.
 
 **Why rule 4 needs no lock.** Take the last look that allowed a removal. It saw enough voters that were not retired. Each
 of those can be removed only after it has been retired and somebody has looked again, and there has been no later look.

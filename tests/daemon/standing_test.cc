@@ -103,6 +103,24 @@ TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {
   }
 }
 
+TEST(Membership, PlaceholdersMakeTheQuorumOfAnyMajorityExactlyAMajority) {
+  for (size_t controllers = 1; controllers <= 9; ++controllers) {
+    const size_t majority = controllers / 2 + 1;
+    const Standing self{.state = State::voting, .record = {.member = 1}};
+    std::vector<Standing> others;
+    std::vector<Member> members{{.id = 1, .address = {1}}};
+    while (members.size() < majority) {
+      members.push_back({.id = members.size() + 1, .address = {1}});
+      others.push_back({.state = State::stalled, .record = {.member = members.back().id}});
+      EXPECT_FALSE(needs_placeholder(self, others, members, controllers)) << "too few would vote";
+      others.back().state = State::voting;
+    }
+    while (needs_placeholder(self, others, members, controllers)) members.push_back({/*retired*/});
+    EXPECT_EQ(quorum_of(members), majority) << controllers;
+    EXPECT_EQ(has_enough_voters(members, controllers), members.size() == majority) << controllers;
+  }
+}
+
 TEST(Membership, OfTwoRetiredVotersOneAtATimeMakesWay) {
   const std::vector<Member> members{{.id = 1}, {.id = 2}, {.id = 3, .address = {3}}};
   const auto who_goes = [&](State a, State b) {

@@ -154,6 +154,23 @@ def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):
     site.await_leader()
 
 
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_three_of_five_go_on_from_a_sole_survivor_with_a_quorum_of_three(site):
+    site.write(site[0])
+    eventually(lambda: site[0].etcdctl("put", "later", "may be lost"))
+    kill(*site)
+    for controller in site[1:4]:
+        controller.swap_disk("empty")
+    (site[0].data / "sole-survivor").touch()
+    start(*site[:3])
+    site.await_leader()
+    site.write(site[0])
+    assert len(site[0].voters()) == 4
+
+    start(*site[3:])
+    site.await_whole()
+
+
 def test_a_forced_cluster_of_one_voter_does_not_lead(site):
     kill(*site)
     site[0].swap_disk("empty")

@@ -1,9 +1,17 @@
 #include "daemon/etcd/membership.h"
 
+#include <regex>
+
 namespace perch::daemon::etcd {
 namespace {
 
 std::string retired_url(const Member& member) { return fmt::format("unix://retired-{:x}:0", member.id); }
+
+bool has_retired_url(const Member& member) {
+  static const std::regex kPlaceholder("unix://placeholder-[0-9]{1,3}:0");
+  return member.urls.size() == 1 &&
+         (member.urls.front() == retired_url(member) || std::regex_match(member.urls.front(), kPlaceholder));
+}
 
 }  // namespace
 
@@ -14,7 +22,7 @@ Result<std::vector<Member>> list_members(Client& member) {
   for (const pb::Member& entry : list->members()) {
     Member member{
         entry.id(), entry.name(), {}, entry.islearner(), {entry.peerurls().begin(), entry.peerurls().end()}};
-    if (member.urls != std::vector{retired_url(member)}) {
+    if (!has_retired_url(member)) {
       const std::string url = member.urls.empty() ? "" : member.urls.front();
       const auto peer = Endpoint::parse(url.substr(url.rfind('/') + 1));
       member.address = peer && peer->address.value != 0 ? peer->address : Ipv4Address{UINT32_MAX};
@@ -49,6 +57,28 @@ bool should_make_way(const Standing& self, const std::vector<Standing>& others,
     ++votes;
   }
   return votes >= quorum_of(members);
+}
+
+bool needs_placeholder(const Standing& self, const std::vector<Standing>& others,
+                       const std::vector<Member>& members, size_t controllers) {
+  const auto votes = [&](const Standing& standing) {
+    const auto found = std::ranges::find(members, standing.record.member, &Member::id);
+    return standing.state == State::voting && found != members.end() && !found->is_learner &&
+           !found->is_retired();
+  };
+  const size_t majority = controllers / 2 + 1;
+  return quorum_of(members) < majority && votes(self) &&
+         static_cast<size_t>(std::ranges::count_if(others, votes)) + 1 >= majority;
+}
+
+// etcd refuses a URL that it has, so all who act on the same list add one between them.
+Result<> add_placeholder(Client& quorum, const std::vector<Member>& members, size_t controllers) {
+  const auto retired = std::ranges::count_if(
+      members, [](const Member& member) { return !member.is_learner && member.is_retired(); });
+  pb::MemberAddRequest request;
+  request.add_peerurls(fmt::format("unix://placeholder-{}:0", retired));
+  if (const auto added = quorum.call(&pb::Cluster::Stub::MemberAdd, request); !added) return added.error();
+  return remove_retired(quorum, controllers);  // others may have joined since the list was read
 }
 
 Result<> set_url(Client& quorum, const Member& member, const std::string& url) {

@@ -37,6 +37,13 @@ size_t quorum_of(const std::vector<Member>& members);
 bool should_make_way(const Standing& self, const std::vector<Standing>& others,
                      const std::vector<Member>& members);
 
+// Whether a majority of the controllers vote in a new cluster whose quorum is still less than that: three
+// voters of five have a quorum of two. A placeholder, which is a voter that is retired from the start, raises
+// it.
+bool needs_placeholder(const Standing& self, const std::vector<Standing>& others,
+                       const std::vector<Member>& members, size_t controllers);
+Result<> add_placeholder(Client& quorum, const std::vector<Member>& members, size_t controllers);
+
 Result<> set_url(Client& quorum, const Member& member, const std::string& url);
 Result<> retire(Client& quorum, const Member& member);
 

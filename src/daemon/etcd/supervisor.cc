@@ -22,6 +22,7 @@ constexpr Duration kAnswerLasts = 3s;  // longer than an election in etcd
 constexpr Duration kRestartPause = 500ms;
 constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
+constexpr Duration kJoinPatience = 5s;  // a new cluster that all join needs no placeholder
 constexpr Duration kExitPatience = 2s;
 constexpr Duration kMarkLasts = 1h;   // an older one may be forgotten, and speak of another loss
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
@@ -222,6 +223,7 @@ std::string Supervisor::watch(const Server& server) {
   has_failed_on_disk_ = false;
   has_same_data_ = false;
   const size_t revoked_at_start = revoked_;
+  const Time started_at = monotonic_now();
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (server.has_lost_proxy()) return "the proxy in front of etcd has ended";
     if (const auto status = server.etcd->wait()) {
@@ -245,7 +247,13 @@ std::string Supervisor::watch(const Server& server) {
     if (!step) return step.error().message;
     if (state_ != State::voting) continue;
     if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
-    if (const auto members = read_members(member)) expel_revoked(member, *members);
+    if (const auto members = read_members(member)) {
+      expel_revoked(member, *members);
+      const size_t controllers = config_.controllers.size();
+      if (monotonic_now() > started_at + kJoinPatience &&
+          needs_placeholder(standing(), *others, *members, controllers))
+        (void)add_placeholder(member, *members, controllers);
+    }
     must_reconnect_ |= revoked_ > revoked_at_start;
     if (must_reconnect_) return "ending the connections of a revoked controller";
   }
