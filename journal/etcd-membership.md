@@ -57,6 +57,8 @@ of those can be removed only after it has been retired and somebody has looked a
 So they are all still voters, however late the earlier removals arrive. Each controller runs one member, so a quorum is
 that many distinct controllers.
 
+Rule 4 holds within one cluster. [A disk of another](bug-blank-cluster-erases-good-disks.md) waits for the operator.
+
 With one disk lost of three or five, the old voter goes at once: two of two, or three of four, is still a majority. With
 two of five, the second stays until the first learner has been promoted. An even number of controllers always promotes
 first.

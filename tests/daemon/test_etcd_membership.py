@@ -82,6 +82,26 @@ def test_two_wiped_controllers_do_not_found_a_new_site_and_the_operator_can_reco
     site.await_whole()
 
 
+def test_a_cluster_that_was_founded_without_the_disks_erases_none_of_them(site):
+    kill(*site)
+    for controller in site:
+        controller.data.rename(controller.data.with_suffix(".old"))
+    start(*site)
+    for controller in site:
+        site.await_voting(controller)
+
+    for controller in site:
+        kill(controller)
+        controller.swap_disk("old")
+        start(controller)
+        if controller is site[0]:
+            eventually(lambda: "of another cluster" in controller.standing()["reason"])
+        else:
+            site.await_voting(controller)
+    site.await_whole()
+    site.await_leader()
+
+
 @pytest.mark.parametrize("site", [5], indirect=True)
 def test_a_controller_that_dies_while_rejoining_does_not_block_the_next(site):
     first, second = site[:2]

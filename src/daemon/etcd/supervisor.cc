@@ -133,6 +133,14 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
     spdlog::error("event=sole_survivor_refused cause=\"the other controllers have a quorum\"");
     disk_.remove_sole_survivor_mark();
   }
+  // Their quorum vouches only for its own history. It may have been founded while no disk was mounted.
+  const auto theirs = quorum->status();
+  if (!theirs) return theirs.error();
+  if (disk_.has_log() && record_.cluster != 0 && record_.cluster != theirs->header().cluster_id()) {
+    return fail(
+        "this disk is of another cluster than the others run; if theirs was founded by mistake, "
+        "restart them on their own disks, and otherwise empty this data_dir");
+  }
   record_.outdated |= record_.forcing;
   const auto members = read_members(*quorum);
   if (!members) return members.error();
