@@ -177,6 +177,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A70 | [A sole survivor's disk was of no use at another address](bug-survivor-in-another-machine.md) | fixed |
 | A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
+| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |

@@ -10,6 +10,7 @@ import random
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from controller_site import CUSTOMER, SITE, eventually, kill, site, start  # noqa: F401
@@ -134,3 +135,25 @@ def test_a_learner_whose_data_differs_does_not_vote(site):
     start(*site)
     eventually(lambda: any("differs" in controller.standing()["reason"] for controller in site[1:]), 40)
     assert len(site[0].voters()) == 1
+
+
+@pytest.mark.parametrize("log", ["rebuilt", pytest.param("kept", marks=pytest.mark.xfail(reason="A73", strict=False))])
+def test_the_disk_of_a_member_that_was_removed_can_be_the_sole_survivor(site, log):
+    removed, other, _ = site
+    member, process = removed.member_id(), Path(f"/proc/{removed.etcd_pid()}/status")
+    removed.process.send_signal(signal.SIGSTOP)  # or it would join afresh
+    eventually(lambda: other.etcdctl("member", "remove", f"{member:x}") or len(other.voters()) == 2)
+    eventually(lambda: "zombie" in process.read_text())
+    kill(*site)
+    for controller in site[1:]:
+        controller.swap_disk("empty")
+    if log == "rebuilt":
+        subprocess.run("mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd",
+                       shell=True, cwd=removed.data, check=True)
+
+    (removed.data / "sole-survivor").touch()
+    start(*site)
+    if log == "kept":
+        eventually(lambda: removed.standing()["state"] == "voting" or "etcd ended" in removed.standing()["reason"])
+        assert removed.standing()["state"] == "voting"
+    site.await_whole()
