@@ -330,7 +330,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | --- | --- | --- |
 | A11 | [A revoked token that the controllers' files still name came back if its revocation was lost](bug-revoked-token-in-the-node-file.md) | fixed |
 | A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
-| A13 | [A restore can give a customer back a label that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
+| A13 | [A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
 | A14 | [A revoked token that the controllers' files still name comes back if no disk and no running node knows of that](bug-revoked-token-with-nothing-left-running.md) | open |
 | A15 | [With no key, a machine at a dead controller's address cost the site its leader](bug-impostor-at-a-controllers-address.md) | fixed |
 | A16 | [Members of etcd went on talking to a revoked key that answered at a member's address](bug-revoked-key-that-is-dialled.md) | fixed |

@@ -519,6 +519,17 @@ TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerSharedItWithAll) {
   expect_bank_to_run_on_until_the_target_is_free();
 }
 
+TEST_F(PassedOnTarget, IsNotReturnedThoughTheIoNodesHaveRestarted) {
+  const KnownBug bug("A13");
+  store({member("stranger")});
+  for (const std::string& name : names("host")) power_off(name);
+  restart_io_nodes();
+  for (const std::string& name : names("host")) start(name);
+  restore(backup);
+  run_for(20s);
+  EXPECT_FALSE(has_started("bank"));
+}
+
 TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerChangesAgain) {
   store({member("stranger")});
   restore(backup);
