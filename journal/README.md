@@ -504,3 +504,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z47 | [A sole survivor's mark that is given up but not deleted can erase a later disk within the hour](bug-fresh-mark-that-is-not-meant.md) | open |
 | Z48 | [A leader that was frozen through a sole-survivor step could write once over its successor](bug-leader-of-a-lost-history-writes.md) | fixed |
 | Z49 | [A disk whose forced start was cut short resumed as a cluster of one](bug-forced-start-cut-short.md) | fixed |
+| Z50 | [A site whose core gateways were all dead was called healthy](bug-healthy-without-gateways.md) | fixed |

@@ -129,7 +129,7 @@ groups:
         expr: max by (site, problem) (perch_customers_without_sessions) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers lack BGP sessions ({{ $labels.problem }})"}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers lack BGP sessions or a core gateway ({{ $labels.problem }})"}
       - alert: PerchPathMtuTooSmall
         expr: max by (site, to) (perch_paths_too_narrow) > 0
         for: 1m

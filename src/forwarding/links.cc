@@ -142,6 +142,14 @@ bool Links::relies_on_gateway(Ipv4Address gateway) const {
   return known != nullptr && known->configured && known->resolved && !known->is_silent();
 }
 
+bool Links::lacks_gateway() const {
+  const std::vector<Ipv4Address>& gateways = interfaces_->config().outline().site.core.gateways;
+  return !gateways.empty() && std::ranges::all_of(gateways, [this](Ipv4Address gateway) {
+    const Neighbour* known = neighbours_.find(interfaces_->core(), IpAddress::from(gateway));
+    return known != nullptr && known->is_silent();
+  });
+}
+
 // The old gate may have lost BFD packets both ways, and the next periodic one could be the last in time.
 void Links::announce(Time now) {
   neighbours_.announce(now);

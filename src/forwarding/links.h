@@ -53,6 +53,7 @@ class Links {
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
   [[nodiscard]] const BfdSession* bfd(const IpAddress& neighbour) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
+  [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
   [[nodiscard]] size_t memory_bytes() const;  // roughly, and in constant time
 

@@ -325,6 +325,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   if (fsm_.is_owner()) {
     const bgp::SessionStates states = sandbox()->session_states();
     to_proto(states, *report.mutable_session_states());
+    report.mutable_session_states()->set_lacks_gateway(sandbox()->lacks_gateway());
     if (states.untold)
       report.mutable_untold()->mutable_digests()->Assign(states.untold->begin(), states.untold->end());
   }

@@ -251,6 +251,8 @@ uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
 
 bgp::SessionStates Sandbox::session_states() const { return state_->control.speaker().session_states(); }
 
+bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
+
 Counts Sandbox::counts() const {
   const forwarding::Meters& meters = state_->forwarder.meters();
   Counts counts{meters.forwarded, state_->control.speaker().summary().sessions_lost};

@@ -29,6 +29,17 @@ TEST(Health, NamesAReflectorThatIsLostAtOnceAndOneThatNeverAnsweredSoon) {
   EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
 }
 
+TEST(Health, IsLostWithEveryGatewayOfTheCore) {
+  TestSite site;
+  site.provision("acme", 2);
+  for (const char* name : {"acme-0", "acme-1"}) site.stage.session_states[name].set_lacks_gateway(true);
+  site.run_for(1s);
+  EXPECT_EQ(problem(site, "gateways_down")["count"], 2);
+  site.stage.session_states = {};
+  site.run_for(1s);
+  EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
+}
+
 TEST(Health, IsLostWithTheRoutersBehindOneGateButNotWithOneCustomers) {
   TestSite site;
   site.provision("acme", 8);

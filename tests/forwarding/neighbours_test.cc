@@ -178,6 +178,19 @@ TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
   }
 }
 
+TEST(Neighbours, AGatewayIsLackingOnlyWhileAllAreSilent) {
+  Edge edge;
+  const auto first = edge.stations.extract(ip("100.64.0.1"));
+  edge.run_for(14s);
+  EXPECT_FALSE(edge.links.lacks_gateway());
+  edge.stations.erase(ip("100.64.0.2"));
+  edge.run_for(14s);
+  EXPECT_TRUE(edge.links.lacks_gateway());
+  edge.stations[first.key()] = first.mapped();
+  edge.run_for(5s);
+  EXPECT_FALSE(edge.links.lacks_gateway());
+}
+
 TEST(Neighbours, TheTableIsBoundedAndKeepsRoomForConfiguredOnes) {
   config::Router config = edge_config();
   Edge edge(config);

@@ -66,12 +66,14 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
 
 std::vector<SessionFault> find_session_faults(const Cell& cell) {
   std::map<Ipv4Address, std::vector<std::string>> lacking;
+  std::vector<std::string> without_gateway;
   size_t without_routers = 0;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
     without_routers += has_lost_all_routers(customer, *sessions) ? 1 : 0;
+    if (sessions->lacks_gateway()) without_gateway.push_back(name);
     if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
       continue;
     for (const uint32_t reflector : sessions->reflectors_down()) {
@@ -84,6 +86,11 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     std::string message = fmt::format("{} {} no session to reflector {}", customers.size(),
                                       customers.size() == 1 ? "customer has" : "customers have", reflector);
     faults.push_back({"reflector_down", std::move(message), {}, std::move(customers)});
+  }
+  if (!without_gateway.empty()) {
+    std::string message = fmt::format("{} {} no answer from any gateway of the core", without_gateway.size(),
+                                      without_gateway.size() == 1 ? "customer gets" : "customers get");
+    faults.push_back({"gateways_down", std::move(message), {}, std::move(without_gateway)});
   }
   if (without_routers > 1) add_router_faults(cell, faults);
   return faults;

@@ -13,8 +13,8 @@ struct SessionFault {
   std::vector<std::string> customers;
 };
 
-// One for each reflector to which customers lack a session, and for each gate or switch behind which most
-// customers have lost all their routers.
+// One for each reflector to which customers lack a session, for each gate or switch behind which most
+// customers have lost all their routers, and for the customers that no gateway of the core answers.
 std::vector<SessionFault> find_session_faults(const Cell& cell);
 
 }  // namespace perch::controller
