@@ -6,8 +6,10 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/timex.h>
 
+#include "base/random.h"
 #include "daemon/api_server.h"
 #include "daemon/crash_guard.h"
 #include "daemon/etcd/etcd_store.h"
@@ -28,6 +30,7 @@ namespace {
 using runtime::EventLoop;
 
 constexpr Duration kResignWithin = 1s;  // after which the others would take over anyway
+constexpr char kBootIdFile[] = "/proc/sys/kernel/random/boot_id";
 
 // SIGTERM lets the node leave first, and SIGINT does not. A second SIGTERM ends the process at once.
 class StopOnSignal {
@@ -93,9 +96,22 @@ int64_t certificate_ends_at(const NodeConfig& config) {
   return config.credentials ? config.credentials->expiry().time_since_epoch().count() : 0;
 }
 
+// One running kernel, and one network within it. Nodes on the loopback only play at being machines.
+uint64_t machine_of(const NodeConfig& config) {
+  std::string boot_id;
+  struct stat network {};
+  if (config.address.value >> 24 == 127 || !(std::ifstream(kBootIdFile) >> boot_id) ||
+      stat("/proc/self/ns/net", &network) != 0)
+    return 0;
+  uint64_t hash = network.st_ino;
+  for (const uint8_t byte : bytes_of(boot_id)) hash = mix(hash) + byte;
+  return hash;
+}
+
 node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
   return {.self = {config.name, incarnation, own_endpoint(config)},
           .rack = config.rack,
+          .machine = machine_of(config),
           .controllers = controllers_at(config, config.port),
           .formats = {Format(config.oldest_format), Format(config.newest_format)},
           .bundle_bytes = config.bundle_bytes,
@@ -123,7 +139,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .wall_clock = [] { return std::time(nullptr); },
                               .is_clock_synchronised = is_clock_synchronised};
   options.introducer = config.credentials;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> options.boot_id;
+  std::ifstream(kBootIdFile) >> options.boot_id;
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);
   return options;
 }

@@ -22,6 +22,7 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   to_proto(settings.self, *hello.mutable_process());
   hello.set_role(role);
   hello.set_rack(settings.rack);
+  hello.set_machine(settings.machine);
   hello.set_memory_bytes(room_for_sandboxes(settings.memory_bytes));
   hello.set_oldest_format(raw(settings.formats.oldest));
   hello.set_newest_format(raw(settings.formats.newest));

@@ -22,6 +22,7 @@ struct Crash {
 struct Settings {
   ownership::Process self;
   std::string rack;
+  uint64_t machine = 0;  // equal for the nodes of one; zero if it is not known
   std::vector<Endpoint> controllers;
   Formats formats = kFormats;
   size_t bundle_bytes = 8900;

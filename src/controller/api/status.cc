@@ -199,6 +199,35 @@ void add_deletions(const Leader& leader, Json& status) {
       customers_problem("config_not_in_effect", message, nodes, std::move(customers)));
 }
 
+// What the site was built without, so that nothing is amiss.
+void add_lack(Json& status, const std::string& lack) {
+  status["lacks"] = status.contains("lacks") ? status["lacks"].get<std::string>() + "; " + lack : lack;
+}
+
+void add_hosts_together(const Cell& cell, Json& status) {
+  std::set<std::string_view> racks;
+  uint64_t machine = 0;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.role != Role::host || node.is_solo()) continue;
+    racks.insert(node.record.rack);
+    machine = std::max(machine, node.machine);
+  }
+  if (machine != 0 && !cell.ids.empty() && cell.fleet.has_all_hosts_on(machine))
+    add_lack(status, "hosts on a second machine, so the loss of their one would reset every session");
+  if (racks.size() < 2) return;
+  std::vector<std::string> customers;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Company hosts{.owner = customer.serving(), .shadow = customer.standing_shadow()};
+    if (customer.moves.empty() && rack_risk(hosts, cell.fleet) > 0) customers.push_back(name);
+  }
+  if (customers.empty()) return;
+  const std::string message =
+      fmt::format("{} {} owner and shadow in one rack, and would lose sessions with it", customers.size(),
+                  customers.size() == 1 ? "customer has" : "customers have");
+  status["problems"].push_back(customers_problem("shared_rack", message, {}, std::move(customers)));
+}
+
 // A gate and an owner that lose power together must be fenced, and only the power-status hook does that
 // unasked.
 void add_racks(const Leader& leader, Json& status) {
@@ -214,10 +243,8 @@ void add_racks(const Leader& leader, Json& status) {
   if (customers.empty()) return;
   std::set<std::string_view> racks;
   for (const auto& [name, node] : cell.fleet.nodes()) racks.insert(node.record.rack);
-  if (racks.size() == 1) {  // it was built so, and nothing is amiss
-    const std::string lack =
-        "a second rack or a power-status hook, so a loss of power would need `perch fence`";
-    status["lacks"] = status.contains("lacks") ? status["lacks"].get<std::string>() + "; " + lack : lack;
+  if (racks.size() == 1) {
+    add_lack(status, "a second rack or a power-status hook, so a loss of power would need `perch fence`");
     return;
   }
   const std::string message =
@@ -346,6 +373,7 @@ Json status_view(const Leader& leader) {
   add_sessions(cell, status);
   add_deletions(leader, status);
   add_racks(leader, status);
+  add_hosts_together(cell, status);
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);

@@ -114,7 +114,7 @@ class Search {
     if (node.record.role != role_for(vacancy_.seat)) return Misfit::role;
     if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
     const auto shares_machine = [&](const Node* other) {
-      return share_a_machine(other->process(), node.process());
+      return share_a_machine(other->process(), node.process(), fleet_);
     };
     if (std::ranges::any_of(others_, shares_machine) || std::ranges::count(vacancy_.excluded, node.name())) {
       return Misfit::taken;

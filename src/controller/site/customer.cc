@@ -169,8 +169,12 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
   return missing && now < fault_at + kBlameWait;
 }
 
-bool share_a_machine(const Process& a, const Process& b) {
-  return ownership::host_of(a.node) == ownership::host_of(b.node);
+bool share_a_machine(const Process& a, const Process& b, const Fleet& fleet) {
+  if (ownership::host_of(a.node) == ownership::host_of(b.node)) return true;
+  const Node* first = fleet.running(a);
+  const Node* second = fleet.running(b);
+  return first && second && first->up && second->up && first->machine != 0 &&
+         first->machine == second->machine && !fleet.has_all_hosts_on(first->machine);
 }
 
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
@@ -184,7 +188,7 @@ bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   return at_owner && at_owner->shadow_has_all() && Epoch{at_owner->epoch()} == customer.active && at_gate &&
          at_gate->has_ready_shadow() && Epoch{at_gate->epoch()} == customer.active &&
          !at_gate->awaits_expiry() && fleet.up(owner) && fleet.up(*shadow) && fleet.up(gate) &&
-         !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_machine(owner, *shadow);
+         !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_machine(owner, *shadow, fleet);
 }
 
 bool has_ready_standby(const Customer& customer, const Fleet& fleet) {

@@ -224,8 +224,9 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
 // heard: each knows something that the others do not.
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
 
-// A solo is a node of its own, but dies with its host.
-bool share_a_machine(const Process& a, const Process& b);
+// A solo is a node of its own, but dies with its host. So do the hosts of one machine, though a site that has
+// no other machine must make do with those.
+bool share_a_machine(const Process& a, const Process& b, const Fleet& fleet);
 
 // Its standby holds the running term and the config, and reaches the gate, the hosts and the switches.
 bool has_ready_standby(const Customer& customer, const Fleet& fleet);

@@ -199,6 +199,12 @@ bool Fleet::allows_standbys() const {
          }) >= 2;
 }
 
+bool Fleet::has_all_hosts_on(uint64_t machine) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return entry.second.is_solo() || entry.second.machine == 0 || entry.second.machine == machine;
+  });
+}
+
 std::set<Incarnation> Fleet::accused(Duration for_at_most) const {
   std::set<Incarnation> accused;
   for (const auto& [name, node] : nodes_) {
@@ -267,6 +273,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .refill = node.record.refill,
                  .copies_diverged = node.record.copies_diverged,
                  .newest_format = format_or(hello.newest_format(), Format{})};
+  node.machine = node.record.role == Role::host ? hello.machine() : 0;
   node.stream = stream;
   node.switches_sent = 0;
   node.has_its_trials = false;

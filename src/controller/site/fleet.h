@@ -49,6 +49,7 @@ struct Node {
   bool is_long_unheard = false;  // for longer than it takes to find a relay
   bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
   bool leaving = false;          // by its present process's own word, so never stored
+  uint64_t machine = 0;          // of a host, by its latest hello to this leader; zero if it is not known
   std::optional<Format> writes;  // by its latest report
   Time heard_at{};               // or when we began to listen
   Time silent_since{};           // the same, in listening time
@@ -176,6 +177,9 @@ class Fleet {
 
   // The site has two I/O nodes that are not drained.
   [[nodiscard]] bool allows_standbys() const;
+
+  // Every host whose machine is known is on that one.
+  [[nodiscard]] bool has_all_hosts_on(uint64_t machine) const;
 
   // The nodes that are not up, or that somebody has lately ceased to hear.
   [[nodiscard]] std::vector<const Node*> in_doubt() const;

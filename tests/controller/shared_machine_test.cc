@@ -1,0 +1,70 @@
+// Hosts 0 and 1 are on one machine, and 2 and 3 on another. No racks were given.
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+class TwoMachines : public testing::Test, public TestSite {
+ protected:
+  TwoMachines() : TestSite({.hosts = 4, .hosts_per_machine = 2}) { provision("acme", 12); }
+
+  void expect_all_apart() {
+    ASSERT_TRUE(settles(30s));
+    const auto machine_of = [](const Json& host) { return (host.get<std::string>().back() - '0') / 2; };
+    for (const Json& each : customers())
+      EXPECT_NE(machine_of(each["owner"]), machine_of(each["shadow"])) << each;
+  }
+};
+
+TEST_F(TwoMachines, KeepOwnerAndShadowApartThroughDrainsAndMoves) {
+  expect_all_apart();
+  for (const std::string& host : names("host")) {
+    post("drain", {host});
+    ASSERT_TRUE(drain_becomes("done", {host}));
+    expect_all_apart();
+    post("undrain", {host});
+    post("refill", {host});
+    run_for(10s);
+    expect_all_apart();
+  }
+  for (const std::string& host : names("host")) {
+    move("acme-0", host);
+    run_for(5s);
+    EXPECT_EQ(customer("acme-0")["owner"], host);
+    expect_all_apart();
+  }
+  EXPECT_EQ(get("/v1/status")["verdict"], "healthy");
+  EXPECT_FALSE(get("/v1/status").contains("lacks"));
+}
+
+TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
+  const Names second{"host-2", "host-3"};
+  post("drain", second);
+  ASSERT_TRUE(drain_becomes("blocked", second));
+  call("POST", "/v1/drain", {{"nodes", second}, {"unprotected", true}});
+  ASSERT_TRUE(drain_becomes("done", second));
+  EXPECT_EQ(served(), 12);
+  EXPECT_EQ(get("/v1/status")["customers"]["protected"], 0);
+  post("undrain", second);
+  expect_all_apart();
+}
+
+TEST_F(TwoMachines, ServeEverybodyOnTheLastHost) {
+  for (const char* host : {"host-0", "host-1", "host-2"}) power_off(host);
+  run_for(30s);
+  EXPECT_EQ(served(), 12);
+}
+
+TEST(OneMachine, StillHasShadowsAndSaysWhatItLacks) {
+  TestSite site({.hosts = 4, .hosts_per_machine = 4});
+  site.provision("acme", 6);
+  site.post("drain", {"host-0"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
+  const Json status = site.get("/v1/status");
+  EXPECT_EQ(status["verdict"], "healthy") << status;
+  EXPECT_TRUE(status.value("lacks", "").starts_with("hosts on a second machine")) << status;
+}
+
+}  // namespace
+}  // namespace perch::controller::test
