@@ -29,6 +29,31 @@ TEST(FaultInADrain, TheLossOfTheNewStandbyBlocksItUntilThereIsAnother) {
   }
 }
 
+TEST(FaultInADrain, TheLossOfAHostThatTookACopyBlocksItUntilThereIsAnother) {
+  for (const char* seat : {"owner", "shadow"}) {
+    for (const bool has_new_leader : {false, true}) {
+      TestSite site({.hosts = 3});
+      site.provision("c", 1);
+      const std::string host = site.customer("c-0")["owner"];
+      site.post("drain", {host});
+      ASSERT_TRUE(site.drain_becomes("done", {host}));
+      site.run_for(1s);
+      if (has_new_leader) site.replace_leader();
+      site.run_for(5s);
+      const std::string lost = site.customer("c-0")[seat];
+      site.power_off(lost);
+      site.run_for(1s);
+      EXPECT_NE(site.node(host)["drain"]["state"], "done");
+      site.run_for(10s);
+      EXPECT_THAT(site.node(host)["drain"]["blocked"].dump(), testing::HasSubstr("shadow"));
+
+      site.start(lost);
+      EXPECT_TRUE(site.drain_becomes("done", {host}));
+      EXPECT_EQ(site.customer("c-0")["shadow_in_step"], true);
+    }
+  }
+}
+
 TEST(FaultInADrain, ItIsNotDoneAgainBeforeTheNodeThatHasReturnedIsTheStandby) {
   TestSite site({.io_nodes = 3});
   site.provision("c", 1);

@@ -121,9 +121,13 @@ std::string describe(const std::vector<LostSessions>& losses) {
 }  // namespace
 
 Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell), errands_(errands) {
-  for (const auto& [node, record] : stored.drains)
-    drains_[node] = {record.had_shadow, SessionWatch(record.sessions), record.had_shadow.size(),
-                     record.had_standby};
+  for (const auto& [node, record] : stored.drains) {
+    Drain& drain = drains_[node] = {record.had_shadow, SessionWatch(record.sessions),
+                                    record.had_shadow.size(), record.had_standby};
+    drain.had_shadow = record.had_standby;  // all that is stored of those that are through
+    for (const auto& [id, had_shadow] : record.had_shadow)
+      had_shadow ? void(drain.had_shadow.insert(id)) : void(drain.had_shadow.erase(id));
+  }
 }
 
 void Drains::mark(Node& node, DrainMark mark) {
@@ -191,6 +195,24 @@ std::set<CustomerId> Drains::bereft_of_standby(const Node& node) const {
   return bereft;
 }
 
+// The same for a host. Such a customer is to be seen through again.
+void Drains::recall_bereft_of_shadow(Drain& drain, const Node& node) {
+  const Fleet& fleet = cell_.fleet;
+  if (node.record.role != Role::host || !node.up || node.mark() == DrainMark::allow_unprotected) return;
+  const bool is_any_missing = std::ranges::any_of(fleet.nodes(), [&](const auto& entry) {
+    const Node& other = entry.second;
+    return other.record.role == Role::host && !other.is_solo() && other.record.drain == DrainMark::none &&
+           (other.leaving || !fleet.up(other.process()));
+  });
+  if (!is_any_missing) return;
+  for (const CustomerId id : drain.had_shadow) {
+    const Customer* customer = cell_.find(id);
+    const Members* running = customer ? customer->running() : nullptr;
+    if (running && !(running->shadow && fleet.up(*running->shadow) && fleet.up(running->owner)))
+      drain.customers[id] = true;
+  }
+}
+
 bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) const {
   const Customer* customer = cell_.find(id);
   if (!customer) return true;
@@ -228,10 +250,12 @@ void Drains::tick() {
       if (drain.customers.contains(id)) continue;
       const Customer& customer = cell_.customers.at(id);
       drain.customers[id] = customer.running() && customer.running()->shadow;
+      if (drain.customers[id]) drain.had_shadow.insert(id);
       if (has_ready_standby(customer, cell_.fleet)) drain.had_standby.insert(id);
       drain.sessions.add(customer);
       ++drain.total;
     }
+    recall_bereft_of_shadow(drain, node);
     std::erase_if(drain.customers,
                   [&](const auto& each) { return is_through(node, each.first, each.second); });
     drain.bereft = bereft_of_standby(node);

@@ -48,11 +48,13 @@ class Drains {
     size_t total = 0;
     std::set<CustomerId> had_standby;
     bool announced = false;
+    std::set<CustomerId> had_shadow{};
     std::set<CustomerId> bereft{};             // of a standby, by the loss of a node, until they have another
     std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
   };
 
   void on_marked(const Node& node);
+  void recall_bereft_of_shadow(Drain& drain, const Node& node);
   void note_waits(Drain& drain, const Node& node);
   [[nodiscard]] Duration waited(const Node& node, CustomerId id) const;
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
