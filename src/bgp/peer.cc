@@ -226,6 +226,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   last_update_ = context.now;
   owes_end_of_rib_ = true;
   refused_next_hop_ = false;
+  is_closed_by_host_ = false;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps
   // the R bit for a while, so it may yet have some from a session since.

@@ -116,7 +116,8 @@ class Peer {
   [[nodiscard]] bool is_told() const { return told_; }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
   [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }
-  [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;  // those that are not stale
+  [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;      // those that are not stale
+  [[nodiscard]] bool is_closed_by_host() const { return is_closed_by_host_; }  // which was full
   [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
   [[nodiscard]] bool fits(const routing::Table& table) const {
     return retired() ? session_.established() == nullptr : table.has_peer(id_);
@@ -188,6 +189,8 @@ class Peer {
   bool overstepped_ = false;
   bool has_sent_table_ = false;  // since our restart
   bool told_ = false;            // it has acknowledged an End-of-RIB since our restart
+
+  bool is_closed_by_host_ = false;  // only for reports, and not part of the state
 };
 
 // One allocation for each, as the allocator would round a single large one up by a fifth.

@@ -85,6 +85,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
 }
 
 void Peer::stop_for_limit(PeerContext& context) {
+  is_closed_by_host_ = context.usage().is_over_by_host();
   stop(context, {ErrorCode::out_of_resources}, context.now + kRetryAfterLimit);
 }
 

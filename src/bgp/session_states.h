@@ -11,6 +11,7 @@ namespace perch::bgp {
 struct SessionStates {
   std::vector<Ipv4Address> reflectors_down;
   bool has_reflector_fallen = false;
+  bool has_fallen_to_full_host = false;
   uint32_t neighbours_up = 0;
   uint32_t neighbours_fallen = 0;
   uint32_t shortest_hold_s = 0;  // that a session which is up has negotiated; zero if none is

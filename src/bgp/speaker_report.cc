@@ -20,6 +20,7 @@ SessionStates Speaker::session_states() const {
     if (states.untold && !peer.is_told()) states.untold->push_back(peer.key().digest());
     const bool is_up = peer.session().established() != nullptr;
     const bool has_fallen = !is_up && peer.session().resets() > 0 && !peer.session().settings().shutdown;
+    states.has_fallen_to_full_host |= has_fallen && peer.is_closed_by_host();
     if (is_up) {
       const auto hold_s = static_cast<uint32_t>(peer.session().established()->hold_time().count());
       if (states.shortest_hold_s == 0 || hold_s < states.shortest_hold_s) states.shortest_hold_s = hold_s;

@@ -27,6 +27,7 @@ class Usage {
     return memory_bytes_ + bytes <= budget_.memory_bytes;
   }
   [[nodiscard]] bool is_over() const { return routes_ > budget_.routes || !has_room_for(0); }
+  [[nodiscard]] bool is_over_by_host() const { return budget_.is_cut_by_host && !has_room_for(0); }
   // Beyond the customer's own limit.
   [[nodiscard]] uint64_t excess_memory_bytes() const {
     return budget_.is_cut_by_host || has_room_for(0) ? 0 : memory_bytes_ - budget_.memory_bytes;

@@ -55,13 +55,14 @@ void measure_customers(const Leader& leader, Metrics& metrics) {
 
 void measure_sessions(const Cell& cell, Metrics& metrics) {
   std::map<std::string_view, std::set<std::string>> customers{
-      {"reflector_down", {}}, {"sessions_down", {}}, {"gateways_down", {}}};
+      {"reflector_down", {}}, {"sessions_down", {}}, {"gateways_down", {}}, {"host_full", {}}};
   for (const SessionFault& fault : find_session_faults(cell))
     customers[fault.kind].insert(fault.customers.begin(), fault.customers.end());
   for (const auto& [kind, names] : customers) {
-    metrics.add({"customers_without_sessions",
-                 "Customers that lack a reflector or all gateways, or lost their routers together."},
-                names.size(), "problem", kind);
+    metrics.add(
+        {"customers_without_sessions",
+         "Customers that lack a reflector or all gateways, or lost routers together or to a full host."},
+        names.size(), "problem", kind);
   }
 }
 

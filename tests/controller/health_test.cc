@@ -40,6 +40,14 @@ TEST(Health, IsLostWithEveryGatewayOfTheCore) {
   EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
 }
 
+TEST(Health, IsLostWithOneSessionThatAFullHostHasClosed) {
+  TestSite site;
+  site.provision("acme", 2);
+  site.stage.session_states["acme-0"].set_has_fallen_to_full_host(true);
+  site.run_for(1s);
+  EXPECT_EQ(problem(site, "host_full")["nodes"], Json::array({site.customer("acme-0")["owner"]}));
+}
+
 TEST(Health, IsLostWithTheRoutersBehindOneGateButNotWithOneCustomers) {
   TestSite site;
   site.provision("acme", 8);

@@ -67,6 +67,7 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
 std::vector<SessionFault> find_session_faults(const Cell& cell) {
   std::map<Ipv4Address, std::vector<std::string>> lacking;
   std::vector<std::string> without_gateway;
+  SessionFault full{"host_full"};
   size_t without_routers = 0;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
@@ -74,6 +75,10 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     if (!sessions) continue;
     without_routers += has_lost_all_routers(customer, *sessions) ? 1 : 0;
     if (sessions->lacks_gateway()) without_gateway.push_back(name);
+    if (sessions->has_fallen_to_full_host()) {
+      full.customers.push_back(name);
+      full.nodes.insert(customer.serving()->node);
+    }
     if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
       continue;
     for (const uint32_t reflector : sessions->reflectors_down()) {
@@ -91,6 +96,11 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     std::string message = fmt::format("{} {} no answer from any gateway of the core", without_gateway.size(),
                                       without_gateway.size() == 1 ? "customer gets" : "customers get");
     faults.push_back({"gateways_down", std::move(message), {}, std::move(without_gateway)});
+  }
+  if (!full.customers.empty()) {
+    full.message = fmt::format("{} {} lost a session because a host was out of memory", full.customers.size(),
+                               full.customers.size() == 1 ? "customer has" : "customers have");
+    faults.push_back(std::move(full));
   }
   if (without_routers > 1) add_router_faults(cell, faults);
   return faults;

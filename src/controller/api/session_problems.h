@@ -14,7 +14,8 @@ struct SessionFault {
 };
 
 // One for each reflector to which customers lack a session, for each gate or switch behind which most
-// customers have lost all their routers, and for the customers that no gateway of the core answers.
+// customers have lost all their routers, for the customers that no gateway of the core answers, and for those
+// whose host had no memory for a session.
 std::vector<SessionFault> find_session_faults(const Cell& cell);
 
 }  // namespace perch::controller
