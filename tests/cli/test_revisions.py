@@ -93,7 +93,7 @@ def test_of_several_edits_of_the_same_printout_exactly_one_is_stored(perch, tmp_
 
 def test_a_change_is_undone_unless_it_is_confirmed(perch):
     perch("apply", "-f", "-", "--confirm-within", "1h", "--wait", stdin=document(bakery("10.9.0.0/17")))
-    assert "perch confirm" in perch("status").stdout
+    assert f"perch confirm {json.loads(perch('status', '--json').stdout)['revision']}" in perch("status").stdout
     perch("confirm")
 
     perch("apply", "-f", "-", "--confirm-within", "1s", stdin=document(bakery("10.9.0.0/18")))

@@ -352,7 +352,7 @@ void add_trial(const History& history, Json& status) {
        {"nodes", Json::array()},
        {"customers", Json::array()},
        {"count", 0},
-       {"command", "perch confirm"}});
+       {"command", fmt::format("perch confirm {}", raw(trial->revision))}});
 }
 
 }  // namespace
