@@ -233,6 +233,25 @@ TEST(PatchClaim, CannotBeGivenBackWhileACommandMayYetRestartAController) {
   EXPECT_EQ(site.call("DELETE", "/v1/patch/first").body["deleted"], true);
 }
 
+TEST(PatchClaim, LapsesWithItsTokenThoughAnotherTakesTheName) {
+  TestSite site({.admin_token = "admin"});
+  const auto create = [&](const char* token) {
+    const Json body{{"name", "noc"}, {"role", "operator"}, {"sha256", security::hash_token(token)}};
+    return site.call("POST", "/v1/tokens", body).status;
+  };
+  ASSERT_EQ(create("old"), 200);
+  site.token = "old";
+  ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);
+  ASSERT_EQ(site.call("POST", "/v1/patch/first/commands", {{"nodes", Names{"host-0"}}}).status, 200);
+  site.token = "admin";
+  ASSERT_EQ(site.call("DELETE", "/v1/tokens/noc").status, 200);
+  ASSERT_EQ(create("new"), 200);
+  site.run_for(1s);
+  site.replace_leader();
+  site.run_for(PatchClaim::kLapse + 5s);
+  EXPECT_EQ(site.call("POST", "/v1/patch/second").status, 200);
+}
+
 TEST(PatchClaim, IsGivenBackByForceThoughAControllerHasNotReturned) {
   TestSite site;
   ASSERT_EQ(site.call("POST", "/v1/patch/first").status, 200);

@@ -1,6 +1,12 @@
 #include "controller/api/patch_claim.h"
 
 namespace perch::controller {
+namespace {
+
+// After the holder's name. No token can have the result for its own.
+constexpr std::string_view kRevoked = " (revoked)";
+
+}  // namespace
 
 PatchClaim::PatchClaim(Cell& cell, const Stored& stored, ProcessOf process_of)
     : cell_(cell),
@@ -11,7 +17,7 @@ PatchClaim::PatchClaim(Cell& cell, const Stored& stored, ProcessOf process_of)
 
 Result<> PatchClaim::take(const PatchRecord& claimant) {
   if (holder_ && holder_->id != claimant.id) {
-    if (const std::string* node = awaited_node()) {
+    if (const std::string* node = awaited_node(); node && !holder_->by.ends_with(kRevoked)) {
       return fail(
           "{0} is patching this site ({1}), and its command may yet restart {2}; if that patch has stopped, "
           "resume it, restart {2} yourself, fence or replace it if it is dead, or revoke the token {0}",
@@ -74,11 +80,15 @@ const std::string* PatchClaim::awaited_node() const {
   return found == targets_.end() ? nullptr : &found->first;
 }
 
-void PatchClaim::tick(const Tokens& tokens) {
+void PatchClaim::tick(Tokens& tokens) {
   const size_t ended = std::erase_if(
       targets_, [this](const auto& target) { return is_controller(target.first) && !is_awaited(target); });
   if (ended != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
-  // A token that has been revoked holds nothing.
+  // A token that has been revoked holds nothing, even if a new one takes its name.
+  if (const auto names = tokens.take_ended(); holder_ && names.contains(holder_->by)) {
+    holder_->by += kRevoked;
+    cell_.ledger.put(keys::kPatch, *holder_);
+  }
   if (holder_ && awaited_node() && !tokens.is_revoked(holder_->by)) lapses_at_ = cell_.now() + kLapse;
   if (holder_ && left() <= 0s) end("has fallen silent, and its claim lapses");
 }

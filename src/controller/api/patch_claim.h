@@ -33,7 +33,7 @@ class PatchClaim {
   Result<> may_undrain(const std::string& node) const;
   void release(const std::string& node);
 
-  void tick(const Tokens& tokens);
+  void tick(Tokens& tokens);
 
   [[nodiscard]] const std::optional<PatchRecord>& holder() const { return holder_; }
   [[nodiscard]] Duration left() const { return lapses_at_ - cell_.now(); }

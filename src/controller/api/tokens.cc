@@ -200,6 +200,7 @@ void Tokens::vouch_for(Records::iterator token) {
 
 // Once half of the room is taken, only those are remembered that a controller's file is likely to name.
 void Tokens::end(Records::iterator token) {
+  ended_.insert(token->second.holder.name);
   if (records_.size() < kMaxRecords / 2 || token->second.holder.access == Access::admin ||
       token->first == admin_hash_)
     return mark_revoked(token);

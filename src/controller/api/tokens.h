@@ -54,6 +54,9 @@ class Tokens {
   // Whether the nodes should be told at once. Asking clears it.
   bool take_news() { return std::exchange(has_news_, false); }
 
+  // The names whose tokens have ended since the last call. Others may have them by now.
+  std::set<std::string> take_ended() { return std::exchange(ended_, {}); }
+
   // Writes have been lost, and a node that may know of a revocation has not had time to call.
   [[nodiscard]] bool awaits_nodes() const;
 
@@ -73,6 +76,7 @@ class Tokens {
   Cell& cell_;
   std::string admin_hash_;
   Records records_;
+  std::set<std::string> ended_;
   std::vector<uint64_t> told_;  // the fingerprints of committed revocations
   bool has_news_ = false;
   Time listening_since_;  // in listening time
