@@ -510,3 +510,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z53 | [A site whose host had closed a session for want of memory was called healthy](bug-healthy-with-a-table-that-does-not-fit.md) | fixed |
 | Z55 | [The status advised a `perch confirm` that could confirm somebody else's trial](bug-advice-to-confirm-any-trial.md) | fixed |
 | Z56 | [A revoked token kept its claim on the site if a new token took its name](bug-claim-outlives-a-rotated-token.md) | fixed |
+| Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |

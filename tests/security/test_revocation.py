@@ -85,6 +85,23 @@ def complaint(node):
     return subprocess.run([BIN / "perchd", "host", "--check", "--config", node / "node.yaml"], capture_output=True, text=True).stderr
 
 
+def test_revocations_at_the_same_time_are_all_on_the_list(folder):
+    names = [f"h{n}" for n in range(12)]
+    Perch()("add-node", folder, "--host", *(f"{name}=127.0.1.{n + 1}" for n, name in enumerate(names)))
+    commands = [subprocess.Popen(Perch().command("revoke", folder, name), stdout=subprocess.DEVNULL) for name in names]
+    assert [command.wait() for command in commands] == [0] * len(names)
+    assert [name for name in names if "revoked" not in complaint(folder / name)] == []
+
+
+def test_earlier_spares_the_present_certificate_after_a_renewal_that_was_cut_short(folder):
+    Perch()("renew", folder, "a")
+    present = (folder / "a/node.pem").read_text()
+    Perch()("renew", folder, "a")
+    (folder / "a/node.pem").write_text(present)
+    Perch()("revoke", folder, "a", "--earlier")
+    assert complaint(folder / "a") == ""
+
+
 def test_the_list_is_a_standard_one_that_only_grows_and_only_the_authority_can_make(folder):
     old = (folder / "a/node.pem").read_text()
     Perch()("renew", folder, "a")

@@ -1,5 +1,6 @@
 // The site's folder: its authority, the first admin's context, and a folder for each node to be copied to it.
 
+#include <cstring>
 #include <fstream>
 #include <regex>
 #include <set>
@@ -8,6 +9,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
+#include <sys/file.h>
 
 #include "cli/access/secret_file.h"
 #include "cli/commands.h"
@@ -107,6 +109,18 @@ Authority read_authority(const fs::path& folder) {
   return *std::move(authority);
 }
 
+// Waits for any other command that is changing the folder, and keeps the next out until the result is
+// dropped.
+[[nodiscard]] std::unique_ptr<FILE, int (*)(FILE*)> lock_folder(const fs::path& folder) {
+  const fs::path file = folder / kAuthorityFile;  // which is never replaced
+  // NFS locks only what is open for writing, but the key may have been made read-only.
+  std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "r+e"), std::fclose);
+  if (!lock) lock.reset(std::fopen(file.c_str(), "re"));
+  if (!lock || flock(fileno(lock.get()), LOCK_EX) != 0)
+    give_up(Cause::failed, "cannot lock {}: {}", file.string(), std::strerror(errno));
+  return lock;
+}
+
 void write_node(const fs::path& site_folder, const Authority& authority, const NewNode& node,
                 const std::string& more) {
   const security::Identity& identity = node.identity;
@@ -129,8 +143,11 @@ std::vector<security::Certificate> certificates_of(const Arguments& arguments) {
   for (const std::string& name : arguments.nodes) {
     const security::Identity node = read_identity(folder / name);
     const size_t before = chosen.size();
-    const std::string present = arguments.earlier ? "" : read_text(folder / name / kKeyFile);
+    const std::string present =
+        security::to_pem(*security::read_certificate(read_text(folder / name / kKeyFile)));
     for (auto& certificate : security::read_certificates(read_if_there(folder / kRetiredFile) + present)) {
+      // A `renew` that was cut short leaves the present one among the retired.
+      if (arguments.earlier && security::to_pem(*certificate) == present) continue;
       if (security::identity_in(*certificate) == node) chosen.push_back(std::move(certificate));
     }
     if (chosen.size() == before)
@@ -233,6 +250,7 @@ void init(const Arguments& arguments) {
 
 void add_node(const Arguments& arguments) {
   const Authority authority = read_authority(arguments.file);
+  const auto lock = lock_folder(arguments.file);
   const std::vector<NewNode> nodes = new_nodes(arguments);
   if (nodes.empty()) give_up(Cause::bad_input, "name a node with --host or --io");
   for (const NewNode& node : nodes) write_node(arguments.file, authority, node, "");
@@ -241,6 +259,7 @@ void add_node(const Arguments& arguments) {
 void renew(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   const Authority authority = read_authority(folder);
+  const auto lock = lock_folder(folder);
   for (const std::string& name : arguments.nodes) {
     const fs::path file = folder / name / kKeyFile;
     const std::string renewed = authority.issue(read_identity(folder / name));
@@ -257,6 +276,7 @@ std::string authority_certificate(const std::string& folder) {
 Ipv4Address reissue_controller(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   const Authority authority = read_authority(folder);
+  const auto lock = lock_folder(folder);
   const std::string name = arguments.node.substr(0, arguments.node.find('='));
   const security::Identity old = read_identity(folder / name);
   if (old.role != NodeRole::controller) give_up(Cause::bad_input, "{} is not a controller", name);
@@ -280,6 +300,7 @@ void revoke(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   const fs::path file = folder / kRevokedFile;
   const Authority authority = read_authority(folder);
+  const auto lock = lock_folder(folder);
   const std::vector<security::Certificate> certificates = certificates_of(arguments);
   revoke_everywhere(folder, authority, certificates);
 
