@@ -91,6 +91,12 @@ def test_passes_over_controllers_that_cannot_answer(perch_for, controller, nobod
     assert perch("delete", "customer", "acme").stdout == "customer acme deleted\n"
 
 
+def test_replaces_no_controller_that_a_new_leader_has_yet_to_hear(perch_for, controller, keys):
+    silent, up = ((200, {"role": "controller", "state": state}) for state in ("silent", "up"))
+    assert "is running" in perch_for(controller(silent, silent, up))("replace-controller", keys, "c", exits=1).stderr
+    assert not (keys / "revoked.pem").exists()
+
+
 def test_sends_no_change_to_a_paused_controller_while_another_answers(perch_for, controller):
     with socket.create_server(("127.0.0.1", 0)) as paused:
         perch = perch_for(f"127.0.0.1:{paused.getsockname()[1]},{controller(CONFLICT)}")

@@ -1,6 +1,7 @@
 // `perch replace-controller`. The new machine takes the old one's place in etcd by itself, when it starts.
 
 #include <filesystem>
+#include <thread>
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
@@ -19,7 +20,15 @@ void check_that_it_is_down(Client& client, const std::string& name, const Argume
             arguments.file);
   // One that has only just stopped still counts as up.
   constexpr double kWaitForSilenceS = 3;
-  if (!Progress(kWaitForSilenceS).wait([&] { return client.get(node_path(name)).at("state") != "up"; }))
+  // And a new leader calls a running one silent until its first hello.
+  constexpr Duration kTimeToSayHello = 1s;
+  const auto is_silent = [&] { return client.get(node_path(name)).at("state") != "up"; };
+  const auto stays_silent = [&] {
+    if (!is_silent()) return false;
+    std::this_thread::sleep_for(kTimeToSayHello);
+    return is_silent();
+  };
+  if (!Progress(kWaitForSilenceS).wait(stays_silent))
     give_up(Cause::failed, "{} is running; switch it off first", name);
 }
 
