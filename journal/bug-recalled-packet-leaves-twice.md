@@ -9,9 +9,9 @@ Bug B41. Fixed.
 **Cause.** A refusal has the gate recall that frame and all later ones, which the host as a rule has refused too. But a later frame that overtook it may have been kept to wait for its neighbour.
 It then waited twice, and the gate barred the sequels only of frames that it had reclaimed.
 
-**Fix.** It bars those of whole frames that it has recalled too. In the same runs no packet came twice, and no more were lost.
-With moves and long stalls on top of that jitter, 1 of 331,829 still came twice. Its cause was not found.
+**Fix.** It bars those of all frames that it has recalled too. In the same runs no packet came twice, and no more were lost.
+Nor did any of 331,829 with moves and promotions on top of that jitter.
 
 **Test.** `tests/io/parking_test.cc`: `NoSequelLeavesOfAWholeFrameThatHasBeenRecalled`.
 
-**Cost.** Up to 2 kB at the gate for a customer that has had such recalls.
+**Cost.** Up to 2 kB at the gate for a customer that has had recalls, which each of its sequels searches.

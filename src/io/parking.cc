@@ -13,7 +13,8 @@ constexpr size_t kSpareBlocks = 32;
 constexpr size_t kLeastPlaces = 8;
 constexpr size_t kMostPlaces = 16 << 10;  // bounds the work of a recall
 
-// Reclaims are a stand-in apart, so this many outlast any packet that a host keeps.
+// Reclaims are a stand-in apart, and recalls a spell of whole frames, so this many outlast any packet that a
+// host keeps.
 constexpr size_t kReclaimsRemembered = 256;
 
 constexpr Duration kTurnedAway = 250ms;
@@ -82,8 +83,7 @@ void Parked::note_reclaimed(Tickets tickets) {
 // If the fabric has reordered them, the host may have kept a whole frame behind the one that it refuses.
 void Parked::note_recalled(uint32_t from) {
   for (uint32_t at = from; at != next_; ++at) {
-    const ParkingLot::Place* found = find(wire::Ticket{at});
-    if (found == nullptr || static_cast<int32_t>(found->since_ms - ms_of(whole_until_)) > 0) continue;
+    if (find(wire::Ticket{at}) == nullptr) continue;
     const bool follows = !reclaimed_.empty() && reclaimed_.back().first + reclaimed_.back().count == at;
     follows ? void(++reclaimed_.back().count) : note_reclaimed({at, 1});
   }

@@ -67,8 +67,6 @@ TEST_F(Parking, ARecallYieldsThatFrameAndTheLaterOnesAndBeginsASeries) {
 }
 
 TEST_F(Parking, NoSequelLeavesOfAWholeFrameThatHasBeenRecalled) {
-  recall(park(0).value().ticket);
-  ASSERT_TRUE(parked.is_wanted_whole(now));
   std::vector<wire::Ticket> tickets;
   for (uint8_t i = 0; i < 5; ++i) tickets.push_back(park(i).value().ticket);
   parked.remove(lot, tickets[3]);  // granted
