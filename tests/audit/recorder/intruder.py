@@ -133,9 +133,18 @@ class Intruder:
         if self._part.schedule.is_patching(time.time() - self._part.start):
             return
         first = f"patch/first-{secrets.token_hex(4)}"
-        if self._api.ask(self._controller(), "POST", first, {"note": "audit"})[0] == 200:
+        status, _ = self._api.ask(self._controller(), "POST", first, {"note": "audit"})
+        if status == 200:
             self._try("a second patch", "POST", "patch/second", body={"note": "audit"})
-            self._api.ask(self._controller(), "DELETE", first)
+        if status in (200, 504, None):
+            wait_for(lambda: self._give_back(first), 120)
+
+    def _give_back(self, claim):
+        """A claim that stayed would keep out `perch patch`."""
+        status, answer = self._api.ask(self._controller(), "DELETE", claim)
+        if status != 200:
+            self._part.diary.write("claim_kept", status=status, said=str(answer)[:200])
+        return status == 200
 
     def pose_as_a_switch(self):
         customer = self._random.choice(self._layout.customers)
