@@ -2,6 +2,7 @@
 
 import signal
 import time
+from urllib.parse import urlencode
 
 import pytest
 from routers import Route
@@ -91,3 +92,29 @@ def test_p126_p172_the_format_follows_the_oldest_node(probe):
     restart(spare[0], "")
     eventually(lambda: site.status()["format"] == newest, 20)
     probe.assert_unharmed()
+
+
+@pytest.mark.parametrize("change", ["deletion", "restore"])
+def test_p128_nodes_do_not_hear_of_a_change_that_is_not_stored(probe, change):
+    """The leader has just lost the other controllers, and still reaches every node. Either change would end zenith."""
+    site, request = probe.site, ("DELETE", "customers/zenith", None)
+    if change == "restore":
+        assert probe.ask(*request)[0] == 200
+        request = "POST", "restore", probe.ask("GET", "backup")[1]
+        site.perch("rollback")
+        probe.wait_until_well()
+        site.kill(*site.names("controller"))
+        for name in site.names("controller"):
+            probe.world.run(f"find /run/{name} -mindepth 1 -delete")
+            site.start(name)
+        eventually(lambda: sum(node["state"] == "up" and node.get("voting", True)
+                               for node in site.json("nodes")["nodes"]) == len(site.addresses))
+        time.sleep(5)
+    (method, path, body), leader = request, site.status()["leader"]
+    since = time.monotonic()
+    ticket, connection = probe.ask("GET", "ticket", via=leader)[1], site.connect(leader, patience_s=12)
+    with probe.cut([leader], [name for name in site.names("controller") if name != leader]):
+        status, answer = site.request(connection, method, f"{path}?{urlencode(ticket)}", body)
+        assert status == 504, answer
+        time.sleep(8)
+        probe.assert_unharmed(since)

@@ -4,8 +4,13 @@ import re
 import socket
 import struct
 import time
+from contextlib import suppress
+from pathlib import Path
 
+from hosts import FAMILIES, Host
 from routers import Route
+from speaker import (AS_PATH, COMMUNITIES, IPV4, NEXT_HOP, ORIGIN, Speaker, encode_attributes, nlri, numbers, packed, segment,
+                     update)
 from witness import EAST, WEST
 from world import eventually
 
@@ -125,3 +130,74 @@ def test_p158_p170_looking_changes_and_shows_nothing_foreign(probe):
 def unfiltered(config):
     """As a reflector that sends every client all VPNs' routes."""
     return re.sub(r"export (where|filter) [^;]*;", "export all;", config)
+
+
+def test_p143_a_next_hop_is_found_again_at_a_new_mac(probe):
+    """Nothing announces the new MAC, and the IPv6 next hop is proxied, so its answers lack Override."""
+    acme = probe.customers[0]
+    source, sink = Host(probe, acme, 1), Host(probe, acme, 2)
+    far = {"ipv4": "10.60.0.1", "ipv6": "fd60::1"}
+    sink.run(f"""ip address add {far["ipv4"]}/32 dev lo; ip address add {far["ipv6"]}/128 dev lo; ip address add 10.1.2.9/32 dev lo
+                 cd /proc/sys/net/ipv6/conf; echo 1 | tee all/forwarding {sink.device}/proxy_ndp
+                 ip neighbour add proxy fd01:2::9 dev {sink.device}""")
+    acme.config["static_routes"] = [{"prefix": "10.60.0.0/24", "via": ["10.1.2.9"]}, {"prefix": "fd60::/64", "via": ["fd01:2::9"]}]
+    probe.apply()
+    ends = {family: (source.udp(family), sink.udp(family, far[family], 9100)) for family in FAMILIES}
+
+    def arriving(word):
+        for family, (sender, _) in ends.items():
+            sender.sendto(word, (far[family], 9100))
+        time.sleep(0.2)
+        return {family for family, (_, receiver) in ends.items() if word in list(iter(lambda: peek(receiver), b""))}
+
+    eventually(lambda: arriving(b"a") == set(FAMILIES), 20)
+    sink.run(f"ip link set {sink.device} address 02:00:00:00:60:01; ip neighbour replace proxy fd01:2::9 dev {sink.device}")
+    assert arriving(b"b") != set(FAMILIES)
+    eventually(lambda: arriving(b"c") == set(FAMILIES), 70)
+
+
+def test_p135_p136_a_full_host_keeps_old_sessions_and_is_left_by_one_that_is_down(probe):
+    site, memory_mb = probe.site, 200
+    site.perch("drain host-0")
+    site.kill("host-0")
+    probe.world.run(f"echo 'memory_mb: {memory_mb}' >> site/host-0/node.yaml")
+    site.start("host-0")
+    time.sleep(2)
+    site.perch("undrain host-0")
+    old, new = (customer.add_router(65003, daemon=Speaker, families=["ipv4"], hold_s=90, passive=True,
+                                    import_policy="none", export_policy="none")
+                for customer in probe.customers)
+    for customer in probe.customers:
+        customer.config["policies"].append({"name": "none", "terms": [{"action": "reject"}]})
+    probe.apply()
+    others = " ".join(site.names("host")[1:])
+    site.attempt(f"drain {others} --timeout 15s")
+    assert [site.seats(name)["owner"] for name in ("acme", "zenith")] == ["host-0"] * 2
+
+    def announce(link, which):
+        for number in which:
+            attributes = {ORIGIN: b"\0", AS_PATH: segment([65003]), NEXT_HOP: packed(link.theirs["ipv4"]),
+                          COMMUNITIES: numbers(*range(number << 10, (number << 10) + 950))}
+            link.router.send(update(encode_attributes(attributes), nlri(f"20.{number >> 8}.{number & 255}.0/24")))
+
+    def resident_mb():
+        return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{site.processes['host-0'].pid()}/status").read_text())[1]) / 1024
+
+    assert old.router.open(old.router.dial(old.ours["ipv4"]), 65003, families=(IPV4,))
+    for first in range(0, 60000, 100):
+        announce(old, range(first, first + 100))
+        time.sleep(0.03)
+        if resident_mb() > 0.91 * memory_mb:
+            break
+    time.sleep(2)
+    assert new.router.open(new.router.dial(new.ours["ipv4"]), 65003, families=(IPV4,))
+    with suppress(OSError):
+        announce(new, range(2000))
+    new.router.wait(lambda: new.router.ended)
+    for number in range(60000, 60005):  # it has sent no End-of-RIB, and is never quiet for long
+        announce(old, [number])
+        time.sleep(2)
+    assert new.router.notification == (6, 8) and old.router.established and site.seats("zenith")["owner"] == "host-0"
+    site.perch(f"undrain {others}")
+    eventually(lambda: site.seats("zenith")["owner"] != "host-0", 30)
+    assert old.router.established
