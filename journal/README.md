@@ -393,6 +393,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | C4 | [A partition that forms in steps can swallow a pledge, and then neither side serves](bug-partition-swallows-a-pledge.md) | open |
 | C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
+| C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
@@ -445,6 +446,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R28 | [A partition from BIRD reflectors stops forwarding between sandboxes](bug-partition-from-bird-stops-forwarding.md) | fixed |
 | R29 | [A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN](bug-restarted-reflector-waits-too-long.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
+| R31 | [GoBGP sends every VPN's withdrawals to every sandbox](bug-gobgp-floods-withdrawals.md) | open |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

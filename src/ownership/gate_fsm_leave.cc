@@ -132,9 +132,10 @@ void GateFsm::begin_handover(Time now) {
   // To leave a lost switch behind cannot wait for a better time, any more than a promotion can.
   const bool mends_path =
       !port_.is_self(request_->from) && !std::ranges::includes(request_->signal.paths.lost, paths_.lost);
-  const Duration longest = mends_path ? promote_after(bfd_silence_) : longest_handover(bfd_silence_);
   const Duration limit =
-      std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)), longest);
+      mends_path ? promote_after(bfd_silence_)
+                 : std::min(port_.stretched(kHandoverLimit) * (1 << std::min(retries_.failures, 8)),
+                            longest_handover(bfd_silence_));
   // The owner may have no leader either.
   if (request_->signal.next >= latest_->members.end())
     port_.send(active_->owner(), Notice{active_->epoch(), request_->signal.next, next_owner()});

@@ -2,12 +2,13 @@
 
 import re
 import time
+from contextlib import closing
 from dataclasses import replace
 
 import pytest
-from backbone import ASN, TARGET
+from backbone import ASN, TARGET, Backbone
 from cells import as_reflector
-from routers import Bird, Openbgpd, Route
+from routers import Bird, Gobgp, Openbgpd, Route
 from world import REAL_ROOT, eventually
 
 A, B, C, A6 = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"
@@ -92,6 +93,20 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     backbone.expect_prefixes(red_far.router, A, B, A6)
     assert blue_far.router.prefixes() == {A}
     assert backbone.customers[3].peer()["counters"]["updates_received"] == before
+
+
+@pytest.mark.xfail(reason="R31", strict=False)
+def test_gobgp_sends_no_withdrawal_to_another_vpn(world):
+    with closing(Backbone(world, Bird, reflector=Gobgp)) as backbone:
+        near, far = add_site(backbone, "near", A), add_site(backbone, "far")
+        add_site(backbone, "stranger", imports=["64500:2"], exports=["64500:2"])
+        backbone.start()
+        backbone.expect_prefixes(far.router, A)
+        backbone.expect(lambda: backbone.customers[2].peer()["session"]["end_of_rib_received"])
+        before = backbone.customers[2].peer()["counters"]["updates_received"]
+        near.router.withdraw(A)
+        backbone.expect_prefixes(far.router)
+        assert backbone.customers[2].peer()["counters"]["updates_received"] == before
 
 
 def imports_another_target(backbone, tell_reflector):
