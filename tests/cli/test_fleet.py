@@ -30,8 +30,8 @@ def perch(fleet):
     perch.environment["PERCH_PATIENCE"] = "60"  # a busy machine must not look like a silent site
 
     def is_expected(problem):
-        """The lab's reflectors do not know the customers that these tests add."""
-        return problem["kind"] == "reflector_down" and not any(name.startswith("branch-") for name in problem["customers"])
+        """The lab's reflectors and gateways do not know the customers that these tests add."""
+        return problem["kind"] in ("reflector_down", "gateways_down") and not any(name.startswith("branch-") for name in problem["customers"])
 
     def is_well():
         status = perch.json("status", exits=None)
@@ -289,6 +289,7 @@ def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_sit
 
     with restarts(fleet, tmp_path) as (command, restarted):
         assert "the patch of site-0 is unfinished" in perch("patch", "--only", "host", "--site", "site-2", *patch[-2:], "--run", command, "--resume").stderr
+        restarted.clear()  # that patch is over, so the next takes site-2 again
         perch(*patch, "--run", command, "--resume", "--sites-at-once", "3")
         assert sorted(restarted) == [(site, f"host-{i}", 0) for site in SITES for i in range(3) if (site, i) != ("site-1", 2)]
         assert not any("patch" in site for site in perch.json("status")["sites"])

@@ -398,6 +398,7 @@ void patch(const Arguments& arguments) {
                         : "What is drained stays so. To go on, repeat the command with --resume.");
   }
   if (const auto other = log.unfinished_site_beside(names)) {
+    for (const std::string& name : names) log.forget(name);
     fmt::print(stderr, "{} is kept, as the patch of {} is unfinished\n", arguments.patch.log, *other);
   } else {
     log.remove();

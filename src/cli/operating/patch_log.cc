@@ -37,6 +37,8 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
       const auto json = nlohmann::json::parse(line);
       if (json.contains("nonce")) {
         nonce_ = json.at("nonce");
+      } else if (json.contains("finished")) {
+        std::erase_if(entries_, [&](const auto& each) { return each.first.first == json.at("finished"); });
       } else {
         entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
       }
@@ -60,6 +62,12 @@ void PatchLog::record(const std::string& site, const std::string& node, const En
   nlohmann::json json = entries_[{site, node}] = entry;
   json.update({{"site", site}, {"node", node}});
   append(json.dump());
+}
+
+void PatchLog::forget(const std::string& site) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(entries_, [&](const auto& each) { return each.first.first == site; });
+  append(nlohmann::json{{"finished", site}}.dump());
 }
 
 bool PatchLog::awaits_restart(const std::string& site) const {

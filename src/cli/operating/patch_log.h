@@ -28,6 +28,9 @@ class PatchLog {
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
 
+  // The site's patch is over, so the next begins with every node untouched.
+  void forget(const std::string& site);
+
   // Whether a command has succeeded in the site, and its node has not been seen to return.
   [[nodiscard]] bool awaits_restart(const std::string& site) const;
 
