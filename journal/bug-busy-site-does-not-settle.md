@@ -28,6 +28,10 @@ In the other, the kill of two hosts restarted five customers whose shadows were 
 The lab's switches dropped nothing in the smaller runs, so the paths that were given up had been late, and had flapped. One cause of that was found afterwards: a gate that stalled and then fell behind with its socket
 counted the stall as silence that it had read through. It must now have read through ten retries too.
 
+At 15f9ecc, with the same seed and 32 cores to itself, the whole fleet reached time 0 after 108 s. It reset no session and lost no change, through the kills and five minutes of the patch. But the
+machine was full: a node waited for a core for 346 of 372 s, and up to 23,000 customers were unprotected at a time. By 325 s it had lost 14,843 of 33 million packets, some in moves for over 50 ms. Then other work
+took cores too, and the patch stopped at a drain that made no progress.
+
 The scenario has never passed. A switch that drops at random for every node can still, by chance, lose three of a gate's probes and none of the standby's. More samples
 [were tried](bug-shared-loss-moves-gates.md), and reset BFD on paths that were really lossy. Such a move is a handover, and does not repeat by itself. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
