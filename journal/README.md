@@ -515,3 +515,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z56 | [A revoked token kept its claim on the site if a new token took its name](bug-claim-outlives-a-rotated-token.md) | fixed |
 | Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |
 | Z58 | [Just after an election, `perch replace-controller` took a running controller for down](bug-running-controller-replaced-after-election.md) | fixed |
+| Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |

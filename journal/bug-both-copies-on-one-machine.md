@@ -10,12 +10,11 @@ site was healthy, and the loss of that machine reset their sessions.
 
 **Cause.** The leader knew machines only by node names (bug N10), and the status looked at no rack but the gate's and the owner's.
 
-**Fix.** A host tells the leader a hash of its kernel's boot id and its network namespace, and hosts with the same one are treated as a host and
-its solo are. A site whose hosts are all on one machine keeps its shadows, and has `lacks`. Owner and shadow in one rack
+**Fix.** A host tells the leader a hash of its kernel's boot id and its network namespace, and placement avoids two hosts with the same one as it avoids
+one rack ([at first it forbade them](bug-machine-as-a-hard-rule.md)). A customer that has them all the same is not `protected`, and is a `shared_rack` problem. A site whose hosts are all on one machine keeps its shadows, and has `lacks`. Owner and shadow in one rack
 are a `shared_rack` problem if there are hosts in another.
 
 **Test.** `tests/controller/shared_machine_test.cc`; `SharedRack.OfOwnerAndShadowIsAProblemUntilAnotherRackIsBack`.
 
-**Cost.** One more field in a hello. With two machines, the drain of all the hosts of one is blocked, and no new shadow is made
-while one is down. The hash is not stored, so a leader that is elected meanwhile takes the site for one of a single machine until the other is back.
+**Cost.** One more field in a hello. The hash is not stored, so a leader that is elected while one of two machines is down takes the site for one of a single machine until the other is back.
 Hosts in VMs or namespaces of their own, and I/O nodes, are kept apart only by racks.

@@ -1,9 +1,19 @@
-// Hosts 0 and 1 are on one machine, and 2 and 3 on another. No racks were given.
+// Several hosts on one machine. No racks were given.
 
 #include "test_site.h"
 
 namespace perch::controller::test {
 namespace {
+
+void expect_all_together(TestSite& site, int count) {
+  for (const Json& each : site.customers()) {
+    EXPECT_EQ(each["protected"], false) << each;
+    EXPECT_EQ(each["protected_as_site_allows"], true) << each;
+  }
+  EXPECT_EQ(site.get("/v1/status")["problems"].back()["message"],
+            fmt::format("{} customers have owner and shadow on one machine, and would lose sessions with it",
+                        count));
+}
 
 class TwoMachines : public testing::Test, public TestSite {
  protected:
@@ -38,16 +48,43 @@ TEST_F(TwoMachines, KeepOwnerAndShadowApartThroughDrainsAndMoves) {
   EXPECT_FALSE(get("/v1/status").contains("lacks"));
 }
 
-TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
+TEST_F(TwoMachines, CanSpareOneButAreNotCalledProtectedMeanwhile) {
   const Names second{"host-2", "host-3"};
   post("drain", second);
-  ASSERT_TRUE(drain_becomes("blocked", second));
-  call("POST", "/v1/drain", {{"nodes", second}, {"unprotected", true}});
   ASSERT_TRUE(drain_becomes("done", second));
-  EXPECT_EQ(served(), 12);
-  EXPECT_EQ(get("/v1/status")["customers"]["protected"], 0);
+  run_for(2s);
+  expect_all_together(*this, 12);
   post("undrain", second);
+  run_for(10s);
   expect_all_apart();
+}
+
+TEST(UnequalMachines, ComeToRestAfterARefill) {
+  TestSite site({.hosts = 4, .hosts_per_machine = 3});
+  site.provision("acme", 24);
+  site.post("drain", {"host-0"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
+  site.post("undrain", {"host-0"});
+  site.post("refill", {"host-0"});
+  site.run_for(10s);
+  const Json epoch = site.customer("acme-0")["epoch"];
+  for (int i = 0; i < 20; ++i) {
+    site.run_for(250ms);
+    const Json status = site.get("/v1/status");
+    ASSERT_EQ(status["moving"], 0);
+    ASSERT_EQ(status["customers"]["protected"], 24);
+  }
+  EXPECT_EQ(site.customer("acme-0")["epoch"], epoch);
+}
+
+TEST(UnequalMachines, KeepShadowsAndCanBeDrainedWhileTheSmallOneIsOff) {
+  TestSite site({.hosts = 4, .hosts_per_machine = 3});
+  site.provision("acme", 6);
+  site.power_off("host-3");
+  site.run_for(15s);
+  expect_all_together(site, 6);
+  site.post("drain", {"host-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
 }
 
 TEST_F(TwoMachines, ServeEverybodyOnTheLastHost) {

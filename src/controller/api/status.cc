@@ -214,18 +214,22 @@ void add_hosts_together(const Cell& cell, Json& status) {
   }
   if (machine != 0 && !cell.ids.empty() && cell.fleet.has_all_hosts_on(machine))
     add_lack(status, "hosts on a second machine, so the loss of their one would reset every session");
-  if (racks.size() < 2) return;
-  std::vector<std::string> customers;
+  std::map<std::string_view, std::vector<std::string>> together;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
     const Company hosts{.owner = customer.serving(), .shadow = customer.standing_shadow()};
-    if (customer.moves.empty() && rack_risk(hosts, cell.fleet) > 0) customers.push_back(name);
+    if (machine_risk(hosts, cell.fleet) > 0) {
+      together["on one machine"].push_back(name);
+    } else if (racks.size() > 1 && customer.moves.empty() && rack_risk(hosts, cell.fleet) > 0) {
+      together["in one rack"].push_back(name);
+    }
   }
-  if (customers.empty()) return;
-  const std::string message =
-      fmt::format("{} {} owner and shadow in one rack, and would lose sessions with it", customers.size(),
-                  customers.size() == 1 ? "customer has" : "customers have");
-  status["problems"].push_back(customers_problem("shared_rack", message, {}, std::move(customers)));
+  for (auto& [where, customers] : together) {
+    const std::string message =
+        fmt::format("{} {} owner and shadow {}, and would lose sessions with it", customers.size(),
+                    customers.size() == 1 ? "customer has" : "customers have", where);
+    status["problems"].push_back(customers_problem("shared_rack", message, {}, std::move(customers)));
+  }
 }
 
 // A gate and an owner that lose power together must be fenced, and only the power-status hook does that

@@ -327,7 +327,9 @@ class Review {
   }
 
   [[nodiscard]] bool racks_could_improve(Seat seat) const {
-    return is_quiet_but_for(seat) && rack_risk(present(), fleet_) > 0;
+    // No gate can part the hosts, and that must not hide the gate's weaker reasons.
+    const int beyond_it = seat == Seat::gate ? machine_risk(present(), fleet_) : 0;
+    return is_quiet_but_for(seat) && rack_risk(present(), fleet_) > beyond_it;
   }
 
   [[nodiscard]] const std::string* named_target(Reason reason) const {
@@ -549,7 +551,7 @@ bool may_move(const Customer& customer, const Fleet& fleet) {
 
 const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Process* shadow = customer.standing_shadow();
-  if (!shadow || fleet.gone(*shadow) || share_a_machine(*customer.serving(), *shadow, fleet)) return nullptr;
+  if (!shadow || fleet.gone(*shadow) || share_a_host(*customer.serving(), *shadow)) return nullptr;
   if (lacks_leader(customer, *shadow, fleet)) return nullptr;  // it could not be sent the next term
   // A shadow that we hear, and that misses nothing, has only been late in learning whom to follow.
   const Process& owner = *customer.serving();
@@ -577,8 +579,7 @@ std::optional<Members> members_after_moves(const Cell& cell, const Customer& cus
   }
   if (!shadow) shadow = sound_shadow(customer, cell.fleet);
   // An owner that hands over is the best shadow there is, until a better one is in step.
-  if (owner &&
-      (!shadow || share_a_machine(*shadow, *owner, cell.fleet) || cell.fleet.is_severed(*shadow, *owner)))
+  if (owner && (!shadow || share_a_host(*shadow, *owner) || cell.fleet.is_severed(*shadow, *owner)))
     shadow = customer.relieved == Seat::owner ? nullptr : customer.serving();
   if (shadow) next.shadow = *shadow;
   return next;

@@ -113,10 +113,10 @@ class Search {
     const bool host = vacancy_.seat != Seat::gate;
     if (node.record.role != role_for(vacancy_.seat)) return Misfit::role;
     if (host && !customer_.belongs(node, vacancy_.seat)) return Misfit::quarantine;
-    const auto shares_machine = [&](const Node* other) {
-      return share_a_machine(other->process(), node.process(), fleet_);
+    const auto shares_host = [&](const Node* other) {
+      return share_a_host(other->process(), node.process());
     };
-    if (std::ranges::any_of(others_, shares_machine) || std::ranges::count(vacancy_.excluded, node.name())) {
+    if (std::ranges::any_of(others_, shares_host) || std::ranges::count(vacancy_.excluded, node.name())) {
       return Misfit::taken;
     }
     if (!fleet_.up(node.process())) return Misfit::down;
@@ -384,6 +384,10 @@ int64_t capacity(const Node& host) {
   return static_cast<int64_t>(static_cast<double>(host.record.memory_bytes) * kFillAtMost) - kReservedBytes;
 }
 
+int machine_risk(const Company& company, const Fleet& fleet) {
+  return share_a_machine(company.owner, company.shadow, fleet) ? 8 : 0;
+}
+
 int rack_risk(const Company& company, const Fleet& fleet) {
   const auto rack_of = [&](const Process* process) -> std::string_view {
     const Node* node = process ? fleet.find(process->node) : nullptr;
@@ -394,7 +398,8 @@ int rack_risk(const Company& company, const Fleet& fleet) {
   const auto shadow = rack_of(company.shadow);
   const auto gate = rack_of(company.gate);
   // Without both hosts the routes are lost. Without the gate and a host the customer waits for a fence.
-  return 4 * shared(owner, shadow) + 2 * shared(gate, owner) + shared(gate, shadow);
+  return machine_risk(company, fleet) + 4 * shared(owner, shadow) + 2 * shared(gate, owner) +
+         shared(gate, shadow);
 }
 
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {

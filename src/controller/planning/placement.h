@@ -59,6 +59,9 @@ int64_t capacity(const Node& host);
 // Zero when the seats are in three racks; otherwise the higher, the more the loss of one rack would cost.
 int rack_risk(const Company& company, const Fleet& fleet);
 
+// The part of that which is for owner and shadow on one machine. It outweighs the rest.
+int machine_risk(const Company& company, const Fleet& fleet);
+
 // Why `node` cannot take the seat, if it cannot.
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
 

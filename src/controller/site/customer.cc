@@ -21,6 +21,10 @@ bool has_fresh_shadow(const Customer& customer, const Fleet& fleet, Time now) {
          });
 }
 
+bool has_fresh_standby(const Customer& customer, const Fleet& fleet, Time now) {
+  return has_ready_standby(customer, fleet) && fleet.has_fresh_report(*customer.running()->standby, now);
+}
+
 }  // namespace
 
 std::string_view to_string(Seat seat) { return std::array{"owner", "shadow", "gate"}[raw(seat)]; }
@@ -169,12 +173,15 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
   return missing && now < fault_at + kBlameWait;
 }
 
-bool share_a_machine(const Process& a, const Process& b, const Fleet& fleet) {
-  if (ownership::host_of(a.node) == ownership::host_of(b.node)) return true;
-  const Node* first = fleet.running(a);
-  const Node* second = fleet.running(b);
-  return first && second && first->up && second->up && first->machine != 0 &&
-         first->machine == second->machine && !fleet.has_all_hosts_on(first->machine);
+bool share_a_host(const Process& a, const Process& b) {
+  return ownership::host_of(a.node) == ownership::host_of(b.node);
+}
+
+bool share_a_machine(const Process* a, const Process* b, const Fleet& fleet) {
+  const Node* first = a ? fleet.running(*a) : nullptr;
+  const Node* second = b ? fleet.running(*b) : nullptr;
+  return first && second && first->machine != 0 && first->machine == second->machine &&
+         !fleet.has_all_hosts_on(first->machine);
 }
 
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
@@ -188,7 +195,7 @@ bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
   return at_owner && at_owner->shadow_has_all() && Epoch{at_owner->epoch()} == customer.active && at_gate &&
          at_gate->has_ready_shadow() && Epoch{at_gate->epoch()} == customer.active &&
          !at_gate->awaits_expiry() && fleet.up(owner) && fleet.up(*shadow) && fleet.up(gate) &&
-         !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_machine(owner, *shadow, fleet);
+         !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_host(owner, *shadow);
 }
 
 bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
@@ -219,13 +226,13 @@ bool has_begun_failover(const Customer& customer) {
 }
 
 bool is_protected(const Customer& customer, const Fleet& fleet, Time now) {
-  return has_fresh_shadow(customer, fleet, now) && has_ready_standby(customer, fleet) &&
-         fleet.has_fresh_report(*customer.running()->standby, now);
+  return has_fresh_shadow(customer, fleet, now) && has_fresh_standby(customer, fleet, now) &&
+         !share_a_machine(customer.serving(), customer.standing_shadow(), fleet);
 }
 
 bool is_protected_as_site_allows(const Customer& customer, const Fleet& fleet, Time now) {
-  return is_protected(customer, fleet, now) ||
-         (!fleet.allows_standbys() && has_fresh_shadow(customer, fleet, now));
+  return has_fresh_shadow(customer, fleet, now) &&
+         (!fleet.allows_standbys() || has_fresh_standby(customer, fleet, now));
 }
 
 }  // namespace perch::controller

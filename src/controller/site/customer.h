@@ -224,9 +224,12 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
 // heard: each knows something that the others do not.
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
 
-// A solo is a node of its own, but dies with its host. So do the hosts of one machine, though a site that has
-// no other machine must make do with those.
-bool share_a_machine(const Process& a, const Process& b, const Fleet& fleet);
+// A solo is a node of its own, but dies with its host.
+bool share_a_host(const Process& a, const Process& b);
+
+// In a site that has hosts on another. Either may be null. Placement avoids this but never forbids it, as
+// such a shadow is better than none.
+bool share_a_machine(const Process* a, const Process* b, const Fleet& fleet);
 
 // Its standby holds the running term and the config, and reaches the gate, the hosts and the switches.
 bool has_ready_standby(const Customer& customer, const Fleet& fleet);
@@ -237,10 +240,10 @@ bool is_standby_in_touch(const Members& members, const Fleet& fleet);
 // A host has left the running term for the standby, which has not taken over.
 bool has_begun_failover(const Customer& customer);
 
-// It has both, by fresh reports.
+// It has both, by fresh reports, and its two copies do not share a machine.
 bool is_protected(const Customer& customer, const Fleet& fleet, Time now);
 
-// That, or it lacks only a standby in a site that has too few undrained I/O nodes to give it one.
+// The same, but on any machines, and with no standby in a site that has too few undrained I/O nodes for one.
 bool is_protected_as_site_allows(const Customer& customer, const Fleet& fleet, Time now);
 
 }  // namespace perch::controller

@@ -273,6 +273,13 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .refill = node.record.refill,
                  .copies_diverged = node.record.copies_diverged,
                  .newest_format = format_or(hello.newest_format(), Format{})};
+  // A machine has another number after each boot, so the old one says nothing of its hosts that are still
+  // off.
+  if (const uint64_t former = node.machine; former != 0 && former != hello.machine()) {
+    for (auto& entry : nodes_) {
+      if (!entry.second.up && entry.second.machine == former) entry.second.machine = 0;
+    }
+  }
   node.machine = node.record.role == Role::host ? hello.machine() : 0;
   node.stream = stream;
   node.switches_sent = 0;
