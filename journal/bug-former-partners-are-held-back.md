@@ -8,8 +8,8 @@ Bug A62. Fixed.
 
 **Cause.** [A55's fix](bug-survivor-returns-a-passed-on-target.md) judged a customer with an old term as one that joins its own targets, against every hold, until it was seen to run. A new leader has seen nothing.
 
-**Fix.** Such a customer waits only for holds that have no revision, which those of the lost writes now keep, and not for a holder that has named it, unless as `"*"`. No customer is made anew any more ([A63](bug-exchanged-targets-wait.md)), and one that is held back and down counts as having let its targets go.
+**Fix.** Such a customer waits only for holds that have no revision, which those of the lost writes now keep, and not for a holder if each has named the other ([A65](bug-one-sided-consent-after-a-restore.md)). No customer is made anew any more ([A63](bug-exchanged-targets-wait.md)), and one that is held back and down counts as having let its targets go ([A64](bug-firewall-ends-a-hold.md)).
 
 **Test.** `tests/controller/shared_targets_test.cc`: `FormerPartners.*`, `ExchangedTargets.KeepNoCustomersDownForLongerThanTheirRoutesLive`, and as controls `IsNotReturnedThough*`.
 
-**Cost.** A customer goes back at once to a target whose later user had named it, though it has not named that user. I/O nodes remember a target for 300 s, so one that passed between strangers so shortly before the backup or the disk ended still keeps a customer that is down waiting for 120 s.
+**Cost.** I/O nodes remember a target for 300 s, so one that passed between strangers so shortly before the backup or the disk ended still keeps a customer that is down waiting for 120 s.

@@ -519,6 +519,12 @@ TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerSharedItWithAll) {
   expect_bank_to_run_on_until_the_target_is_free();
 }
 
+TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerNamedTheCustomer) {
+  store({member("stranger", {"bank"})});
+  restore(backup);
+  expect_bank_to_run_on_until_the_target_is_free();
+}
+
 TEST_F(PassedOnTarget, IsNotReturnedThoughTheIoNodesHaveRestarted) {
   const KnownBug bug("A13");
   store({member("stranger")});
@@ -583,6 +589,28 @@ TEST_F(ExchangedTargets, KeepNoCustomersDownForLongerThanTheirRoutesLive) {
   EXPECT_TRUE(settles(40s));
 }
 
+TEST_F(ExchangedTargets, StayHeldThoughAFirewallRejectsTheHosts) {
+  set_etcd_back_to(disk);
+  const auto between_them = [&](auto change) {
+    for (const std::string& controller : names("controller")) {
+      for (const std::string& host : names("host")) {
+        const Ipv4Address one = machine(controller).address();
+        const Ipv4Address other = machine(host).address();
+        (underlay.*change)(one, other, sim::Underlay::Cut::rejects);
+        (underlay.*change)(other, one, sim::Underlay::Cut::rejects);
+      }
+    }
+  };
+  between_them(&sim::Underlay::cut);
+  run_for(140s);
+  between_them(&sim::Underlay::mend);
+  run_for(10s);
+  for (const char* name : {"bank", "stranger"}) {
+    EXPECT_EQ(customer(name)["state"], "serving");
+    EXPECT_FALSE(is_in_effect(name));
+  }
+}
+
 // Two customers that have a target each, and at times share both.
 class FormerPartners : public HoldsAfterARestore {
  protected:
@@ -626,6 +654,25 @@ TEST_F(FormerPartners, AreNotMadeAnewIfTheirJoiningIsLostAndTheirHostsReportLate
   heal();
   EXPECT_TRUE(settles());
   EXPECT_EQ(customer("bank")["id"], id);
+}
+
+TEST_F(FormerPartners, AreRepairedAtOnceIfTheirJoiningIsLostWhileTheyRun) {
+  const Listing before = etcd.list("");
+  join();
+  set_etcd_back_to(before);
+  ASSERT_TRUE(settles());
+  power_off(customer("bank")["shadow"]);
+  run_for(2s);
+  EXPECT_TRUE(settles());
+}
+
+TEST_F(FormerPartners, WaitNoLongerThanTheirRoutesLiveIfTheirJoiningIsLostWithTheirHosts) {
+  const Listing before = etcd.list("");
+  join();
+  for (const std::string& name : names("host")) power_off(name);
+  set_etcd_back_to(before);
+  for (const std::string& name : names("host")) start(name);
+  EXPECT_TRUE(settles(140s));
 }
 
 TEST_F(HoldsAfterARestore, DelayNoCustomerThatHasHadItsTargetAllAlong) {

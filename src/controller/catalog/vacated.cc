@@ -35,7 +35,7 @@ bool may_be_running(const Customer& customer, const Fleet& fleet) {
   if (!customer.record.term) return may;
   customer.record.term->for_each_term([&](const Members& members) {
     members.for_each_host([&](const Process& host) {
-      may |= !fleet.gone(host) && (!fleet.up(host) || customer.replica(host) != nullptr);
+      may |= !fleet.certainly_gone(host) && (!fleet.up(host) || customer.replica(host) != nullptr);
     });
   });
   return may;
@@ -58,7 +58,6 @@ class UndatedHolds {
     }
   }
 
-  // A holder that has named the customer is no stranger, but a partner that has left.
   [[nodiscard]] std::vector<Conflict> against(const config::Customer& customer) const {
     std::vector<Conflict> conflicts;
     for (const config::SharedTarget& use : config::targets_used_by(customer)) {
@@ -66,9 +65,7 @@ class UndatedHolds {
       if (found == holds_.end()) continue;
       for (const auto& [id, name, with] : found->second) {
         const bool is_named = config::names_customer(*with, customer.name);
-        const bool is_for_all = std::ranges::count(*with, "*") != 0;
-        if (*name == customer.name || (is_named && (!is_for_all || config::names_customer(use.with, *name))))
-          continue;
+        if (*name == customer.name || (is_named && config::names_customer(use.with, *name))) continue;
         conflicts.push_back(
             {id,
              fmt::format("{} was used by customer {}, and {} does not name {} for it in vpn.shared_targets",
@@ -430,6 +427,7 @@ Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const Revision needed = is_undated ? cell_.revision_of(*customer) : record.revision;
   const bool may_have_them = customer && customer->revision_at_owner < needed &&
                              (customer->held_back.empty() || may_be_running(*customer, cell_.fleet));
+  if (may_have_them && !customer->held_back.empty()) let_go_at_.erase(id);  // it may have only seemed down
   if (!record.gates.empty() || cell_.era.is_gathering || may_have_them) return 0s;
   return cell_.now() - let_go_at_.try_emplace(id, cell_.now()).first->second;
 }
