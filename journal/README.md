@@ -360,6 +360,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | open |
 | A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
 | A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
+| A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

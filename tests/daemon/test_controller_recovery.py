@@ -211,11 +211,12 @@ def test_a_sole_survivors_disk_may_be_put_into_another_machine(site, machine):
     site.await_leader()
 
 
-def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before(site):
+@pytest.mark.parametrize("address", ["unused", "passed_on"])
+def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before(site, address):
     survivor, new = site[2], Controller(0, site.folder)
     kill(*site)
     record = survivor.data / "record.json"
-    earlier = int(ipaddress.IPv4Address(address_of(4)))
+    earlier = int(ipaddress.IPv4Address(address_of(4) if address == "unused" else survivor.address))
     record.write_text(json.dumps({**json.loads(record.read_text()), "moved": {new.name: earlier}}))
     new.address = address_of(6)
     site.perch("replace-controller", site.keys, f"{new.name}={new.address}", "--unchecked")

@@ -62,7 +62,7 @@ std::optional<std::pair<Standing, Ipv4Address>> Others::standing_of(const contro
   };
   const Ipv4Address recorded = address_of(peer.name);
   auto found = ask_at(recorded);
-  return !found && recorded != peer.address && is_former(recorded) ? ask_at(peer.address) : found;
+  return !found && recorded != peer.address && is_former(peer.name, recorded) ? ask_at(peer.address) : found;
 }
 
 }  // namespace perch::daemon::etcd

@@ -18,8 +18,8 @@ class Others {
  public:
   Others(const NodeConfig& config, const Record& record) : config_(config), record_(record) {}
 
-  // Whether this controller's files are newer than its record of that address.
-  using IsFormer = std::function<bool(Ipv4Address)>;
+  // Whether this controller's files are newer than its record of that controller at that address.
+  using IsFormer = std::function<bool(const std::string&, Ipv4Address)>;
 
   // Of those that answer. One that does not at a former address is sought at that in node.yaml.
   std::vector<Standing> standings(const IsFormer& is_former);

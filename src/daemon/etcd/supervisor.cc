@@ -104,8 +104,8 @@ void Supervisor::run() {
 // Fails if this controller's member may not run.
 Result<std::vector<Standing>> Supervisor::hear_others() {
   // New files revoke the machine that is on record. Old ones may name the machine that it has replaced.
-  std::vector<Standing> others = others_.standings([this](Ipv4Address recorded) {
-    return config_.credentials ? !trust_.admits(recorded) : is_sole_survivor_;
+  std::vector<Standing> others = others_.standings([this](const std::string& name, Ipv4Address recorded) {
+    return config_.credentials ? !trust_.admits(recorded, name) : is_sole_survivor_;
   });
   for (const Standing& other : others) {
     remember(record_, other);

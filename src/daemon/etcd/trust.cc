@@ -36,11 +36,12 @@ size_t Trust::revoked() const {
   return std::ranges::count_if(known_, [](const auto& entry) { return entry.second.standing.revoked(); });
 }
 
-bool Trust::admits(Ipv4Address address) const {
+bool Trust::admits(Ipv4Address address, std::optional<std::string_view> name) const {
   if (revoked() == 0) return true;
   const std::scoped_lock lock(mutex_);
   return std::ranges::any_of(known_, [&](const auto& entry) {
-    return entry.second.identity.address == address && !entry.second.standing.revoked();
+    const security::Identity& holder = entry.second.identity;
+    return holder.address == address && (!name || holder.name == *name) && !entry.second.standing.revoked();
   });
 }
 

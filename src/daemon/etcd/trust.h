@@ -25,8 +25,9 @@ class Trust {
   // How many of them are revoked.
   [[nodiscard]] size_t revoked() const;
 
-  // Whether the address has a certificate that is not revoked, or nobody's is. From any thread.
-  [[nodiscard]] bool admits(Ipv4Address address) const;
+  // Whether the address has a certificate that is not revoked, or nobody's is. With `name`, only that
+  // controller's counts. From any thread.
+  [[nodiscard]] bool admits(Ipv4Address address, std::optional<std::string_view> name = {}) const;
 
   // Brings the proxy's copy of the list up to date.
   Result<> save_list();
