@@ -18,4 +18,7 @@ the commands below, and is expected to fail without.
 **Cost.** None.
 
 **Until it is fixed.** Stop that controller, run this in its `data_dir`, mark it and start it:
-`mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd`.
+`mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd --initial-cluster-token "$(cat /proc/sys/kernel/random/uuid)"`.
+That makes a new cluster, and the token gives it an id that no other has. So empty the `data_dir` of every other controller, also of one that
+is switched off, before it starts again. With its old disk it does not join, and says "this disk is of another cluster". Empty it then:
+the new cluster is no mistake.

@@ -148,7 +148,8 @@ def test_the_disk_of_a_member_that_was_removed_can_be_the_sole_survivor(site, lo
     for controller in site[1:]:
         controller.swap_disk("empty")
     if log == "rebuilt":
-        subprocess.run("mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd",
+        subprocess.run("mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd"
+                       ' --initial-cluster-token "$(cat /proc/sys/kernel/random/uuid)"',
                        shell=True, cwd=removed.data, check=True)
 
     (removed.data / "sole-survivor").touch()
