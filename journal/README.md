@@ -383,13 +383,16 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B36 | [After a stall, the gate dropped the owner's ARP request along with a packet that it had reclaimed](bug-request-dropped-with-a-reclaimed-packet.md) | fixed |
 | B37 | [During a stall of the owner, a stream to a dead host cost other offices their first packets](bug-dead-host-takes-the-deferred-room.md) | fixed |
 | B38 | [A flood of long pings, or of UDP, at a circuit's address reset that circuit's sessions](bug-other-floods-use-up-control.md) | fixed |
-| B39 | [Packets that have waited for a neighbour's answer through a move or a promotion are lost if the next owner fails too](bug-crash-loses-waiting-packets.md) | open |
+| B39 | [Packets that wait for a neighbour's answer are lost if their owner fails with its standby, or just after a move or a promotion](bug-crash-loses-waiting-packets.md) | open |
 | B40 | [A flood of TCP at a closed port of a circuit's address reset that circuit's sessions](bug-tcp-flood-uses-up-control.md) | fixed |
 | B41 | [A packet to a new host could leave twice if the network between nodes reordered datagrams](bug-recalled-packet-leaves-twice.md) | fixed |
 | B42 | [A stranger's flood at the port of BGP or BFD reset that circuit's sessions](bug-syn-flood-at-bgp-port.md) | fixed |
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
 | B44 | [`perch show circuits` lacks the packets that a stand-in has handled](bug-stand-in-is-not-counted.md) | open |
 | B45 | [The announcements of a customer with many switches stalled its new gate, and reset other customers' sessions](bug-announcements-stall-the-gate.md) | fixed |
+| B46 | [At a promotion the policers charged again for the packets that had waited, and dropped live ones](bug-promotion-polices-twice.md) | fixed |
+| B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | open |
+| B48 | [After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB](bug-loop-until-a-late-end-of-rib.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |

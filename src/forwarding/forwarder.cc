@@ -15,6 +15,10 @@ constexpr Duration kSwitchCheckInterval = 100ms;
 
 constexpr Duration kBacklogDrainsWithin = 1s;  // or the gate drops it
 
+// No gate keeps more copies for a customer (io/granted_frames.cc).
+constexpr uint64_t kMostRepeatedBytes = 1 << 20;
+constexpr uint64_t kMostRepeatedFrames = 8192;
+
 constexpr size_t kBulkFrameBytes = 256;  // more than any ACK, keepalive or reset
 
 }  // namespace
@@ -64,6 +68,17 @@ void Forwarder::refill_policers(Duration time) {
     circuit.policer.paid_until -= time;
     circuit.control.frames.paid_until -= time;
   }
+}
+
+void Forwarder::expect_repeated_frames(Time now) {
+  expect_late_frames(now, kMaxWait);
+  const auto credit = [&](TokenBucket& bucket, Rate rate, uint64_t most) {
+    bucket.paid_until = now;
+    bucket.refund(rate, std::min(most, rate.per_s * (kMaxWait / 1s)));
+  };
+  credit(meters_.data, {data_pps_}, kMostRepeatedFrames);
+  for (const Interface& interface : interfaces_->all())
+    credit(meters_.circuits[interface.index].policer, interface.rate(), kMostRepeatedBytes);
 }
 
 void Forwarder::end_switch_check(Time now, const Interface& in) {

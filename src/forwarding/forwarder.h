@@ -51,6 +51,10 @@ class Forwarder {
   // Gives the policers what they would have gained in that time.
   void refill_policers(Duration time);
 
+  // At a promotion the gate sends again the packets that waited at the last owner, which has policed them.
+  // They bear no mark, so the policers of data are given the most that they can cost.
+  void expect_repeated_frames(Time now);
+
   // Before the links or the table change.
   void close_shortcuts() { ++generation_; }
 

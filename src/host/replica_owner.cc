@@ -51,6 +51,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
     const Duration held = std::min(now - term_assigned_at_, ownership::kLongestHandover);
     sandbox.end_hold(now, held, /*takes_over=*/true, outbox_.output());
   }
+  if (!serve.handed_over && serve.epoch == ownership::promoted(ownership::term_of(serve.epoch)))
+    sandbox.expect_repeated_frames(now);
   hold_ = {};
   if (serve.new_gate) announce(now);
   apply_config(now);

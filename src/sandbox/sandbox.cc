@@ -146,6 +146,10 @@ void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
     state_->journal_and_apply(now, input::EndHold{static_cast<uint32_t>(held / 1us)}, out);
 }
 
+void Sandbox::expect_repeated_frames(Time now) {
+  state_->forwarder.expect_repeated_frames(state_->clock(now));
+}
+
 void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
   if (state_->control.links().relies_on_gateway(gateway))
     state_->journal_and_apply(now, input::DoubtGateway{gateway}, out);

@@ -90,6 +90,9 @@ class Sandbox {
   void begin_hold(Time now, Duration longest);
   void end_hold(Time now, Duration held, bool takes_over, Output out);
 
+  // After a promotion; see forwarding::Forwarder.
+  void expect_repeated_frames(Time now);
+
   // The last input before a handover. It gives followers the packets that wait for a neighbour, and only the
   // copy that goes on with end_hold() sends them.
   void pass_on_waiting_packets(Time now, Format format = kFormats.newest);

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -309,6 +310,36 @@ TEST_P(Restart, DrawsNoPacketsFromTheBackboneThatItWouldSendBack) {
 
   sim.run_for(120s);
   EXPECT_TRUE(sim.reflector(1).has(kRemote));
+}
+
+TEST_P(Restart, DrawsNoPacketsFromALateReflectorThatItWouldSendBack) {
+  sim.start();
+  for (const size_t n : {0, 1}) sim.reflector(n).announce(kRemote, from_backbone());
+  sim.ce(0).announce(kRemote, via_ases({sim.ce(0).open.asn, 64998, 64999}));
+  sim.settle();
+  for (const size_t n : {0, 1}) sim.reflector(n).silent = true;
+  crash(1s);
+  sim.ce(0).announce(kRemote, via_ases({sim.ce(0).open.asn, 64998, 64999}));
+  for (FakeRouter& router : sim.routers) {
+    if (!router.silent) router.send_end_of_rib();
+  }
+  sim.run_for(10s);
+
+  sim.reflector(1).silent = false;  // and the other PE has lost the prefix
+  come_back(sim, sim.reflector(1));
+  sim.run_for(2s);
+  const auto sends_back = [&] {
+    return sim.reflector(1).has(kRemote) &&
+           sim.lookup("20.0.2.1").at(0).kind != routing::NextHop::Kind::neighbour;
+  };
+  const bool did_send_back = sends_back();
+  sim.reflector(1).send_end_of_rib();
+  sim.run_for(2s);
+  EXPECT_TRUE(sim.reflector(1).has(kRemote));
+  EXPECT_FALSE(sends_back());
+
+  const KnownBug bug("B48", GetParam());
+  EXPECT_FALSE(did_send_back);
 }
 
 TEST_P(Restart, CountsItsDeadlineFromTheFirstFault) {

@@ -240,6 +240,48 @@ TEST_F(GrantedPacket, IsNotSentAgainIfItLeftAfterAMove) {
   EXPECT_EQ(delivered, 1);
 }
 
+// The parameter is the limit, of which the packets use half.
+class PolicedPacket : public WaitingPacket {};
+
+TEST_P(PolicedPacket, IsNotPolicedAgainAtAPromotion) {
+  constexpr int kPackets = 100;
+  Json config = get(customer)["config"];
+  if (GetParam() == std::string_view("rate_kbps")) {
+    config["circuits"][0]["rate_kbps"] = 800;
+  } else {
+    config["limits"]["data_pps"] = 100;
+  }
+  outside.shard().stop_load(timeline.now());
+  apply(config);
+  timeline.run_for(3s);
+  const std::string shadow = holder_of("shadow").name();
+  const Machine& gate = holder_of("gate");
+  for (int i = 0; i < kPackets; ++i, timeline.run_for(20ms)) send_packet(gate, kSlowHost, 966);
+  holder_of("owner").power_off();
+  ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, kPackets);
+}
+
+INSTANTIATE_TEST_SUITE_P(By, PolicedPacket, testing::Values("rate_kbps", "data_pps"),
+                         [](const auto& test) { return test.param; });
+
+TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
+  const KnownBug bug("B39");
+  timeline.run_for(3s);
+  Machine& owner = holder_of("owner");
+  Machine& standby = holder_of("standby");
+  send_packet();
+  timeline.run_for(50ms);
+  owner.power_off();
+  standby.power_off();
+  timeline.run_for(2s);
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
 TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
   const KnownBug bug("B39");
   timeline.run_for(3s);

@@ -1,0 +1,57 @@
+// A gate copies each announcement for every switch of its circuit. That takes no virtual time, so the copies
+// are counted.
+
+#include "../known_bug.h"
+#include "seats_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+constexpr uint32_t kSwitches = 100;
+constexpr int kAddresses = 15;
+constexpr Ipv4Address kFirstSwitch{0xc6336401};
+
+// The parameter is the number of customers.
+class Announcements : public SeatsTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  Announcements() : SeatsTest({.name = "c", .count = GetParam()}, {.io_nodes = 2, .hosts = 4}) {}
+
+  Json config_with_many_switches(uint32_t index) const {
+    Json config = lab::customer_config(plan, outside.addresses(), index, 0, false);
+    Json circuit = {{"name", "wide"}, {"vni", 900'000 + index}};
+    for (uint32_t i = 0; i < kSwitches; ++i)
+      circuit["switches"].push_back(fmt::format("198.51.100.{}", i + 1));
+    for (int i = 0; i < kAddresses; ++i) circuit["addresses"].push_back(fmt::format("10.250.{}.1/24", i));
+    config["circuits"].push_back(circuit);
+    return config;
+  }
+};
+
+TEST_P(Announcements, OfAllCustomersCostANewGateNoMoreAtOnceThanOneCustomersMay) {
+  start_customers();
+  for (uint32_t index = 0; index < GetParam(); ++index) apply(config_with_many_switches(index));
+  timeline.run_for(5s);
+
+  std::map<int64_t, uint32_t> copies_by_period;
+  const Time start = timeline.now();
+  holder_of("standby").set_tap(
+      [&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+        if (socket == runtime::Socket::outside && sent &&
+            datagram.peer.address.value - kFirstSwitch.value < kSwitches)
+          ++copies_by_period[(timeline.now() - start) / 20ms];
+      });
+  holder_of("gate").power_off();
+  timeline.run_for(1s);
+  for (Machine* gate : site.io_nodes()) gate->set_tap({});
+
+  uint32_t most = 0;
+  for (const auto& [period, copies] : copies_by_period) most = std::max(most, copies);
+  ASSERT_GE(most, kSwitches);
+  const KnownBug bug("B47", GetParam() > 1);
+  EXPECT_LE(most, 3 * 2048u);
+}
+
+INSTANTIATE_TEST_SUITE_P(Customers, Announcements, testing::Values(1u, 24u));
+
+}  // namespace
+}  // namespace perch::sim
