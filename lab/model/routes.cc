@@ -32,6 +32,7 @@ void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
   static_cast<RouteState&>(change) = state;
   change.timed = timed;
   change.heard = false;
+  change.suspended_by = 0;
   change.sent = now;
   change.settled = now + kUnobserved;
 }
@@ -39,7 +40,7 @@ void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
 bool Routes::may_change(Time now, RouteIndex route) const {
   const RouteChange* change = last_change(route);
   // One reflector's copy of the last change may come after the other's copy of the next, and rightly undo it.
-  if (change != nullptr && now < change->lagged_at + kUnobserved) return false;
+  if (change != nullptr && (now < change->lagged_at + kUnobserved || change->is_suspended(now))) return false;
   return change == nullptr || (!change->under_way(now) && now > change->sent + kOvertaking + kForwardingLag);
 }
 
@@ -53,6 +54,20 @@ void Routes::note_unread(Time now, RouteIndex route) {
   RouteChange& change = changes_[route];
   if (!change.heard) change.settled = now + kUnobserved;
   if (now > change.sent + kForwardingLag) change.lagged_at = now;
+}
+
+void Routes::suspend(Time stuck_at, RouteIndex route, bool by_another_session) {
+  RouteChange& change = changes_[route];
+  change.suspended_by += by_another_session ? 1 : 0;
+  change.suspended_until = std::max(change.suspended_until, stuck_at + kUnobserved);
+}
+
+void Routes::note_read(Time now, RouteIndex route, Time sent) {
+  RouteChange& change = changes_[route];
+  if (change.sent != sent || change.suspended_by == 0) return;
+  if (!change.heard && change.is_suspended(now))
+    change.settled = std::max(change.settled, now + kForwardingLag);
+  --change.suspended_by;
 }
 
 Lookup Routes::look_up(Time now, const ShortPrefix& address) const {

@@ -25,17 +25,22 @@ struct RouteState {
 };
 
 struct RouteChange : RouteState {
-  bool timed = false;    // counts toward the route delay
-  bool toggled = false;  // it came or went; otherwise only its attributes changed
-  bool heard = false;    // by some peer, so the sandbox has it
-  uint16_t awaited = 0;  // peers that have yet to hear of it, or to get it across to the sandbox
+  bool timed = false;        // counts toward the route delay
+  bool toggled = false;      // it came or went; otherwise only its attributes changed
+  bool heard = false;        // by some peer, so the sandbox has it
+  uint16_t awaited = 0;      // peers that have yet to hear of it, or to get it across to the sandbox
+  uint8_t suspended_by = 0;  // sessions that are far behind, and have yet to read it
+  Time suspended_until = Time::min();
   Time sent{};
   Time settled{};                // from when packets must follow it, once nobody awaits it
   Time lagged_at = Time::min();  // when a session was last seen to be slow to read it
   Time went = kNever;            // when the route was last withdrawn, by this change or an earlier one
   Time came = kNever;            // when it last came back
 
-  [[nodiscard]] bool under_way(Time now) const { return awaited != 0 || now < settled; }
+  [[nodiscard]] bool under_way(Time now) const {
+    return awaited != 0 || now < settled || (!heard && is_suspended(now));
+  }
+  [[nodiscard]] bool is_suspended(Time now) const { return suspended_by != 0 && now < suspended_until; }
   [[nodiscard]] bool came_or_went(Time from, Time until) const;
   [[nodiscard]] bool was_withdrawn(Time at) const;
 };
@@ -65,6 +70,8 @@ class Routes {
   void await(RouteIndex route) { ++changes_[route].awaited; }
   void stop_awaiting(Time now, RouteIndex route, bool heard = false);
   void note_unread(Time now, RouteIndex route);  // the sandbox has been seen not to have read its change yet
+  void suspend(Time stuck_at, RouteIndex route, bool by_another_session);
+  void note_read(Time now, RouteIndex route, Time sent);  // by a session that had suspended it
 
   // One of this member's routers, or one of a namesake's in another site.
   [[nodiscard]] bool is_own(Origin origin) const { return !origin.is_backbone() && origin.member == member_; }

@@ -31,14 +31,24 @@ class UnreadChanges {
     const int64_t read = acknowledged - static_cast<int64_t>(unread) + kWindowRounding;
     const bool has_read_on = read > read_ + kWindowRounding || !is_behind_;
     if (has_read_on) std::tie(read_, read_at_) = std::pair(read, now);
-    changes_.erase(changes_.begin(), std::ranges::find_if(changes_, [read](const Change& change) {
-                     return change.end > read;
-                   }));
+    const auto first_unread =
+        std::ranges::find_if(changes_, [read](const Change& change) { return change.end > read; });
+    for (auto it = changes_.begin(); it != first_unread; ++it) {
+      if (it->is_suspended) routes.note_read(now, it->route, it->added);
+    }
+    changes_.erase(changes_.begin(), first_unread);
     is_behind_ = !changes_.empty();
     if (!is_behind_ || now < put_off_at_ + kPutOffGap || now > read_at_ + kStuckAfter) return std::nullopt;
     put_off_at_ = now;
-    for (const Change& change : changes_) {
-      if (now + kUnobserved <= change.added + kLongestExcuse) routes.note_unread(now, change.route);
+    // A sandbox that is far behind has not caught up merely because no acknowledgement has come since.
+    const bool is_far_behind = now > changes_.front().added + kUnobserved;
+    for (Change& change : changes_) {
+      const Time latest = change.added + kLongestExcuse - kUnobserved;
+      if (now > latest) continue;
+      routes.note_unread(now, change.route);
+      if (!is_far_behind) continue;
+      routes.suspend(std::min(read_at_ + kStuckAfter, latest), change.route,
+                     !std::exchange(change.is_suspended, true));
     }
     const RouteIndex oldest = changes_.front().route;
     return now > routes.last_change(oldest)->sent + kUnobserved ? std::optional(oldest) : std::nullopt;
@@ -55,6 +65,7 @@ class UnreadChanges {
     RouteIndex route = 0;
     Time added{};
     int64_t end = kUnwritten;  // in the stream
+    bool is_suspended = false;
   };
 
   std::vector<Change> changes_;

@@ -466,6 +466,25 @@ TEST(UnreadChanges, PutOffOnlyWhatAFreshAcknowledgementShowsUnread) {
   EXPECT_EQ(routes.last_change(1)->settled, start + 1s + kUnobserved);
 }
 
+TEST(UnreadChanges, OfASandboxThatIsFarBehindAreDueWhenSeenReadOrWhenItReadsNoMore) {
+  Rig rig("[{group: a, count: 1, routes: 200}]");
+  Routes routes(rig.plan().customer(0));
+  UnreadChanges unread;
+  const Time start = rig.now();
+  for (const RouteIndex route : {0, 1}) {
+    routes.change(start, route, routes.state_of(route).gone(), true);
+    unread.add(start, route);
+    unread.on_written(50, true);
+  }
+  unread.look(start + 3s, 0, 100, routes);
+  EXPECT_TRUE(routes.last_change(0)->under_way(start + 6s));
+  unread.on_written(19, false);
+  unread.look(start + 7s, 0, 69, routes);
+  EXPECT_FALSE(routes.last_change(0)->under_way(start + 7100ms));
+  EXPECT_TRUE(routes.last_change(1)->under_way(start + 17s));
+  EXPECT_FALSE(routes.last_change(1)->under_way(start + 18s));
+}
+
 TEST(UnreadChanges, AreDueAfter120SecondsThoughTheSandboxReadsOn) {
   Rig rig("[{group: a, count: 1, routes: 200}]");
   Routes routes(rig.plan().customer(0));
