@@ -523,3 +523,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |
 | Z58 | [Just after an election, `perch replace-controller` took a running controller for down](bug-running-controller-replaced-after-election.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
+| Z60 | [A drain that leaves hosts on only one machine is called safe](bug-drain-puts-both-copies-on-one-machine.md) | open |

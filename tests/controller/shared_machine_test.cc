@@ -1,5 +1,6 @@
 // Several hosts on one machine. No racks were given.
 
+#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -46,6 +47,19 @@ TEST_F(TwoMachines, KeepOwnerAndShadowApartThroughDrainsAndMoves) {
   }
   EXPECT_EQ(get("/v1/status")["verdict"], "healthy");
   EXPECT_FALSE(get("/v1/status").contains("lacks"));
+}
+
+TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
+  const KnownBug bug("Z60");
+  const Names second{"host-2", "host-3"};
+  post("drain", second);
+  ASSERT_TRUE(drain_becomes("blocked", second));
+  call("POST", "/v1/drain", {{"nodes", second}, {"unprotected", true}});
+  ASSERT_TRUE(drain_becomes("done", second));
+  EXPECT_EQ(served(), 12);
+  EXPECT_EQ(get("/v1/status")["customers"]["protected"], 0);
+  post("undrain", second);
+  expect_all_apart();
 }
 
 TEST_F(TwoMachines, CanSpareOneButAreNotCalledProtectedMeanwhile) {
