@@ -12,4 +12,4 @@ Bug A64. Fixed.
 
 **Test.** `tests/controller/shared_targets_test.cc`: `ExchangedTargets.StayHeldThoughAFirewallRejectsTheHosts`. The new start of the 120 s has no test of its own.
 
-**Cost.** If a held-back customer's host has crashed, its targets stay held until 120 s after that host is restarted or fenced.
+**Cost.** If a held-back customer's host has crashed, its targets stay held until 120 s after that host is restarted or fenced. The status does not advise that fence.
