@@ -1,6 +1,6 @@
 # After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB
 
-Bug B48. Open.
+Bug B48. Fixed.
 
 **Found by** a developer.
 
@@ -10,9 +10,10 @@ A reflector that came back was offered the router's path, while packets still fo
 **Cause.** [B35's fix](bug-withheld-path-hides-a-fresh-one.md) offers the best fresh path in the place of a withheld one, but forwarding follows the withheld path until it is flushed.
 A reflector that returns after the sandbox has stopped waiting is sent routes before its own End-of-RIB.
 
-**Tried.** No code; two designs were weighed. To offer nothing while the withheld path leads to a PE brings B35 back for such prefixes, and they would have no route where they now loop: the packets are lost either way.
-To forward by the fresh path would deliver them, but gives up the copy's forwarding, which graceful restart asks us to keep (RFC 4724, 4.2), also where the other PE still has the better path.
+**Fix.** A packet from the backbone that a withheld path would send back there follows the path that is offered in its place (`choose_offered_exit`). It is that offer which drew it.
+Packets from the customer's circuits still follow the copy, as graceful restart asks (RFC 4724, 4.2), and are delivered when the other PE returns them. To offer nothing instead would have brought B35 back.
 
-**Test.** Expected to fail: `tests/bgp/restart_test.cc`: `DrawsNoPacketsFromALateReflectorThatItWouldSendBack`, with a copy.
+**Test.** `tests/forwarding/express_test.cc`: `APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne`.
+`tests/bgp/restart_test.cc`: `DrawsNoPacketsFromALateReflectorThatItWouldSendBack` now asks for the route of a packet from the backbone. The loop was never shown on processes, and nor is its end.
 
-**Until it is fixed.** It takes the loss of both hosts while every reflector is away, and ends at a reflector's End-of-RIB. Only a prefix that another PE has lost meanwhile is affected. Keep one reflector up.
+**Cost.** A packet that comes from the backbone and leaves to it takes a second lookup. While the best path is withheld, such packets use one next hop, not several.

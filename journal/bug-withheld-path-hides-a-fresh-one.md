@@ -13,4 +13,4 @@ Bug B35. Fixed.
 **Test.** `tests/bgp/restart_test.cc`: `AnnouncesASecondRoutersPathThoughItsCopyHasABetterOne`, `DrawsNoPacketsFromTheBackboneThatItWouldSendBack`.
 
 **Cost.** Such a prefix's choice is made anew each time that it is offered. If the absent router is really dead, packets still go to it until its routes are flushed, as they did before H20.
-If the withheld path leads to a PE that has lost the prefix, and every reflector stays away at first, packets loop between the two PEs and expire, where they would have had no route. That lasts from a reflector's return until its End-of-RIB ([B48](bug-loop-until-a-late-end-of-rib.md)).
+If the withheld path leads to a PE that has lost the prefix, and every reflector stays away at first, packets looped between the two PEs until a reflector's End-of-RIB. That has since been fixed ([B48](bug-loop-until-a-late-end-of-rib.md)).

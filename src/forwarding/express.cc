@@ -132,7 +132,10 @@ inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
     const Interfaces& interfaces = *forwarder.interfaces_;
     const Neighbours& neighbours = forwarder.links_.neighbours();
     if (choose_exit(interfaces, neighbours, route.next_hops, route.destination, shortcut.hash,
-                    shortcut.exit)) {
+                    shortcut.exit) ||
+        (shortcut.exit.turns_back(*shortcut.in) &&
+         choose_offered_exit(interfaces, neighbours, forwarder.table_, route.destination, shortcut.hash,
+                             shortcut.exit))) {
       shortcut.forwarder = nullptr;
     } else {
       forwarder.prefetch(*shortcut.exit.interface);

@@ -53,7 +53,11 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
   enter(Stage::route);
   Exit exit;
-  const Outcome no_way = route(packet, exit);
+  Outcome no_way = route(packet, exit);
+  if (!no_way && exit.turns_back(*in_)) [[unlikely]] {
+    no_way = choose_offered_exit(interfaces_, forwarder_.links_.neighbours(), forwarder_.table_,
+                                 packet.destination, flow_hash(packet, interfaces_.flow_salt()), exit);
+  }
   if (trace_ != nullptr) [[unlikely]]
     trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;

@@ -344,6 +344,15 @@ std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
   return state_->paths.hops(Entry(state_->entries.longest_match(destination, Entry::kForwards)).hops());
 }
 
+std::span<const NextHop> Table::lookup_substitute(const IpAddress& destination) const {
+  const Paths& paths = state_->paths;
+  const Entry entry(state_->entries.longest_match(destination, Entry::kForwards));
+  if (!entry.is_list()) return {};
+  const PathId offer = paths.offer_of(entry);
+  if (offer == kNoPath || offer == paths[entry.list()].best) return {};
+  return paths.hops(paths[offer].hops());
+}
+
 void Table::lookup(std::span<Lookup> lookups) {
   std::array<PrefixMap::Query, kMostLookups> queries;
   PERCH_CHECK(lookups.size() <= queries.size());

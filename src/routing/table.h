@@ -134,8 +134,11 @@ class Table {
   // The equal-cost next hops of the longest match; none if there is no route. Valid until the next change.
   [[nodiscard]] std::span<const NextHop> lookup(const IpAddress& destination) const;
 
-  // The same for up to kMostLookups at once. A lookup in a large table waits for memory several times, and
-  // this way the waits overlap.
+  // The same by the path that peers are offered, if that is another than the best; otherwise none.
+  [[nodiscard]] std::span<const NextHop> lookup_substitute(const IpAddress& destination) const;
+
+  // As lookup(), for up to kMostLookups at once. A lookup in a large table waits for memory several times,
+  // and this way the waits overlap.
   static void lookup(std::span<Lookup> lookups);
 
   // In order, IPv4 first. Prefix{} is the start.

@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -329,16 +328,16 @@ TEST_P(Restart, DrawsNoPacketsFromALateReflectorThatItWouldSendBack) {
   come_back(sim, sim.reflector(1));
   sim.run_for(2s);
   const auto sends_back = [&] {
-    return sim.reflector(1).has(kRemote) &&
-           sim.lookup("20.0.2.1").at(0).kind != routing::NextHop::Kind::neighbour;
+    // As the forwarder routes a packet from the backbone.
+    const auto substitute = sim.table().lookup_substitute(ip("20.0.2.1"));
+    const routing::NextHop next = substitute.empty() ? sim.lookup("20.0.2.1").at(0) : substitute.front();
+    return sim.reflector(1).has(kRemote) && next.kind != routing::NextHop::Kind::neighbour;
   };
   const bool did_send_back = sends_back();
   sim.reflector(1).send_end_of_rib();
   sim.run_for(2s);
   EXPECT_TRUE(sim.reflector(1).has(kRemote));
   EXPECT_FALSE(sends_back());
-
-  const KnownBug bug("B48", GetParam());
   EXPECT_FALSE(did_send_back);
 }
 

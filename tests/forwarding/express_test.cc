@@ -62,6 +62,32 @@ TEST(Express, TakesOrdinaryPackets) {
   EXPECT_EQ(edge.shortcuts_taken, ordinary_frames().size());
 }
 
+TEST(Express, APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne) {
+  Edge edge;
+  const Buffer packet = udp({"10.1.0.1", "10.9.0.1"});
+  const Buffer tunnelled = labelled("203.0.113.9", "100.64.0.10", 100, packet);
+  const auto router =
+      edge.table.add_peer(ip("198.51.100.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
+  const auto announce_worse_path = [&] {
+    routing::Attributes worse;
+    worse.origin = routing::Origin::incomplete;
+    const Prefix route = prefix("10.9.0.0/16");
+    edge.table.announce(router, {.next_hop = {routing::NextHop::Kind::neighbour, ip("198.51.100.2"), kEast}},
+                        worse, {&route, 1});
+  };
+  announce_worse_path();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kCore);
+
+  edge.table.mark_stale(router, Family::ipv4);
+  edge.table.withhold_received();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kCore);
+
+  announce_worse_path();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kEast);
+  EXPECT_EQ(edge.send(kWest, packet).at(0).port.vni, kCore);
+  EXPECT_EQ(edge.shortcuts_taken, 4u);
+}
+
 TEST(Express, AgreesWithThePassageOnDamagedAndFilteredPackets) {
   constexpr size_t kFrames = 20'000;
   const std::vector<Sent> frames = ordinary_frames();
