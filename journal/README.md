@@ -391,7 +391,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B44 | [`perch show circuits` lacks the packets that a stand-in has handled](bug-stand-in-is-not-counted.md) | open |
 | B45 | [The announcements of a customer with many switches stalled its new gate, and reset other customers' sessions](bug-announcements-stall-the-gate.md) | fixed |
 | B46 | [At a promotion the policers charged again for the packets that had waited, and dropped live ones](bug-promotion-polices-twice.md) | fixed |
-| B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | open |
+| B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | fixed |
 | B48 | [After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB](bug-loop-until-a-late-end-of-rib.md) | fixed |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |

@@ -15,4 +15,4 @@ A scan of a circuit with 256 switches caused false failovers too.
 
 **Cost.** After a failover, the last switch of such a customer hears of the new gate 10 ms later for each 1,000 switches on its circuits, counted once for each circuit. An earlier build that replays its announcements diverges, and copies afresh.
 A circuit of 256 switches resolves an eighth as many new neighbours a second. Nothing changes for a customer with up to 2,048 copies and 32 switches on a circuit.
-The slices are for each customer, so many together still stall a gate ([B47](bug-many-announcements-stall-the-gate.md)).
+The slices are for each customer, so many together still stalled a gate, until that got a pace of its own ([B47](bug-many-announcements-stall-the-gate.md)).

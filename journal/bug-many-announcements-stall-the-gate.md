@@ -1,6 +1,6 @@
 # The announcements of many customers with many switches stall their new gate, and reset other customers' sessions
 
-Bug B47. Open.
+Bug B47. Fixed.
 
 **Found by** a tester.
 
@@ -9,10 +9,11 @@ and a bystander with BFD at 3 x 100 ms lost its sessions in 2 runs of 2. One dra
 
 **Cause.** [B45's fix](bug-announcements-stall-the-gate.md) paces each customer by itself, and lets it send 2,048 copies at once. A failover starts all of a gate's customers together, and the gate makes every copy in the step that reads the frame.
 
-**Tried.** No code; two designs were weighed. Smaller slices only move the limit, as a sandbox does not know how many others change their gate with it, and they prolong every failover of a customer with many switches.
-The right place is a queue at the gate, of which each step sends a bounded part. But a frame would then leave some time after the gate had checked its right to send it, and an announcement from a former gate draws the switches back to it.
-So each copy must be checked again, and a handover must wait for the queue or drop it. That was too large a change to the path of every failover to make without time to test it.
+**Fix.** A gate makes the copies of broadcasts for circuits of over 4 switches at 200,000 a second, and about 1,000 at once (`io/broadcasts.h`). The rest wait, the customers take turns, and the repeat of a frame that still waits takes no second place.
+When its turn comes a frame is fenced again, by its sender, its epoch, its bundle's expiry and the circuit as it then is. So a gate that has left drops what it holds, and no handover waits.
 
-**Test.** Expected to fail: `tests/sim/announcements_test.cc`, with 24 customers. Copying takes no virtual time, so it counts the copies: 36,000 in 20 ms. One customer is the control.
+**Test.** `tests/sim/announcements_test.cc`, with 24 customers. Copying takes no virtual time, so it counts the copies, which were 36,000 in 20 ms. It also checks that every switch hears every address, and that a paused gate sends none that has expired.
+In one run of the tester's case no session was reset, the drain caused no failover, and the bystanders' longest gap was 66 ms.
 
-**Until it is fixed.** Count addresses times switches over the circuits of all of a gate's customers. Trouble was seen at 32,000 for a gate and not at 16,000. Above that, add I/O nodes, or list fewer switches.
+**Cost.** After a failover, the last switch hears of the new gate 5 ms later for each 1,000 copies of all the customers that moved. A request for a neighbour on such a circuit waits behind its own customer's announcements.
+What has waited for 750 ms since its last repeat is dropped as `expired`, which takes some 150,000 copies. If the owner changes meanwhile, only the later repeats are sent.

@@ -333,6 +333,7 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
 }
 
 Time IoNode::work(Time now, bool liveness_changed) {
+  const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
   const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
   if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
@@ -345,7 +346,8 @@ Time IoNode::work(Time now, bool liveness_changed) {
   }
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at});
+  return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at,
+                   broadcast_at});
 }
 
 // Only a customer whose path is impaired has something to do at once. The others see a change when they are

@@ -31,6 +31,14 @@ const Circuit* removed_way(const Outbound::Leaver& leaver) {
   return nullptr;
 }
 
+bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
+  if (leaver.record.header.port.via != Ipv4Address{} || leaver.circuit == nullptr ||
+      leaver.circuit->switches.size() <= Broadcasts::kFewSwitches)
+    return false;
+  const auto ethernet = wire::parse_ethernet(frame);
+  return ethernet && ethernet->destination.is_multicast();
+}
+
 }  // namespace
 
 Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
@@ -84,6 +92,35 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     send(now, {record, &customer, removed}, frame);
     if (leaver.circuit == nullptr) return;  // or else its router may be behind another switch by now
   }
+  if (!wire::is_segment(header.kind) && is_wide_broadcast(leaver, frame)) [[unlikely]]
+    return broadcast(now, leaver, frame, {sender, header.epoch, bundle.expires_at});
+  send(now, leaver, frame);
+}
+
+[[gnu::noinline]] void Outbound::broadcast(Time now, const Leaver& leaver, Bytes frame,
+                                           const Broadcasts::Permit& permit) {
+  if (!broadcasts_.may_pass(now))
+    return broadcasts_.add({leaver.customer, leaver.circuit->vni, copy_of(frame), permit});
+  broadcasts_.charge(now, leaver.circuit->switches.size());
+  send(now, leaver, frame);
+}
+
+Time Outbound::poll(Time now) {
+  while (const auto waiting = broadcasts_.take_due(now)) let_out(now, *waiting);
+  return broadcasts_.next_deadline();
+}
+
+// It is fenced as if it had only just come, for an announcement from a former gate would draw the switches
+// back.
+void Outbound::let_out(Time now, const Broadcasts::Waiting& waiting) {
+  const auto& [customer, vni, frame, permit] = waiting;
+  if (customer->state == Customer::State::dropped || !customer->gate.lets_out(permit.sender, permit.epoch))
+    return drop(Drop::stale_epoch);
+  if (now > permit.expires_at) return drop(Drop::expired);
+  Leaver leaver{.customer = customer, .circuit = customer->attachment.find_circuit(vni)};
+  leaver.record.header.port = {vni};
+  if (leaver.circuit != nullptr) broadcasts_.charge(now, leaver.circuit->switches.size());
+  egress_.note_check(now);
   send(now, leaver, frame);
 }
 

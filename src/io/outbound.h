@@ -5,6 +5,7 @@
 //
 // Records go in groups, so that they wait for memory together.
 
+#include "io/broadcasts.h"
 #include "io/dispatcher.h"
 #include "io/egress.h"
 
@@ -26,16 +27,22 @@ class Outbound {
 
   void let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group);
 
+  // Lets out the broadcasts whose turn has come. Returns when to call it again.
+  Time poll(Time now);
+
   void flush() { egress_.flush(); }
 
  private:
   void let_out(Time now, const node::Bundle& bundle, const Leaver& leaver);
+  void broadcast(Time now, const Leaver& leaver, Bytes frame, const Broadcasts::Permit& permit);
+  void let_out(Time now, const Broadcasts::Waiting& waiting);
   void splice(Time now, node::Link& host, const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
   void drop(Drop reason) { drops_.count(reason); }
 
   Egress egress_;
+  Broadcasts broadcasts_;
   const wire::SwitchMtus& mtus_;
   Dispatcher& dispatcher_;
   Drops& drops_;

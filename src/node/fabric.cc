@@ -114,7 +114,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;
-  return Bundle{&link, expired, in.rest(), role == security::NodeRole::host};
+  return Bundle{&link, expired, in.rest(), role == security::NodeRole::host,
+                header->echo + ownership::kExpiry};
 }
 
 void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {

@@ -34,6 +34,7 @@ struct Bundle {
   bool expired = false;
   Bytes records;
   bool from_host = false;  // by its certificate; so it may not say what only a gate may
+  Time expires_at{};
 };
 
 struct NoticeReader {

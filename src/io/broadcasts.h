@@ -1,0 +1,58 @@
+#pragma once
+
+// A broadcast is copied for each switch of its circuit, so a few bundles can hold more work than a gate may
+// do between two heartbeats. The copies for wide circuits therefore have one pace for the whole gate. What
+// exceeds it waits here, and the customers take turns.
+
+#include <deque>
+#include <map>
+
+#include "base/token_bucket.h"
+#include "wire/frame.h"
+
+namespace perch::io {
+
+struct Customer;
+
+class Broadcasts {
+ public:
+  // On a circuit with no more switches, the copies cost about what reading the frame did.
+  static constexpr size_t kFewSwitches = 4;
+
+  // What the gate checks again when the frame's turn has come.
+  struct Permit {
+    Incarnation sender{};
+    Epoch epoch{};
+    Time expires_at{};
+  };
+  struct Waiting {
+    Customer* customer = nullptr;
+    Vni circuit{};
+    Buffer frame;
+    Permit permit;
+  };
+
+  [[nodiscard]] bool may_pass(Time now) const { return turns_.empty() && pace_.is_ready(now, kPace); }
+  void charge(Time now, size_t copies) { pace_.charge(now, kPace, copies); }
+
+  // The repeat of a frame that still waits only renews its permit.
+  void add(Waiting broadcast);
+  std::optional<Waiting> take_due(Time now);
+  [[nodiscard]] Time next_deadline() const { return turns_.empty() ? kNever : pace_.ready_at(kPace); }
+
+ private:
+  // A copy takes 2 to 3 µs, so the burst is a step of 3 ms.
+  static constexpr Rate kPace{200'000, 5ms};
+
+  struct Queue {
+    using Permits = std::map<std::pair<Vni, Buffer>, Permit>;
+    Permits permits;
+    std::deque<Permits::iterator> order;
+  };
+
+  TokenBucket pace_;
+  std::map<Customer*, Queue> queues_;
+  std::deque<Customer*> turns_;
+};
+
+}  // namespace perch::io
