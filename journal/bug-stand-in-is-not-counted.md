@@ -8,10 +8,13 @@ Bug B44. Open.
 
 **Cause.** A stand-in counts in the shadow's meters, and the owner's next batch of counters overwrites those.
 
-**Tried.** Nothing was built. Only the owner answers `show`, and no message takes counts from a shadow to its owner. A host of an earlier build could not read a new one, so it needs a new format, and it was found too late for that.
+**Tried.** A fix was built, and undone. The stand-in sent its owner what it had counted, by circuit, in a new message, every 100 ms and before it replayed a batch; the owner added that to its meters.
+The test then counted 29 of 25 packets. The gate sends the stand-in the packets that the owner has left unanswered, and the owner counts those too when it wakes, not knowing that its answers are void.
+So one wrong answer became another, for the price of a message that earlier builds cannot read. Neither host can tell which packets both have seen. An exact count needs the gate to mark what it sends again,
+or to do the counting, and either changes the path of every packet. That was not built.
 
 **Test.** Expected to fail: `tests/sim/waiting_packet_move_test.cc`: `StandIn.HasItsPacketsCounted`.
 
 **Cost.** None.
 
-**Until it is fixed.** For exact totals use the metrics `perch_packets_forwarded_total` and `perch_packets_dropped_total`.
+**Until it is fixed.** The metrics `perch_packets_forwarded_total` and `perch_packets_dropped_total` lack no packet. Summed over the hosts, they count twice those of a stall's first 30 ms.
