@@ -14,5 +14,5 @@ and now lacks one of its hosts, and sees it through again. `--unprotected` is ex
 
 **Test.** `tests/controller/faults_in_a_drain_test.cc`: `TheLossOfAHostThatTookACopyBlocksItUntilThereIsAnother`.
 
-**Cost.** A drain that was done can be blocked again. The stored record is unchanged, so of the customers that were through
-before its election, a leader takes back those that had a standby.
+**Cost.** A drain that was done can be blocked again. What a new leader knows of this was
+[mended later](bug-drain-forgets-shadows-at-an-election.md).

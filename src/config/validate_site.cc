@@ -30,6 +30,7 @@ void check_core(Checker& check, const Core& core) {
   check.network("sandbox_addresses", core.sandbox_addresses);
   check.require(core.subnet.contains(core.sandbox_addresses), "sandbox_addresses",
                 "{} is not inside the subnet {}", core.sandbox_addresses, core.subnet);
+  check.unicast("sandbox_addresses", core.sandbox_addresses.address);
   check_core_routers(check, "gateways", core.gateways, kMaxGateways, core);
   check.range("mtu", core.mtu, 1400, 9100);
 }

@@ -160,6 +160,22 @@ TEST(Document, NamesTheLineAndKeyOfEachMistake) {
   }
 }
 
+TEST(Document, RefusesAPoolWhoseAddressesNoSandboxMayHave) {
+  const auto with_pool = [](std::string_view network) {
+    return parse_document(fmt::format(
+        "site: {{name: ams, asn: 64500, core: {{vni: 100, switches: [192.0.2.20], subnet: {0}.0.0/16, "
+        "sandbox_addresses: {0}.0.0/17}}}}",
+        network));
+  };
+  for (const char* network : {"1.0", "100.64", "223.255"}) EXPECT_TRUE(with_pool(network)) << network;
+  for (const char* network : {"0.0", "0.1", "224.0", "240.0"}) {
+    const auto document = with_pool(network);
+    ASSERT_FALSE(document) << network;
+    EXPECT_EQ(document.error().path, "site.core.sandbox_addresses");
+    EXPECT_THAT(document.error().message, HasSubstr("not a unicast address"));
+  }
+}
+
 TEST(Document, RefusesWhatWouldExhaustTheReader) {
   std::string laughs = "a0: &a0 [x, x]\n";
   for (int i = 1; i < 80; ++i) laughs += fmt::format("a{0}: &a{0} [*a{1}, *a{1}]\n", i, i - 1);

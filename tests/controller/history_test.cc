@@ -114,6 +114,18 @@ TEST(History, AnEditOfWhatHasChangedSinceItWasReadConflicts) {
   EXPECT_THAT(apply(site, "", acme(4), 5).message(), HasSubstr("acme was deleted in revision 6"));
 }
 
+TEST(History, AFileFromBeforeTheSiteWasDeletedDoesNotBringItBack) {
+  TestSite site;
+  const Json stale = site.get("/v1/config");
+  ASSERT_EQ(site.call("DELETE", "/v1/site").status, 200);
+  site.replace_leader();
+  const Answer answer = site.call("POST", "/v1/apply", stale);
+  ASSERT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.message(), HasSubstr("site was deleted in revision 2"));
+  EXPECT_EQ(latest(site), 2);
+  EXPECT_EQ(site.call("POST", "/v1/apply?force=true", stale).status, 200);
+}
+
 TEST(History, ADeletionThatHasLeftTheHistoryStillConflictsButANewCustomerDoesNot) {
   TestSite site;
   const Json read = site.apply({acme(2)}).body["revision"];

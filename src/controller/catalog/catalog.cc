@@ -273,6 +273,9 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
   if (plan.changes_site && cell_.site && is_later(cell_.site_revision)) {
     return overtaken("the site was changed", cell_.site_revision);
   }
+  if (plan.changes_site && !cell_.site && cell_.site_revision > base) {
+    return overtaken("the site was deleted", cell_.site_revision);
+  }
   const std::map<std::string, Revision> deleted = history_.deleted_after(base);
   for (const Change& change : plan.changes) {
     const std::string& name = change.record->config.name;

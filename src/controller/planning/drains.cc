@@ -124,7 +124,7 @@ Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell)
   for (const auto& [node, record] : stored.drains) {
     Drain& drain = drains_[node] = {record.had_shadow, SessionWatch(record.sessions),
                                     record.had_shadow.size(), record.had_standby};
-    drain.had_shadow = record.had_standby;  // all that is stored of those that are through
+    drain.had_shadow = record.had_standby;  // of those that are through; see record_of()
     for (const auto& [id, had_shadow] : record.had_shadow)
       had_shadow ? void(drain.had_shadow.insert(id)) : void(drain.had_shadow.erase(id));
   }
@@ -265,8 +265,7 @@ void Drains::tick() {
     // Not for each customer that is through: a new leader sees that for itself.
     if (drain.total != total_before || drain.sessions.before().size() != watched_before ||
         (had_customers && drain.customers.empty()))
-      cell_.ledger.put(keys::drain(node.name()),
-                       DrainRecord{drain.customers, drain.sessions.before(), drain.had_standby});
+      cell_.ledger.put(keys::drain(node.name()), record_of(drain, node));
     const bool done = emptied && !drain.sessions.is_waiting(cell_);
     if (done && !drain.announced)
       cell_.log({.kind = "drained", .message = node.name() + describe(drain.sessions.losses(cell_))});
@@ -275,6 +274,18 @@ void Drains::tick() {
   if (std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) {
     for (auto& [name, node] : cell_.fleet.nodes()) node.favoured = false;
   }
+}
+
+// A customer that is through is taken back for want of a standby by an I/O node's drain, and for want of a
+// shadow by a host's.
+DrainRecord Drains::record_of(const Drain& drain, const Node& node) {
+  DrainRecord record{drain.customers, drain.sessions.before(), drain.had_standby};
+  if (node.record.role != Role::host) return record;
+  std::erase_if(record.had_standby, [&](CustomerId id) { return !drain.customers.contains(id); });
+  for (const CustomerId id : drain.had_shadow) {
+    if (!drain.customers.contains(id)) record.had_standby.insert(id);
+  }
+  return record;
 }
 
 void Drains::note_waits(Drain& drain, const Node& node) {

@@ -53,6 +53,7 @@ class Drains {
     std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
   };
 
+  [[nodiscard]] static DrainRecord record_of(const Drain& drain, const Node& node);
   void on_marked(const Node& node);
   void recall_bereft_of_shadow(Drain& drain, const Node& node);
   void note_waits(Drain& drain, const Node& node);

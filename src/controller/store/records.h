@@ -104,7 +104,7 @@ struct SessionCounts {
 struct DrainRecord {
   std::map<CustomerId, bool> had_shadow;  // of those that are still to be seen through
   std::map<CustomerId, SessionCounts> sessions;
-  std::set<CustomerId> had_standby;  // one that was ready
+  std::set<CustomerId> had_standby;  // one that was ready; of those that are through a host's drain, a shadow
 };
 
 // What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.
