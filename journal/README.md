@@ -177,7 +177,6 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A70 | [A sole survivor's disk was of no use at another address](bug-survivor-in-another-machine.md) | fixed |
 | A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
-| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |
@@ -361,6 +360,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
 | A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
 | A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
+| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |
@@ -393,6 +393,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B46 | [At a promotion the policers charged again for the packets that had waited, and dropped live ones](bug-promotion-polices-twice.md) | fixed |
 | B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | fixed |
 | B48 | [After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB](bug-loop-until-a-late-end-of-rib.md) | fixed |
+| B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
@@ -524,7 +525,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |
 | Z58 | [Just after an election, `perch replace-controller` took a running controller for down](bug-running-controller-replaced-after-election.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
-| Z60 | [A drain that leaves hosts on only one machine is called safe](bug-drain-puts-both-copies-on-one-machine.md) | open |
+| Z60 | [A drain that leaves hosts on only one machine is called safe](bug-drain-puts-both-copies-on-one-machine.md) | fixed |
+| Z61 | [Held-back customers that were down waited for a fence that the status did not advise](bug-hold-waits-for-an-unadvised-fence.md) | fixed |
+| Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | open |
 | Z70 | [After an election in a site with no standbys, a drain was called safe although its successor was dead](bug-drain-forgets-shadows-at-an-election.md) | fixed |
 | Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |

@@ -10,6 +10,6 @@ Bug A64. Fixed.
 
 **Fix.** A host counts as down only if it is fenced, or another process has been heard at its address. The 120 s start again whenever a held-back customer may still have the targets.
 
-**Test.** `tests/controller/shared_targets_test.cc`: `ExchangedTargets.StayHeldThoughAFirewallRejectsTheHosts`. The new start of the 120 s has no test of its own.
+**Test.** `tests/controller/shared_targets_test.cc`: `ExchangedTargets.StayHeldThoughAFirewallRejectsTheHosts`, and for the new start of the 120 s `AreHeldForTheWholeTimeAgainIfTheirHostsMayHaveRunThem`.
 
-**Cost.** If a held-back customer's host has crashed, its targets stay held until 120 s after that host is restarted or fenced. The status does not advise that fence.
+**Cost.** If a held-back customer's host has crashed, its targets stay held until 120 s after that host is restarted or fenced. The status advises that fence ([Z61](bug-hold-waits-for-an-unadvised-fence.md)).

@@ -15,7 +15,8 @@ that rule, so it made what the repair undid; and where no other machine could ta
 and no reason for a repair. Such a shadow moves only to where the risk is less. Until then the customer is not `protected`, and the
 status has a `shared_rack` problem. When a host comes back from a reboot, the leader forgets the old hash of those that are still off.
 
-**Test.** `UnequalMachines.*` and `TwoMachines.CanSpareOneButAreNotCalledProtectedMeanwhile` in `tests/controller/shared_machine_test.cc`.
+**Test.** `UnequalMachines.*` and `TwoMachines.CanSpareOneForAPatchButAreNotCalledProtectedMeanwhile` in `tests/controller/shared_machine_test.cc`.
 
 **Cost.** As with racks: a drain or a named move may put both copies on one machine, and a patch does not wait for them to part.
+A drain by hand is then not called done ([Z60](bug-drain-puts-both-copies-on-one-machine.md)).
 A refill, a move for load and one that only makes room are not made if they would bring the copies together.

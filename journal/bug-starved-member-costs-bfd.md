@@ -14,4 +14,4 @@ its BFD packets flow. Customers without BFD wait as before, and the leader is to
 
 **Test.** `tests/sim/starved_member_test.cc`: `CostsNoBfdSessionIfItIsTheOnlyOne`, `CostsNoBfdSessionIfItRunsOnlyNowAndThen`, `CostsNoBfdSessionThoughAMemberThatCannotReplaceItHasStalled`; the controls `IsNotReplaced` and `IsWaitedFor`.
 
-**Cost.** A customer with BFD may be failed over or promoted for a stall, which costs a new term or a copy.
+**Cost.** A customer with BFD may be failed over or promoted for a stall, which costs a new term or a copy ([Z62](bug-lone-starved-node-is-replaced.md)).

@@ -12,4 +12,4 @@ Bug B42. Fixed.
 
 **Test.** `tests/node/ping_flood_test.cc`: `PassesACircuitsControlFramesThroughAStrangersFloodAtTheirPorts`; `tests/forwarding/packets_test.cc`: `AStrangersSynsLeaveRoomForTheCustomersRoutersUnderALowLimit`.
 
-**Cost.** A gate keeps each customer's neighbours' addresses. A flood that has a neighbour's address for its source, or is of unicast ARP or ND, is still that circuit's control traffic, and can cost it its own sessions.
+**Cost.** A gate keeps each customer's neighbours' addresses. A flood that has a neighbour's address for its source, or is of unicast ARP or ND, is still that circuit's control traffic, and can cost it its own sessions ([B60](bug-flood-from-a-neighbours-address.md)).

@@ -1,6 +1,5 @@
 // Several hosts on one machine. No racks were given.
 
-#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -50,7 +49,6 @@ TEST_F(TwoMachines, KeepOwnerAndShadowApartThroughDrainsAndMoves) {
 }
 
 TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
-  const KnownBug bug("Z60");
   const Names second{"host-2", "host-3"};
   post("drain", second);
   ASSERT_TRUE(drain_becomes("blocked", second));
@@ -62,9 +60,45 @@ TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
   expect_all_apart();
 }
 
-TEST_F(TwoMachines, CanSpareOneButAreNotCalledProtectedMeanwhile) {
+TEST_F(TwoMachines, CannotSpareOneInADryRunEither) {
+  const auto outcome = [&](const Json& request) {
+    return call("POST", "/v1/drain?dry_run=true", request).body["drains"][0];
+  };
+  const Names second{"host-2", "host-3"};
+  const Json plain = outcome({{"nodes", second}});
+  ASSERT_EQ(plain["state"], "blocked");
+  EXPECT_EQ(plain["blocked"][0]["reason"], "only one machine is left for its owner and its shadow");
+  EXPECT_EQ(outcome({{"nodes", second}, {"unprotected", true}})["state"], "draining");
+  EXPECT_EQ(outcome({{"nodes", second}, {"for_patch", true}})["state"], "draining");
+  EXPECT_EQ(outcome({{"nodes", {"host-1", "host-2"}}})["state"], "draining");
+}
+
+TEST_F(TwoMachines, CannotSpareOneUnderALeaderThatHearsItLate) {
   const Names second{"host-2", "host-3"};
   post("drain", second);
+  ASSERT_TRUE(drain_becomes("blocked", second));
+  cut(names("controller"), second);
+  replace_leader();
+  run_for(10s);
+  heal();
+  run_for(10s);
+  EXPECT_TRUE(drain_becomes("blocked", second)) << node("host-2");
+}
+
+TEST_F(TwoMachines, CanSpareAHostOnceTheOtherOfItsMachineIsBack) {
+  power_off("host-3");
+  run_for(5s);
+  expect_all_apart();
+  post("drain", {"host-2"});
+  ASSERT_TRUE(drain_becomes("blocked", {"host-2"}));
+  start("host-3");
+  ASSERT_TRUE(drain_becomes("done", {"host-2"}, 30s));
+  expect_all_apart();
+}
+
+TEST_F(TwoMachines, CanSpareOneForAPatchButAreNotCalledProtectedMeanwhile) {
+  const Names second{"host-2", "host-3"};
+  call("POST", "/v1/drain", {{"nodes", second}, {"for_patch", true}});
   ASSERT_TRUE(drain_becomes("done", second));
   run_for(2s);
   expect_all_together(*this, 12);

@@ -603,12 +603,74 @@ TEST_F(ExchangedTargets, StayHeldThoughAFirewallRejectsTheHosts) {
   };
   between_them(&sim::Underlay::cut);
   run_for(140s);
+  EXPECT_THAT(get("/v1/status").dump(), testing::Not(HasSubstr("perch fence host")));
   between_them(&sim::Underlay::mend);
   run_for(10s);
   for (const char* name : {"bank", "stranger"}) {
     EXPECT_EQ(customer(name)["state"], "serving");
     EXPECT_FALSE(is_in_effect(name));
   }
+}
+
+TEST_F(ExchangedTargets, AreHeldForTheWholeTimeAgainIfTheirHostsMayHaveRunThem) {
+  // The hosts of their next terms are up, and hold nothing.
+  for (const std::string& name : names("host")) power_off(name);
+  for (const std::string& name : names("host")) {
+    stage.deaf_to_assigns.insert(name);
+    start(name);
+  }
+  run_for(2s);
+  set_etcd_back_to(disk);
+  const auto is_held = [&] {
+    return get("/v1/status").dump().find("exchanged targets") != std::string::npos;
+  };
+  run_for(60s);
+  ASSERT_TRUE(is_held());
+  cut(names("controller"), names("host"));
+  run_for(5s);
+  heal();
+  run_for(110s);
+  EXPECT_TRUE(is_held());
+  run_for(20s);
+  EXPECT_FALSE(is_held());
+}
+
+// Every host has crashed, and the bank's shadow stays off.
+class ExchangedAndDown : public ExchangedTargets {
+ protected:
+  void go_down() {
+    for (const std::string& name : names("host")) power_off(name);
+    set_etcd_back_to(disk);
+    for (const std::string& name : names("host")) {
+      if (name != off) start(name);
+    }
+  }
+
+  Names commands() {
+    Names commands;
+    const Json status = get("/v1/status");
+    for (const Json& problem : status["problems"]) {
+      if (problem.contains("command")) commands.push_back(problem["command"]);
+    }
+    return commands;
+  }
+
+  const std::string off = customer("bank")["shadow"];
+};
+
+TEST_F(ExchangedAndDown, AreServedAfterTheFenceThatTheStatusAdvises) {
+  go_down();
+  run_for(20s);
+  ASSERT_EQ(commands(), Names{"perch fence " + off}) << get("/v1/status");
+  ASSERT_EQ(post("fence", {off}).status, 200);
+  EXPECT_EQ(commands(), Names{});
+  EXPECT_TRUE(settles(130s));
+}
+
+TEST_F(ExchangedAndDown, NeedNoOperatorIfThereIsAPowerStatusHook) {
+  has_power_hook = true;
+  go_down();
+  EXPECT_TRUE(settles(140s));
 }
 
 // Two customers that have a target each, and at times share both.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "../forwarding/frames.h"
+#include "../known_bug.h"
 #include "gate_and_host.h"
 #include "wire/vxlan.h"
 
@@ -53,6 +54,13 @@ TEST(Gate, PassesACircuitsControlFramesThroughAStrangersFloodAtTheirPorts) {
   expect_bfd_to_pass_a_flood_of(test::packet_of(
       {*IpAddress::parse("10.1.0.1"), *IpAddress::parse("192.0.2.1"), wire::Protocol::tcp}, syn));
   expect_bfd_to_pass_a_flood_of(test::udp({"10.1.0.1", "192.0.2.1", 3784}));
+}
+
+TEST(Gate, PassesACircuitsControlFramesThroughAFloodFromItsNeighboursAddress) {
+  const KnownBug bug("B60");
+  const Buffer syn{0xc0, 0, 0, 179, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
+  expect_bfd_to_pass_a_flood_of(test::packet_of(
+      {*IpAddress::parse("192.0.2.2"), *IpAddress::parse("192.0.2.1"), wire::Protocol::tcp}, syn));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Members that are kept from their cores, and say so.
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -52,6 +53,19 @@ TEST_P(StarvedMember, CostsNoBfdSessionThoughAMemberThatCannotReplaceItHasStalle
 }
 
 INSTANTIATE_TEST_SUITE_P(InAnySeat, StarvedMember, testing::Values("gate", "owner", "standby", "shadow"));
+
+using StarvedAlone = StarvedMember;
+
+TEST_P(StarvedAlone, IsNotReplaced) {
+  const KnownBug bug("Z62");
+  start_customers();
+  const Json epoch = get(customer).at("epoch");
+  starve_for(holder_of(GetParam()), 700ms);
+  timeline.run_for(3s);
+  EXPECT_EQ(get(customer).at("epoch"), epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(InEitherSeat, StarvedAlone, testing::Values("gate", "owner"));
 
 using StarvedWithItsSubstitute = StarvedMember;
 

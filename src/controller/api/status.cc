@@ -199,6 +199,20 @@ void add_deletions(const Leader& leader, Json& status) {
       customers_problem("config_not_in_effect", message, nodes, std::move(customers)));
 }
 
+void add_holds(const Leader& leader, Json& status) {
+  const Vacated& vacated = leader.catalog.vacated();
+  Trouble trouble{.kind = Trouble::Kind::waiting_for_fence,
+                  .cause = "the route targets that they had in lost writes are held until 120 s after that"};
+  std::vector<std::string> customers;
+  for (const CustomerId id : vacated.deadlocked_heirs()) {
+    const Customer& heir = leader.cell.customers.at(id);
+    const std::vector<Process> hosts = vacated.hosts_to_fence(heir);
+    if (!hosts.empty()) customers.push_back(heir.name());
+    for (const Process& host : hosts) trouble.nodes.insert(host.node);
+  }
+  if (!customers.empty()) status["problems"].push_back(problem_view(trouble, std::move(customers)));
+}
+
 // What the site was built without, so that nothing is amiss.
 void add_lack(Json& status, const std::string& lack) {
   status["lacks"] = status.contains("lacks") ? status["lacks"].get<std::string>() + "; " + lack : lack;
@@ -376,6 +390,7 @@ Json status_view(const Leader& leader) {
   add_nodes(leader, status);
   add_sessions(cell, status);
   add_deletions(leader, status);
+  add_holds(leader, status);
   add_racks(leader, status);
   add_hosts_together(cell, status);
   add_paths(leader, status);

@@ -204,6 +204,7 @@ void Vacated::review_heirs() {
 // A held-back customer that runs does not let go of what the lost writes gave it. These are the ones that
 // both wait for such a customer and are waited for.
 std::vector<CustomerId> Vacated::deadlocked_heirs() const {
+  if (heirs_.empty()) return {};
   const UndatedHolds undated(records_);
   std::set<std::pair<CustomerId, CustomerId>> waits;
   for (const CustomerId id : heirs_) {
@@ -224,6 +225,24 @@ std::vector<CustomerId> Vacated::deadlocked_heirs() const {
     };
     if (std::erase_if(waits, will_end) == 0) return {waiting.begin(), waiting.end()};
   }
+}
+
+std::vector<Process> Vacated::hosts_to_fence(const Customer& heir) const {
+  if (!heir.record.term) return {};
+  const Fleet& fleet = cell_.fleet;
+  std::vector<Process> hosts;
+  bool is_running = false;
+  heir.record.term->for_each_term([&](const Members& members) {
+    members.for_each_host([&](const Process& host) {
+      if (fleet.certainly_gone(host)) return;
+      if (fleet.may_be_off(host, cell_.now())) {
+        hosts.push_back(host);
+      } else {
+        is_running |= !fleet.up(host) || heir.replica(host) != nullptr;
+      }
+    });
+  });
+  return is_running ? std::vector<Process>() : hosts;
 }
 
 std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {

@@ -53,6 +53,9 @@ class Vacated {
   // Those that wait for each other's route targets.
   [[nodiscard]] std::vector<CustomerId> deadlocked_heirs() const;
 
+  // The silent hosts of such an heir that is down. What it holds is not free until they are certainly gone.
+  [[nodiscard]] std::vector<Process> hosts_to_fence(const Customer& heir) const;
+
   // For a backup, and from one that is restored to a blank site.
   [[nodiscard]] std::vector<config::Hold> holds() const;
   void restore(const std::vector<config::Hold>& holds);

@@ -1,5 +1,6 @@
 #include "controller/planning/drains.h"
 
+#include "controller/planning/placement.h"
 #include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
@@ -99,14 +100,41 @@ std::optional<std::string> overdue_wait(const Customer& customer, const Fleet& f
   return fmt::format("it has no shadow that keeps up with {}", customer.serving()->node);
 }
 
+// The drained host had kept the customer's copies on two machines. Where they go is the planner's matter, and
+// a patch, which brings the host back, asks only for the protection that the rest of the site allows.
+bool leaves_on_one_machine(const Node& drained, const Company& hosts, const Fleet& fleet) {
+  return drained.mark() == DrainMark::keep_protection && drained.machine != 0 && !drained.is_solo() &&
+         !fleet.gone(drained.process()) && share_a_machine(hosts.owner, hosts.shadow, fleet) &&
+         fleet.running(*hosts.owner)->machine != drained.machine;
+}
+
+constexpr const char* kOnOneMachine = "only one machine is left for its owner and its shadow";
+
+Company hosts_of(const Customer& customer) {
+  return {.owner = customer.serving(), .shadow = customer.standing_shadow()};
+}
+
+Company hosts_after(const Forecast& forecast, const Customer& customer) {
+  Company hosts = hosts_of(customer);
+  for (const Seat seat : {Seat::owner, Seat::shadow}) {
+    if (const auto target = forecast.targets.find({customer.id, seat}); target != forecast.targets.end())
+      hosts[seat] = &target->second;
+  }
+  return hosts;
+}
+
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
   DrainProgress outcome{.total = node.customers.size(),
                         .remaining = node.customers.size(),
                         .moved_aside = forecast.moved_aside};
   for (const CustomerId id : node.customers) {
+    const Customer& customer = cell.customers.at(id);
     const auto first = forecast.obstacles.lower_bound({id, Seat{}});
-    if (first != forecast.obstacles.end() && first->first.first == id)
-      outcome.blocked.push_back({cell.customers.at(id).name(), first->second});
+    if (first != forecast.obstacles.end() && first->first.first == id) {
+      outcome.blocked.push_back({customer.name(), first->second});
+    } else if (leaves_on_one_machine(node, hosts_after(forecast, customer), cell.fleet)) {
+      outcome.blocked.push_back({customer.name(), kOnOneMachine});
+    }
   }
   if (!outcome.blocked.empty()) outcome.state = State::blocked;
   return outcome;
@@ -221,6 +249,7 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
   if (!is_served(*customer, cell_.fleet)) return false;
   if (customer->pending() || awaits_standby(*customer, cell_.fleet)) return false;
   if (has_stranded_standby(node, *customer) || has_lost_a_path(node, *customer, cell_.fleet)) return false;
+  if (was_protected && leaves_on_one_machine(node, hosts_of(*customer), cell_.fleet)) return false;
   return (has_shadow_in_step(*customer, cell_.fleet) && !has_shadow_on_trial(*customer, cell_)) ||
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
@@ -256,8 +285,11 @@ void Drains::tick() {
       ++drain.total;
     }
     recall_bereft_of_shadow(drain, node);
+    // A new leader does not know a host's machine until it has heard it. In some sites no host says.
+    const bool is_unheard = node.record.role == Role::host && node.machine == 0 && !node.up &&
+                            !cell_.fleet.gone(node.process()) && !cell_.fleet.has_all_hosts_on(0);
     std::erase_if(drain.customers,
-                  [&](const auto& each) { return is_through(node, each.first, each.second); });
+                  [&](const auto& each) { return !is_unheard && is_through(node, each.first, each.second); });
     drain.bereft = bereft_of_standby(node);
     note_waits(drain, node);
     const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
@@ -362,6 +394,9 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
           {customer.name(),
            fmt::format("its standby {} does not reach the rest of its term, and no other does better",
                        customer.running()->standby->node)});
+    } else if (customer.moves.empty() && !customer.pending() &&
+               leaves_on_one_machine(node, hosts_of(customer), cell_.fleet)) {
+      progress.blocked.push_back({customer.name(), kOnOneMachine});
     }
   }
   if (is_any_copy_held_up && progress.blocked.size() + in_line.size() == remaining.size())
@@ -385,10 +420,9 @@ std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, Dra
   std::map<Node*, DrainMark> real_marks;
   for (Node* node : nodes) real_marks.emplace(node, std::exchange(node->record.drain, mark));
   const Forecast forecast = rehearse_drains(cell_);
-  for (const auto& [node, real] : real_marks) node->record.drain = real;
-
   std::vector<DrainProgress> outcomes;
   for (const Node* node : nodes) outcomes.push_back(outcome_for(*node, forecast, cell_));
+  for (const auto& [node, real] : real_marks) node->record.drain = real;
   return outcomes;
 }
 

@@ -62,18 +62,19 @@ void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
   recharge(customer, fleet);
 }
 
-Obstacles play_the_planner(Cell& cell) {
-  Obstacles obstacles;
+Forecast play_the_planner(Cell& cell) {
+  Forecast forecast;
   std::vector<std::pair<Customer*, std::map<Seat, Move>>> real_moves;
   for (Customer* customer : customers_of_marked_nodes(cell)) {
     real_moves.emplace_back(customer, customer->moves);
-    choose_targets(*customer, cell.fleet, obstacles);
+    choose_targets(*customer, cell.fleet, forecast.obstacles);
+    for (const auto& [seat, move] : customer->moves) forecast.targets[{customer->id, seat}] = move.to;
   }
   for (auto& [customer, moves] : real_moves) {
     customer->moves = std::move(moves);
     recharge(*customer, cell.fleet);
   }
-  return obstacles;
+  return forecast;
 }
 
 // ---- Packed afresh
@@ -192,12 +193,13 @@ class Inventory {
 }  // namespace
 
 Forecast rehearse_drains(Cell& cell) {
-  Forecast forecast{.obstacles = play_the_planner(cell)};
+  Forecast forecast = play_the_planner(cell);
   if (forecast.obstacles.empty()) return forecast;
   if (const Inventory inventory(cell); inventory.could_help(forecast.obstacles))
     forecast.errands = inventory.errands();
   for (const auto& [seat, errand] : forecast.errands) {
     forecast.obstacles.erase(seat);
+    forecast.targets[seat] = errand.to;
     if (!cell.fleet.draining(errand.from)) ++forecast.moved_aside;
   }
   return forecast;

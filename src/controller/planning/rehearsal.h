@@ -14,6 +14,7 @@ using SeatOf = std::pair<CustomerId, Seat>;
 
 struct Forecast {
   std::map<SeatOf, std::string> obstacles;
+  std::map<SeatOf, Process> targets{};  // of the seats that would move
 
   // In the order in which they must begin. None if the planner needs no help, or nothing would help.
   std::vector<std::pair<SeatOf, Errand>> errands;
