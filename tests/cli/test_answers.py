@@ -202,6 +202,16 @@ def test_a_rollback_whose_outcome_is_unknown_is_not_called_safe_to_repeat(perch_
     assert "outcome unknown" in said and "read `perch history`" in said and "safe to repeat" not in said
 
 
+@pytest.mark.parametrize("listed", [
+    {"customers": [{"name": "acme", "state": "serving", "revision": 5, "revision_in_effect": 4}]},
+    {"customers": [], "deleting": [{"name": "acme", "revision": 5, "nodes": ["io-0"]}]}], ids=["changed", "deleted"])
+def test_a_rollback_that_is_stored_already_still_waits_for_its_effect(perch_for, controller, listed):
+    history = 200, {"revision": 5, "revisions": [{"revision": 5, "action": "rollback"}]}
+    unchanged = 200, {"revision": 5, "site": "unchanged", "created": [], "changed": [], "deleted": [], "unchanged": 1}
+    result = perch_for(controller(history, unchanged, (200, listed)))("rollback", "3", "--wait", "--timeout", "1s", exits=1)
+    assert "not yet in effect" in result.stderr and "acme" in result.stderr and "in effect" not in result.stdout
+
+
 def test_a_confirm_whose_outcome_is_unknown_is_safe_to_repeat_only_with_its_number(perch_for, controller):
     perch = perch_for(controller(UNKNOWN))
     assert "revision's number" in perch("confirm", exits=1).stderr

@@ -74,13 +74,16 @@ void print_answer(const Arguments& arguments, const Json& answer, const std::str
              format_duration(arguments.confirm_within_s), site_option, text_at(answer, "revision"));
 }
 
+// A rollback has no `document`. It speaks of the whole config, also of what an earlier one has stored.
 void wait_if_asked(Client& client, const Arguments& arguments, const Json& answer,
-                   const config::Document& document) {
+                   const config::Document* document) {
   if (!arguments.wait) return;
   std::set<std::string> names = answer.at("changed");
   names.merge(answer.at("created").get<std::set<std::string>>());
-  for (const config::Customer& customer : document.customers) names.insert(customer.name);
-  const bool all = document.site || answer.at("site") != "unchanged";
+  if (document) {
+    for (const config::Customer& customer : document->customers) names.insert(customer.name);
+  }
+  const bool all = !document || document->site || answer.at("site") != "unchanged";
   wait_until_in_effect(client, {names, all, answer.value("deleted", std::set<std::string>())},
                        answer.at("revision"), arguments.timeout_s);
   // A later revision counts as this one, and may be its rollback.
@@ -92,7 +95,7 @@ void wait_if_asked(Client& client, const Arguments& arguments, const Json& answe
 }
 
 void report(Client& client, const Arguments& arguments, const Json& answer,
-            const config::Document& document) {
+            const config::Document* document) {
   arguments.json ? print_json(answer) : print_answer(arguments, answer, site_option(arguments.api));
   wait_if_asked(client, arguments, answer, document);
 }
@@ -122,7 +125,7 @@ void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliver
   }
   if (arguments.json) print_json({{"sites", answers}});
   for (auto& [file, client] : deliveries)
-    wait_if_asked(client, arguments, answers[client.site().name], file.document);
+    wait_if_asked(client, arguments, answers[client.site().name], &file.document);
 }
 
 // A site that has a config refuses another's backup. A blank one cannot, and would delete its running
@@ -165,7 +168,7 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
   for (const Delivery& delivery : deliveries) warn_of_fast_bfd(delivery.file);
   if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
   auto& [file, client] = deliveries.front();
-  report(client, arguments, submit_file(client, arguments, path, file, query), file.document);
+  report(client, arguments, submit_file(client, arguments, path, file, query), &file.document);
 }
 
 std::string summary_of(const Json& revision) {
@@ -241,7 +244,7 @@ void rollback(const Arguments& arguments) {
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
   const Json request{{"to", to}, {"based_on", history.at("revision")}};
-  report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), {});
+  report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), nullptr);
 }
 
 void confirm(const Arguments& arguments) {
