@@ -362,6 +362,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
 | A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
 | A74 | [A rollback that was stored already was called in effect at once](bug-repeated-rollback-does-not-wait.md) | fixed |
+| A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |

@@ -135,4 +135,12 @@ struct ExtendedForm {
 inline constexpr std::string_view kTarget = "target:";
 inline constexpr std::string_view kOrigin = "origin:";
 
+// A policy can also add a non-transitive route target, which has only the raw form.
+struct AnyTargetForm : ExtendedForm<kTarget> {
+  static std::optional<ExtendedCommunity> parse(std::string_view text) {
+    const auto whole = parse_extended_community(text);
+    return whole && is_route_target(type_of(*whole)) ? whole : ExtendedForm::parse(text);
+  }
+};
+
 }  // namespace perch::config

@@ -85,7 +85,7 @@ SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(families), KEY(hold_s), 
        KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
 SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via));
 SCHEMA(Identity, KEY(address), KEY(mac), KEY(rd), KEY(label));
-SCHEMA(SharedTarget, key<ExtendedForm<kTarget>>("target", &T::target, Presence::required), REQUIRED(with));
+SCHEMA(SharedTarget, key<AnyTargetForm>("target", &T::target, Presence::required), REQUIRED(with));
 SCHEMA(BackboneFilter, KEY(max_as_path_length), KEY(max_attribute_bytes), KEY(pass_attributes),
        KEY(pass_extended_communities), KEY(pass_reserved_communities));
 SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),
