@@ -475,6 +475,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
+| U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
 | U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |

@@ -212,6 +212,24 @@ def test_a_rollback_that_is_stored_already_still_waits_for_its_effect(perch_for,
     assert "not yet in effect" in result.stderr and "acme" in result.stderr and "in effect" not in result.stdout
 
 
+def test_a_resumed_patch_runs_no_command_beside_the_earlier_one(perch_for, controller, tmp_path):
+    node = {"name": "io-0", "role": "io", "state": "up", "address": "127.0.0.2", "incarnation": "1", "drain": {"state": "done"}}
+    to_any_request = {**node, "nodes": [node], "customers": [], "drains": [{"node": "io-0", "state": "done"}], "deleted": True}
+    heard = []
+    perch = perch_for(controller((200, to_any_request), heard=heard))
+    patch, gate = ["patch", "--log", tmp_path / "log"], tmp_path / "gate"
+    gate.touch()
+    try:
+        slow = f"exec >/dev/null 2>&1; while test -e {gate}; do sleep 0.1; done"
+        assert "is still running" in perch(*patch, "--run", slow, "--timeout", "1s", exits=1).stderr
+        heard.clear()
+        said = perch(*patch, "--resume", "--run", "exit 7", "--timeout", "1s", exits=1).stderr
+        assert "in vain for the earlier command for io-0" in said and not any("/commands" in path for path in heard)
+    finally:
+        gate.unlink()
+    assert "exited with 7" in perch(*patch, "--resume", "--run", "exit 7", exits=1).stderr
+
+
 def test_a_confirm_whose_outcome_is_unknown_is_safe_to_repeat_only_with_its_number(perch_for, controller):
     perch = perch_for(controller(UNKNOWN))
     assert "revision's number" in perch("confirm", exits=1).stderr

@@ -82,9 +82,9 @@ class SitePatch {
 
   SitePatch(const SitePatch&) = delete;
 
-  // A command that has succeeded is going to restart its node, whatever has stopped us.
+  // A command that has succeeded, or still runs, is going to restart its node, whatever has stopped us.
   ~SitePatch() {
-    if (log_.awaits_restart(site_.name())) claim_.keep();
+    if (log_.awaits_restart(site_.name()) || has_earlier_command_) claim_.keep();
   }
 
   void run() {
@@ -94,6 +94,7 @@ class SitePatch {
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
     }
+    wait_for_earlier_commands();
     for (const char* role : {"host", "io", "controller"}) {
       if (const Names away = waiting(role, true); !away.empty()) patch(role, away);
     }
@@ -121,6 +122,23 @@ class SitePatch {
         node.at("incarnation") == entry(skipped).incarnation)
       give_up(Cause::failed,
               "the command may yet restart {0}; do not leave {0} out, or restart it yourself first", skipped);
+  }
+
+  // One that went on beside its repetition would restart its node after that has been called patched. A host
+  // or an I/O node that is left out stays drained, and so may restart at any time.
+  void wait_for_earlier_commands() {
+    Names names = site_.left_out;
+    for (const Json& node : site_.nodes) names.push_back(node.at("name"));
+    for (const std::string& name : names) {
+      const std::string command = entry(name).command;
+      const std::optional<pid_t> process = process_of_command(command);
+      if (!process) continue;
+      has_earlier_command_ = true;
+      if (has(site_.left_out, name) && client_.get(node_path(name)).at("role") != "controller") continue;
+      wait_until(fmt::format("the earlier command for {}, process {}, to end", name, *process),
+                 [&] { return !process_of_command(command); });
+    }
+    has_earlier_command_ = false;
   }
 
   [[nodiscard]] Names waiting(const std::string& role, bool away) const {
@@ -257,6 +275,7 @@ class SitePatch {
                                                                {"address", node.at("address")},
                                                                {"role", node.at("role")},
                                                                {"site", site_.name()}});
+      record(node.at("name"), {Stage::taken, "", entry(node.at("name")).was_drained, commands.back().id()});
     }
     std::optional<Failure> failure = wait_for_commands(nodes, commands);
     for (size_t i = 0; i < nodes.size(); ++i) {
@@ -347,6 +366,7 @@ class SitePatch {
   Tally& tally_;
   SiteClaim claim_;
   Promises promises_;
+  bool has_earlier_command_ = false;
 };
 
 // A line for each site that has stopped.

@@ -40,7 +40,8 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
       } else if (json.contains("finished")) {
         std::erase_if(entries_, [&](const auto& each) { return each.first.first == json.at("finished"); });
       } else {
-        entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
+        Entry& entry = entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
+        entry.command = json.value("command", "");
       }
     } catch (const nlohmann::json::exception&) {
       give_up(Cause::bad_input, "{} has a line that `perch patch` did not write: {:?}", file_, line);
@@ -61,6 +62,7 @@ void PatchLog::record(const std::string& site, const std::string& node, const En
   const std::scoped_lock lock(mutex_);
   nlohmann::json json = entries_[{site, node}] = entry;
   json.update({{"site", site}, {"node", node}});
+  if (!entry.command.empty()) json["command"] = entry.command;
   append(json.dump());
 }
 

@@ -20,6 +20,7 @@ class PatchLog {
     Stage stage = Stage::untouched;
     std::string incarnation;   // that the command was to end
     bool was_drained = false;  // by somebody else, so it stays so
+    std::string command{};     // the id of one that was begun, and may outlive us
   };
 
   // Throws a Failure if the file exists without `resume`, or the other way round, or if another patch has it.

@@ -4,6 +4,8 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 #include <vector>
 
 #include <absl/strings/str_replace.h>
@@ -32,6 +34,20 @@ std::string filled_in(const std::string& pattern, const std::map<std::string, st
       give_up(Cause::failed, "the {} {:?} is not safe to put in a command", key, value);
   }
   return absl::StrReplaceAll(pattern, replacements);
+}
+
+// Process ids are used again, but not within one tick of one boot. proc(5) has the fields.
+std::string id_of(pid_t pid) {
+  constexpr int kFieldsFromStateToStart = 19;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  std::string field;
+  if (!(fields >> field) || field == "Z") return "";
+  for (int i = 0; i < kFieldsFromStateToStart; ++i) fields >> field;
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return fmt::format("{} {} {}", pid, field, boot);
 }
 
 }  // namespace
@@ -65,6 +81,13 @@ std::optional<int> ShellCommand::exit_status() {
     status_ = WIFEXITED(status) ? WEXITSTATUS(status) : kSignalled + WTERMSIG(status);
   }
   return status_;
+}
+
+std::string ShellCommand::id() const { return status_ ? "" : id_of(pid_); }
+
+std::optional<pid_t> process_of_command(const std::string& id) {
+  pid_t pid = 0;
+  return std::istringstream(id) >> pid && id_of(pid) == id ? std::optional(pid) : std::nullopt;
 }
 
 }  // namespace perch::cli

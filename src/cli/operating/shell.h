@@ -18,9 +18,15 @@ class ShellCommand {
   // Once it has ended, as a shell would give it.
   std::optional<int> exit_status();
 
+  // For process_of_command(), also in a later `perch`. Empty if the command has ended.
+  [[nodiscard]] std::string id() const;
+
  private:
   pid_t pid_ = 0;
   std::optional<int> status_;
 };
+
+// The process of the command with that id, unless it has ended.
+std::optional<pid_t> process_of_command(const std::string& id);
 
 }  // namespace perch::cli
