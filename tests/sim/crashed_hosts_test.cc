@@ -66,6 +66,18 @@ TEST_F(CrashedHosts, ACustomerThatIsBlamedByMistakeKeepsItsSessions) {
   EXPECT_TRUE(outside.shard().progress().converged());
 }
 
+// With a tenth of a core, a hang takes 7.5 s to use the CPU time that has it blamed.
+TEST_F(CrashedHosts, ThatAreSlowToFindAHangCostNoThirdHost) {
+  const KnownBug bug("Z63");
+  const CustomerId culprit{call("GET", customer)["id"]};
+  const std::set<std::string> victims{seat("owner"), seat("shadow")};
+  for (const std::string& victim : victims) machine(victim).pause();
+  timeline.run_for(7500ms);
+  const Json given_to = call("GET", customer)["owner"];
+  for (const std::string& victim : victims) machine(victim).crash_for(culprit);
+  EXPECT_TRUE(given_to.is_null() || victims.contains(given_to)) << given_to;
+}
+
 // Its hold time, like most BFD, does not outlive the wait, so its shadow is promoted at once.
 TEST_F(CrashedHosts, OfACustomerThatCannotWaitCostNoOtherCustomerASession) {
   const KnownBug bug("M9");
