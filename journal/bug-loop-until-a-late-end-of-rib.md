@@ -10,7 +10,7 @@ A reflector that came back was offered the router's path, while packets still fo
 **Cause.** [B35's fix](bug-withheld-path-hides-a-fresh-one.md) offers the best fresh path in the place of a withheld one, but forwarding follows the withheld path until it is flushed.
 A reflector that returns after the sandbox has stopped waiting is sent routes before its own End-of-RIB.
 
-**Fix.** A packet from the backbone that a withheld path would send back there follows the path that is offered in its place (`choose_offered_exit`). It is that offer which drew it.
+**Fix.** A packet from the backbone that a withheld path would send back there follows the path that is offered in its place (`Table::lookup_from_backbone`). It is that offer which drew it.
 Packets from the customer's circuits still follow the copy, as graceful restart asks (RFC 4724, 4.2), and are delivered when the other PE returns them. To offer nothing instead would have brought B35 back.
 
 **Test.** `tests/forwarding/express_test.cc`: `APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne`.

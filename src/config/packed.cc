@@ -2,6 +2,7 @@
 
 #include "base/archive.h"
 #include "base/cost.h"
+#include "config/route_targets.h"
 
 namespace perch::config {
 namespace {
@@ -29,6 +30,7 @@ Circuit Packed::Circuit::unpack() const { return Loader(archived).get<config::Ci
 
 Packed::Packed(Router router) : outline_(std::move(router)) {
   Customer& customer = outline_.customer;
+  for (const SharedTarget& used : targets_used_by(customer)) route_targets_.push_back(used.target);
   Saver out(bytes_);
   auto circuits = std::exchange(customer.circuits, {});
   circuits.push_back(core_circuit(outline_));
@@ -50,7 +52,8 @@ Packed::Packed(Router router) : outline_(std::move(router)) {
 
   memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_at_) +
                   allocated_size_of(circuits_) + allocated_size_of(addresses_) +
-                  allocated_size_of(switches_) + allocated_size_of(customer.acls);
+                  allocated_size_of(switches_) + allocated_size_of(route_targets_) +
+                  allocated_size_of(customer.acls);
   for (const Acl& acl : customer.acls) memory_bytes_ += allocated_size_of(acl.rules);
 }
 

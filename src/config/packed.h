@@ -34,6 +34,8 @@ class Packed {
   [[nodiscard]] const Circuit& core() const { return circuits_.back(); }
   [[nodiscard]] std::span<const Circuit> circuits() const { return {circuits_.data(), circuits_.size() - 1}; }
   [[nodiscard]] size_t neighbour_count() const { return neighbours_at_.size(); }
+  // All that the customer imports, exports or adds in a policy.
+  [[nodiscard]] std::span<const ExtendedCommunity> route_targets() const { return route_targets_; }
 
   // These unpack what they return.
   [[nodiscard]] Neighbour neighbour(size_t index) const;
@@ -54,6 +56,7 @@ class Packed {
   std::vector<Circuit> circuits_;
   std::vector<Prefix> addresses_;
   std::vector<Endpoint> switches_;
+  std::vector<ExtendedCommunity> route_targets_;
 };
 
 }  // namespace perch::config

@@ -75,7 +75,7 @@ std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet, Dro
   std::optional<IpAddress> source;
   if (!tunnelled_) {
     source = in_->address_toward(packet.source);
-  } else if (Exit exit; !route(packet, exit) && !exit.interface->core) {
+  } else if (Exit exit; !route_onward(packet, exit) && !exit.interface->core) {
     source = exit.interface->address_toward(exit.neighbour);
   }
   if (source && !source->is_link_local()) return source;

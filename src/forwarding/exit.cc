@@ -12,13 +12,4 @@ Ipv4Address choose_gateway(const Interfaces& interfaces, const Neighbours& neigh
   return gateways[first];
 }
 
-std::optional<Drop> choose_offered_exit(const Interfaces& interfaces, const Neighbours& neighbours,
-                                        const routing::Table& table, const IpAddress& destination,
-                                        uint64_t hash, Exit& exit) {
-  const auto offered = table.lookup_substitute(destination);
-  if (offered.empty() || offered.front().kind == routing::NextHop::Kind::backbone) return std::nullopt;
-  exit = {};
-  return choose_exit(interfaces, neighbours, offered, destination, hash, exit);
-}
-
 }  // namespace perch::forwarding

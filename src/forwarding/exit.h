@@ -4,7 +4,7 @@
 
 #include "forwarding/meters.h"
 #include "forwarding/neighbours.h"
-#include "routing/table.h"
+#include "routing/route.h"
 #include "wire/mpls.h"
 
 namespace perch::forwarding {
@@ -16,7 +16,6 @@ struct Exit {
   uint32_t flow = 0;
   const routing::NextHop* next_hop = nullptr;
 
-  [[nodiscard]] bool turns_back(const Interface& in) const { return tunnel != nullptr && &in == interface; }
   [[nodiscard]] size_t overhead() const { return tunnel != nullptr ? wire::kMplsInUdpBytes : 0; }
   [[nodiscard]] size_t mtu() const { return interface->mtu - overhead(); }
 
@@ -39,6 +38,11 @@ inline std::optional<Ipv4Address> core_neighbour(const Interfaces& interfaces, c
   const config::Core& core = interfaces.config().outline().site.core;
   if (!core.gateways.empty()) return choose_gateway(interfaces, neighbours, flow);
   return core.subnet.contains(IpAddress::from(pe)) ? std::optional(pe) : std::nullopt;
+}
+
+// The next hops of one prefix are all of one kind.
+inline bool lead_to_backbone(std::span<const routing::NextHop> next_hops) {
+  return !next_hops.empty() && next_hops.front().kind == routing::NextHop::Kind::backbone;
 }
 
 // `hash` is of the packet's flow. Returns why there is no way.
@@ -67,13 +71,6 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
   exit.tunnel = nullptr;
   return std::nullopt;
 }
-
-// After a restart from a copy, the backbone may be offered a customer's path in the place of a withheld one
-// that leads to a PE. The packets that this draws must follow it, or that PE would send them here again.
-// For an exit that turns back, which stays as it is if there is no such path.
-std::optional<Drop> choose_offered_exit(const Interfaces& interfaces, const Neighbours& neighbours,
-                                        const routing::Table& table, const IpAddress& destination,
-                                        uint64_t hash, Exit& exit);
 
 // Returns the room for the first `written` bytes of an IP packet, behind whatever it needs in order to leave.
 inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, Meters& meters,

@@ -50,6 +50,15 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   return neighbours.has_moved(*shortcut.in, wire::parse_ethernet(header).value().source, shortcut.via);
 }
 
+[[gnu::noinline]] std::span<const routing::NextHop> route_from_backbone(const Interfaces& interfaces,
+                                                                        const routing::Lookup& route,
+                                                                        const Shortcut& shortcut) {
+  constexpr size_t kSenderAt = wire::kEthernetHeaderBytes + 12;  // the tunnel's source address
+  const Ipv4Address sender{load_be<uint32_t>(shortcut.packet.data() - shortcut.packet_at + kSenderAt)};
+  return route.table->lookup_from_backbone(route.destination, sender, interfaces.config().route_targets())
+      .next_hops;
+}
+
 }  // namespace
 
 [[gnu::flatten]] const Shortcut* Express::add(const Forwarder& forwarder, const wire::Frame& frame,
@@ -131,11 +140,10 @@ inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
     const Forwarder& forwarder = *shortcut.forwarder;
     const Interfaces& interfaces = *forwarder.interfaces_;
     const Neighbours& neighbours = forwarder.links_.neighbours();
-    if (choose_exit(interfaces, neighbours, route.next_hops, route.destination, shortcut.hash,
-                    shortcut.exit) ||
-        (shortcut.exit.turns_back(*shortcut.in) &&
-         choose_offered_exit(interfaces, neighbours, forwarder.table_, route.destination, shortcut.hash,
-                             shortcut.exit))) {
+    const auto next_hops = shortcut.vni == interfaces.core_vni() && lead_to_backbone(route.next_hops)
+                               ? route_from_backbone(interfaces, route, shortcut)
+                               : route.next_hops;
+    if (choose_exit(interfaces, neighbours, next_hops, route.destination, shortcut.hash, shortcut.exit)) {
       shortcut.forwarder = nullptr;
     } else {
       forwarder.prefetch(*shortcut.exit.interface);

@@ -98,6 +98,7 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
     return Drop::not_for_us;
   const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
   if (!udp || udp->destination_port != wire::kMplsInUdpPort) return deliver(packet);
+  tunnel_source_ = packet.source.v4();
   return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload) : Drop::bad_checksum;
 }
 

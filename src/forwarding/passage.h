@@ -12,7 +12,7 @@
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from under our
-// label.
+// label, and never by a route of another VPN than its sender's; see Table::lookup_from_backbone().
 
 #include "forwarding/forwarder.h"
 #include "tcp/segment.h"
@@ -66,6 +66,7 @@ class Passage {
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);
   [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
+  [[nodiscard]] Outcome route_onward(const wire::IpPacket& packet, Exit& exit) const;
   Outcome wait_for(const Exit& exit);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
@@ -88,6 +89,7 @@ class Passage {
   const Interface* in_ = nullptr;
   MacAddress sender_;
   bool tunnelled_ = false;  // the packet in hand came from under our label
+  Ipv4Address tunnel_source_;
   Referral referral_;
 };
 

@@ -53,11 +53,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
   enter(Stage::route);
   Exit exit;
-  Outcome no_way = route(packet, exit);
-  if (!no_way && exit.turns_back(*in_)) [[unlikely]] {
-    no_way = choose_offered_exit(interfaces_, forwarder_.links_.neighbours(), forwarder_.table_,
-                                 packet.destination, flow_hash(packet, interfaces_.flow_salt()), exit);
-  }
+  const Outcome no_way = route_onward(packet, exit);
   if (trace_ != nullptr) [[unlikely]]
     trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
@@ -108,9 +104,23 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   return std::nullopt;
 }
 
+// For a packet of our own.
 Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const {
   return choose_exit(interfaces_, forwarder_.links_.neighbours(),
                      forwarder_.table_.lookup(packet.destination), packet.destination,
+                     flow_hash(packet, interfaces_.flow_salt()), exit);
+}
+
+// For the packet in hand.
+Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit) const {
+  const routing::Table& table = forwarder_.table_;
+  auto next_hops = table.lookup(packet.destination);
+  if (tunnelled_ && lead_to_backbone(next_hops)) {
+    next_hops =
+        table.lookup_from_backbone(packet.destination, tunnel_source_, interfaces_.config().route_targets())
+            .next_hops;
+  }
+  return choose_exit(interfaces_, forwarder_.links_.neighbours(), next_hops, packet.destination,
                      flow_hash(packet, interfaces_.flow_salt()), exit);
 }
 

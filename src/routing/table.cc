@@ -3,6 +3,7 @@
 #include <set>
 
 #include "routing/backlog.h"
+#include "routing/best_path.h"
 #include "routing/exporter.h"
 #include "routing/importer.h"
 #include "routing/local_routes.h"
@@ -47,6 +48,31 @@ void free_what_was_read(TableState& table) {
   if (std::ranges::none_of(table.peers, [&](const Peer& peer) { return has_updates(table, peer); })) {
     table.renderings.clear();
   }
+}
+
+bool is_own(const Paths& paths, PathId path) {
+  return path != kNoPath && paths.source_of(path).via.next_hop.kind != NextHop::Kind::backbone;
+}
+
+// The best of those that do not lead to another PE, if any.
+PathId best_own_path(const Paths& paths, Entry entry) {
+  PathIds own;
+  paths.for_each_path(entry, [&](PathId path) {
+    if (is_own(paths, path)) own.push_back(path);
+  });
+  return own.empty() ? kNoPath : choose(paths, own, 1).best;
+}
+
+// Whether each of its next hops has given it all these targets.
+bool carries_all(const Paths& paths, Entry entry, std::span<const ExtendedCommunity> targets) {
+  const PathIds all = paths.paths_of(entry);
+  return std::ranges::all_of(paths.hops(entry.hops()), [&](const NextHop& hop) {
+    const auto path = std::ranges::find_if(all, [&](PathId id) {
+      return paths[id].verdict.accepted() && paths.source_of(id).via.next_hop == hop;
+    });
+    const Attributes attributes = paths.received(*path);
+    return std::ranges::all_of(targets, [&](ExtendedCommunity target) { return attributes.has(target); });
+  });
 }
 
 }  // namespace
@@ -344,15 +370,6 @@ std::span<const NextHop> Table::lookup(const IpAddress& destination) const {
   return state_->paths.hops(Entry(state_->entries.longest_match(destination, Entry::kForwards)).hops());
 }
 
-std::span<const NextHop> Table::lookup_substitute(const IpAddress& destination) const {
-  const Paths& paths = state_->paths;
-  const Entry entry(state_->entries.longest_match(destination, Entry::kForwards));
-  if (!entry.is_list()) return {};
-  const PathId offer = paths.offer_of(entry);
-  if (offer == kNoPath || offer == paths[entry.list()].best) return {};
-  return paths.hops(paths[offer].hops());
-}
-
 void Table::lookup(std::span<Lookup> lookups) {
   std::array<PrefixMap::Query, kMostLookups> queries;
   PERCH_CHECK(lookups.size() <= queries.size());
@@ -364,6 +381,28 @@ void Table::lookup(std::span<Lookup> lookups) {
     if (!next_hops.empty()) prefetch_object(next_hops.front());
     lookups[i].next_hops = next_hops;
   }
+}
+
+Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
+                                  std::span<const ExtendedCommunity> targets) const {
+  const Paths& paths = state_->paths;
+  // A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
+  bool may_go_on = state_->remote_pes.contains(sender) && !is_revising();
+  for (int length = address_bits(destination.family); length >= 0; --length) {
+    const Prefix prefix{destination, static_cast<uint8_t>(length)};
+    const Entry entry(state_->entries.get(prefix));
+    const auto next_hops = paths.hops(entry.hops());
+    if (next_hops.empty()) continue;
+    if (next_hops.front().kind != NextHop::Kind::backbone) return {prefix.network(), next_hops};
+    // One of ours may be offered in the place of a withheld one. If so it is what drew the packet.
+    const PathId offer = paths.offer_of(entry);
+    if (is_own(paths, offer)) return {prefix.network(), paths.hops(paths[offer].hops())};
+    if (std::exchange(may_go_on, false) && carries_all(paths, entry, targets))
+      return {prefix.network(), next_hops};
+    if (const PathId own = best_own_path(paths, entry); own != kNoPath)
+      return {prefix.network(), paths.hops(paths[own].hops())};
+  }
+  return {};
 }
 
 const RemotePes& Table::remote_pes() const { return state_->remote_pes; }

@@ -35,6 +35,11 @@ struct Lookup {
   std::span<const NextHop> next_hops;  // the answer
 };
 
+struct Match {
+  std::optional<Prefix> prefix;
+  std::span<const NextHop> next_hops;
+};
+
 class Table {
  public:
   Table();
@@ -134,12 +139,16 @@ class Table {
   // The equal-cost next hops of the longest match; none if there is no route. Valid until the next change.
   [[nodiscard]] std::span<const NextHop> lookup(const IpAddress& destination) const;
 
-  // The same by the path that peers are offered, if that is another than the best; otherwise none.
-  [[nodiscard]] std::span<const NextHop> lookup_substitute(const IpAddress& destination) const;
-
-  // As lookup(), for up to kMostLookups at once. A lookup in a large table waits for memory several times,
-  // and this way the waits overlap.
+  // The same for up to kMostLookups at once. A lookup in a large table waits for memory several times, and
+  // this way the waits overlap.
   static void lookup(std::span<Lookup> lookups);
+
+  // For a packet that the PE `sender` has sent under our label. We offer the backbone only the customer's own
+  // paths, so it takes the longest match among those, even if another PE's is longer or better: that PE may
+  // be a stranger to the sender. It goes on to another PE only within one VPN: if the longest match of all
+  // carries all the `targets` that the customer uses, and we have routes of the sender too.
+  [[nodiscard]] Match lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
+                                           std::span<const ExtendedCommunity> targets) const;
 
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;

@@ -1,5 +1,6 @@
 // `perch trace`: makes the frame that was described, and puts the forwarder's account of it into words.
 
+#include "forwarding/exit.h"
 #include "forwarding/flow.h"
 #include "sandbox/arguments.h"
 #include "sandbox/show.h"
@@ -84,7 +85,13 @@ void write_transport(MutableBytes room, const Specimen& specimen) {
   store_be(&room[16], wire::transport_checksum(header, room));
 }
 
-Buffer make_frame(const Interfaces& interfaces, const Specimen& specimen) {
+// A packet from the backbone is taken to come from the PE by which its source is reached.
+Ipv4Address sending_pe(const routing::Table& table, const IpAddress& source) {
+  const auto back = table.lookup(source);
+  return forwarding::lead_to_backbone(back) ? back[0].address.v4() : Ipv4Address{};
+}
+
+Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, const Specimen& specimen) {
   const bool labelled = specimen.in->core;
   const Family family = specimen.header.family();
   Buffer frame(wire::kEthernetHeaderBytes + (labelled ? wire::kMplsInUdpBytes : 0) + specimen.size);
@@ -93,8 +100,11 @@ Buffer make_frame(const Interfaces& interfaces, const Specimen& specimen) {
   sender.octets.back() ^= 1;  // any but ours
   wire::write_ethernet(out, {interfaces.mac(), sender, wire::ether_type(labelled ? Family::ipv4 : family)});
   if (labelled) {
-    wire::write_mpls_in_udp(
-        out, {.destination = interfaces.core_address(), .entry = {raw(interfaces.label())}}, specimen.size);
+    wire::write_mpls_in_udp(out,
+                            {.source = sending_pe(table, specimen.header.source),
+                             .destination = interfaces.core_address(),
+                             .entry = {raw(interfaces.label())}},
+                            specimen.size);
   }
   const size_t payload_bytes = specimen.size - wire::ip_header_bytes(family);
   wire::write_ip(out, specimen.header, payload_bytes);
@@ -154,7 +164,7 @@ class Narrator {
         return "neither address may be a martian";
       case Stage::urpf:
         return fmt::format("{}: {}", in_.urpf == config::Urpf::strict ? "strict" : "loose",
-                           describe_match(packet_.source));
+                           describe_match(packet_.source, table_.longest_match(packet_.source)));
       case Stage::acl_in:
         return describe_acl(*in_.acl_in, packet_);
       case Stage::policer:
@@ -163,7 +173,7 @@ class Narrator {
       case Stage::ttl:
         return fmt::format("it arrives with {}", packet_.ttl);
       case Stage::route:
-        return describe_match(packet_.destination) + describe_next_hop();
+        return describe_match(packet_.destination, route().prefix) + describe_next_hop();
       case Stage::acl_out:
         return describe_acl(*out_->acl_out, packet_);
       case Stage::mtu:
@@ -178,8 +188,14 @@ class Narrator {
     return {};
   }
 
-  [[nodiscard]] std::string describe_match(const IpAddress& address) const {
-    const auto match = table_.longest_match(address);
+  [[nodiscard]] routing::Match route() const {
+    const IpAddress& to = packet_.destination;
+    if (!in_.core) return {table_.longest_match(to), table_.lookup(to)};
+    return table_.lookup_from_backbone(to, sending_pe(table_, packet_.source),
+                                       interfaces_.config().route_targets());
+  }
+
+  static std::string describe_match(const IpAddress& address, const std::optional<Prefix>& match) {
     return match ? fmt::format("{} matches {}", address, *match)
                  : fmt::format("{} matches no route", address);
   }
@@ -193,7 +209,7 @@ class Narrator {
                        : next.kind == Kind::backbone
                            ? fmt::format(", to PE {} under label {}", next.address, raw(next.label))
                            : fmt::format(", via {}", next.address);
-    const size_t choices = table_.lookup(packet_.destination).size();
+    const size_t choices = route().next_hops.size();
     return choices > 1 ? fmt::format("{} (this flow's, of {} next hops)", text, choices) : text;
   }
 
@@ -232,7 +248,7 @@ Result<json> show_trace(Time now, const routing::Table& table, const Interfaces&
                         const json& arguments) {
   const auto specimen = read_specimen(table, interfaces, arguments);
   if (!specimen) return specimen.error();
-  const Buffer frame = make_frame(interfaces, *specimen);
+  const Buffer frame = make_frame(table, interfaces, *specimen);
   const wire::IpPacket packet = wire::parse_ip(Bytes(frame).last(specimen->size)).value();
   const forwarding::Trace trace = forwarder.trace(now, {{specimen->in->vni}, frame}, mtus);
   return Narrator(table, interfaces, *specimen->in, packet, trace).tell();

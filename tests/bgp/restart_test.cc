@@ -328,10 +328,10 @@ TEST_P(Restart, DrawsNoPacketsFromALateReflectorThatItWouldSendBack) {
   come_back(sim, sim.reflector(1));
   sim.run_for(2s);
   const auto sends_back = [&] {
-    // As the forwarder routes a packet from the backbone.
-    const auto substitute = sim.table().lookup_substitute(ip("20.0.2.1"));
-    const routing::NextHop next = substitute.empty() ? sim.lookup("20.0.2.1").at(0) : substitute.front();
-    return sim.reflector(1).has(kRemote) && next.kind != routing::NextHop::Kind::neighbour;
+    const Ipv4Address other_pe = ip("100.65.0.9").v4();
+    const auto next_hops = sim.table().lookup_from_backbone(ip("20.0.2.1"), other_pe, {}).next_hops;
+    return sim.reflector(1).has(kRemote) &&
+           (next_hops.empty() || next_hops[0].kind != routing::NextHop::Kind::neighbour);
   };
   const bool did_send_back = sends_back();
   sim.reflector(1).send_end_of_rib();

@@ -1,0 +1,121 @@
+// Packets from the backbone whose longest match leads to another PE. An Edge sends each both ways.
+
+#include <gmock/gmock.h>
+
+#include "edge.h"
+
+namespace perch::test {
+namespace {
+
+using config::ExtendedCommunity;
+using testing::MatchesRegex;
+
+constexpr ExtendedCommunity kAcmes{0x0002'fbf4'0000'000b};
+constexpr ExtendedCommunity kBanks{0x0002'fbf4'0000'0016};
+constexpr const char* kAcme = "203.0.113.11";
+constexpr const char* kBank = "203.0.113.22";
+constexpr const char* kSecondSite = "203.0.113.33";
+
+// The Edge is a service that shares one target with acme and another with bank.
+class Strangers : public testing::Test {
+ protected:
+  Strangers() {
+    config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kAcmes, kBanks};
+    config.customer.max_paths = 2;
+    edge.configure(config);
+    announce(kAcme, "10.11.0.0/16", {kAcmes});
+    announce(kBank, "10.22.0.0/16", {kBanks});
+  }
+
+  void announce(const char* pe, const char* text, std::initializer_list<ExtendedCommunity> targets) {
+    routing::Attributes attributes;
+    attributes.local_pref = 200;
+    for (const ExtendedCommunity target : targets) attributes.add(target);
+    const Prefix route = prefix(text);
+    edge.table.announce(reflector,
+                        {.rd = config::RouteDistinguisher{ip(pe).v4().value},
+                         .next_hop = {routing::NextHop::Kind::backbone, ip(pe), kCore, config::Label{300}}},
+                        attributes, {&route, 1});
+  }
+
+  std::string send(Vni circuit, const Buffer& packet) {
+    std::string output;
+    for (const Sent& frame : edge.send(circuit, packet)) output += edge.describe(frame);
+    return output;
+  }
+
+  std::string from_acme(const char* to, const char* from = "10.11.0.1") {
+    return send(kCore, labelled(kAcme, "100.64.0.10", 100, udp({from, to})));
+  }
+
+  static auto is_refused() { return MatchesRegex("core to .* at 203.0.113.11, icmp 3/0 .* > 10.11.0.1"); }
+
+  config::Router config = edge_config();
+  Edge edge;
+  routing::PeerId reflector =
+      edge.table.add_peer(ip("100.64.0.4"), routing::Protocol::ibgp, {routing::Policy::accept_all()});
+};
+
+TEST_F(Strangers, TakeNoPacketsByALongerPrefix) {
+  announce(kBank, "10.2.0.0/25", {kBanks});
+  announce(kBank, "2001:db8:200::/64", {kBanks});
+  EXPECT_EQ(from_acme("10.2.0.1"), "east to 198.51.100.2: udp 10.11.0.1 > 10.2.0.1 ttl 63");
+  EXPECT_THAT(from_acme("2001:db8:200::1", "2001:db8:11::1"), MatchesRegex("east to 2001:db8:b::2: udp .*"));
+  EXPECT_EQ(edge.shortcuts_taken, 2);
+}
+
+TEST_F(Strangers, TakeNoPacketsByABetterPath) {
+  const auto router =
+      edge.table.add_peer(ip("192.0.2.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
+  const Prefix route = prefix("10.22.0.0/16");
+  edge.table.announce(router, {.next_hop = {routing::NextHop::Kind::neighbour, ip("192.0.2.2"), kWest}}, {},
+                      {&route, 1});
+  ASSERT_EQ(edge.table.lookup(ip("10.22.0.1"))[0].address, ip(kBank));
+  EXPECT_THAT(from_acme("10.22.0.1"), MatchesRegex("west to 192.0.2.2: udp .*"));
+}
+
+TEST_F(Strangers, DoNotReachEachOtherByADefaultOrAnAggregate) {
+  EXPECT_THAT(from_acme("10.22.0.1"), is_refused());
+  config.customer.static_routes.push_back({prefix("0.0.0.0/0"), {ip("192.0.2.2")}});
+  edge.configure(config);
+  EXPECT_THAT(from_acme("10.22.0.1"), MatchesRegex("west to 192.0.2.2: udp .*"));
+  config.customer.static_routes.push_back({prefix("10.0.0.0/8"), {}});
+  edge.configure(config);
+  EXPECT_EQ(from_acme("10.22.0.1"), "");
+  EXPECT_EQ(edge.drops(), "no_route 1, blackhole 1");
+}
+
+TEST_F(Strangers, AreBothReachedFromTheServicesCircuits) {
+  EXPECT_THAT(send(kWest, udp({"10.1.0.1", "10.11.0.1"})), MatchesRegex(".* at 203.0.113.11, udp .*"));
+  EXPECT_THAT(send(kWest, udp({"10.1.0.1", "10.22.0.1"})), MatchesRegex(".* at 203.0.113.22, udp .*"));
+}
+
+// As when a dual-homed prefix has failed over, and the sender has yet to hear of it.
+TEST_F(Strangers, AreSentOnToAnotherSiteOfTheService) {
+  announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
+  EXPECT_THAT(from_acme("10.33.0.1"), MatchesRegex(".* at 203.0.113.33, udp .*"));
+  EXPECT_EQ(edge.shortcuts_taken, 1);
+
+  announce(kBank, "10.33.0.0/16", {kBanks});
+  ASSERT_EQ(edge.table.lookup(ip("10.33.0.1")).size(), 2);
+  EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
+}
+
+TEST_F(Strangers, AreKeptApartIfOnlyAPolicyAddsTheTarget) {
+  config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kBanks};
+  config.customer.policies = {{"tag", {{.set = {.add_communities = {.extended = {kAcmes}}}}}}};
+  edge.configure(config);
+  EXPECT_THAT(from_acme("10.22.0.1"), is_refused());
+}
+
+TEST_F(Strangers, AreKeptApartWhileAFormerPartnerStillHasTheLabel) {
+  config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kBanks};
+  edge.configure(config);
+  edge.table.set_import_rules(reflector, {.policy = routing::Policy::accept_all(), .targets = {{kBanks}}});
+  EXPECT_THAT(from_acme("10.22.0.1"), is_refused());
+  while (edge.table.has_work()) edge.table.work();
+  EXPECT_EQ(from_acme("10.22.0.1"), "");
+}
+
+}  // namespace
+}  // namespace perch::test
