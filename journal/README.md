@@ -431,6 +431,10 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | J2 | [An owner that reached no controller kept its customer on old config, though the shadow took orders](bug-owner-without-controllers.md) | fixed |
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
+| L10 | [A handover that cannot catch up takes every turn of its host](bug-failed-handover-starves-the-host.md) | fixed |
+| L11 | [On a slow host, a copy that is outpaced stops its customer's routing](bug-copy-starves-routing.md) | fixed |
+| L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
+| L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
 | P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |

@@ -8,7 +8,7 @@ Bug L9. Fixed.
 
 **Cause.** What [L7's fix](bug-slow-hosts.md) left. Once all of a customer's routes are changing, its peers send only keepalives, 3 s apart. A change fell due 2 s after the last acknowledgement that showed it unread, so before the next one could. In each of the nine first violations, no acknowledgement had yet shown the change as read.
 
-**Fix.** If a sandbox is over 2 s behind, a change is not due before an acknowledgement shows it read. To wait only for the next keepalive was tried first, and still failed 4 runs of 12. The limits of 9 s without reading and of 120 s stay, and a sandbox that is less behind is judged as before. On cores that sanitized tests filled as well, 10 runs of 24 still fail. In four of the five that were traced the limit of 9 s had run out, so the scenario needs the cores that `scripts/test` gives it.
+**Fix.** If a sandbox is over 2 s behind, a change is not due before an acknowledgement shows it read. To wait only for the next keepalive was tried first, and still failed 4 runs of 12. The limits of 9 s without reading and of 120 s stay, and a sandbox that is less behind is judged as before. On cores that sanitized tests filled as well, 10 runs of 24 still failed. In four of the five that were traced the limit of 9 s had run out. That was Perch's fault: [L10](bug-failed-handover-starves-the-host.md).
 
 **Test.** `tests/lab/checker_test.cc`: `OfASandboxThatIsFarBehindAreDueWhenSeenReadOrWhenItReadsNoMore`.
 

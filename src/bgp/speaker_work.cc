@@ -50,14 +50,21 @@ bool Speaker::is_behind_with_sending(uint32_t backbone_allowance) const {
   });
 }
 
+// Each peer that has input gets a share, as on a host that is short of CPU the next slice may be seconds
+// away. What they leave goes to those that have more.
 void Speaker::read(PeerContext& context) {
   const Cost until = table_.spent() + kPhaseCost;
   size_t cost = 0;
-  for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget && table_.spent() < until; ++turn) {
-    next_reader_ = (next_reader_ + 1) % peers_.size();
-    Peer& peer = peers_[next_reader_];
-    if (peer.has_input()) cost += peer.read(context, kReadBudget - cost).cost;
-  }
+  const auto read_each = [&](size_t most) {
+    for (size_t turn = 0; turn < peers_.size() && cost < kReadBudget && table_.spent() < until; ++turn) {
+      next_reader_ = (next_reader_ + 1) % peers_.size();
+      Peer& peer = peers_[next_reader_];
+      if (peer.has_input()) cost += peer.read(context, std::min(most, kReadBudget - cost)).cost;
+    }
+  };
+  const auto waiting = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::has_input));
+  if (waiting > 1) read_each(std::max<size_t>(kReadBudget / waiting, 1));
+  if (!context.has_unowned_excess) read_each(kReadBudget);
 }
 
 uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {

@@ -254,7 +254,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   const Suspect suspect(id);
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
-  replica.has_work(now) ? scheduler_.add(id) : scheduler_.on_idle(id);
+  replica.has_work(now) ? scheduler_.add(id) : scheduler_.stop_hurrying(id);
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);
@@ -266,12 +266,15 @@ void Host::take_turn(Time start) {
   // While packets keep the host busy, routing and the journal still get a third of it.
   const Duration since_last_turn = now - std::min(now, busy_since_);
   const Duration turn = std::clamp(since_last_turn / 2, quantum_, std::max(kLongestTurn, 4 * quantum_));
+  Time ends_at = start + turn;
   if (now >= recovery_.due_at()) {
     recover(now, recovery_.first(), RecoveryBudget::kSlicePrefixes);
     if (const auto id = recovery_.next_for_trickle()) recover(now, *id, RecoveryBudget::kTricklePrefixes);
-    now = network().now();
+    // On a host that is short of CPU, recovery is always due. The others get as much time as it has taken.
+    const Time began_at = std::exchange(now, network().now());
+    ends_at = std::max(ends_at, now + (now - began_at));
   }
-  for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now - start < turn);) {
+  for (int slices = 0; slices == 0 || (slices < kMaxSlicesInTurn && now < ends_at);) {
     const auto id = scheduler_.next(now);
     if (!id) break;
     slices += work_for(now, *id, kMaxSlicesInTurn - slices);

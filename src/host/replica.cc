@@ -231,8 +231,8 @@ bool Replica::has_chunk_due(Time now) const {
 
 uint32_t Replica::work(Time now, uint32_t allowance) {
   const bool upload_due = allowance == 0 && holding_.upload_due_at() <= now;
+  if (!is_recovering()) allowance = kNoLimit;
   if (!upload_due || upload_may_wait(now)) {
-    if (!is_recovering()) allowance = kNoLimit;
     if (has_own_work(now, allowance > 0)) return run_sandbox(now, allowance);
     if (follower_.work_due_at() <= now) {
       if (const auto marker = follower_.work(now)) fsm_.on_caught_up(*marker);
@@ -241,7 +241,9 @@ uint32_t Replica::work(Time now, uint32_t allowance) {
   }
   if (upload_due) holding_.upload(now);
   slices_since_upload_ = 0;
-  return 0;
+  // On a host that is short of CPU, turns are far apart and a chunk is due at every one.
+  const bool has_waited = now >= worked_at_ + kLongestBrake;
+  return has_waited && has_own_work(now, allowance > 0) ? run_sandbox(now, allowance) : 0;
 }
 
 // Uploads take turns with the rest, so that a busy sandbox can still be copied. A chunk is far more work than

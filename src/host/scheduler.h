@@ -17,16 +17,16 @@ class Scheduler {
  public:
   void add(CustomerId customer);
 
-  // It goes first until it has no work left, as its packets are being held.
+  // It goes first, as its packets are being held. Those that do not catch up get half the time at most.
   void hurry(CustomerId customer);
+  void stop_hurrying(CustomerId customer);
 
   // Takes it off the queue. One that is over its CPU limit waits while any other is not.
   std::optional<CustomerId> next(Time now);
   void charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
 
-  void on_idle(CustomerId customer);
   void forget(CustomerId customer);
-  [[nodiscard]] bool empty() const { return queue_.empty(); }
+  [[nodiscard]] bool empty() const { return queue_.empty() && hurried_.empty(); }
 
  private:
   struct Account {
@@ -35,7 +35,12 @@ class Scheduler {
     bool hurried = false;
   };
 
+  void set_hurried(CustomerId customer, Account& account, bool hurried);
+
   std::deque<CustomerId> queue_;
+  std::deque<CustomerId> hurried_;
+  Duration lead_{};  // how much more time the hurried have had than those who wait in the queue
+  bool chose_hurried_ = false;
   absl::flat_hash_map<CustomerId, Account> accounts_;
 };
 

@@ -33,6 +33,24 @@ void watch_steps(Sim& sim, uint64_t& most, std::function<uint64_t()> counter) {
   sim.after_step = [=, &most](const std::vector<Packet>&) { most = std::max(most, counter() - *before); };
 }
 
+TEST(Slices, EveryPeerThatHasInputIsReadInEach) {
+  Sim sim;
+  sim.start();
+  sim.works = false;
+  for (FakeRouter& router : sim.routers) {
+    for (uint32_t i = 0; i < 300; ++i) router.announce(many_prefixes(1, i), from_backbone({router.open.asn}));
+  }
+  sim.settle();
+  const auto updates = [&](const FakeRouter& router) -> uint64_t {
+    return sim.peer(router)["counters"]["updates_received"];
+  };
+  std::vector<uint64_t> before;
+  for (const FakeRouter& router : sim.routers) before.push_back(updates(router));
+  sim.works = true;
+  sim.step(sim.now, {});
+  for (size_t i = 0; i < before.size(); ++i) EXPECT_GT(updates(sim.routers[i]), before[i]) << i;
+}
+
 TEST(Slices, ASlowReaderOfLongAttributesCostsOnlyItsSendBuffer) {
   Sim sim;
   sim.ce(1).silent = true;

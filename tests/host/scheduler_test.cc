@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ownership/timing.h"
+
 namespace perch::host {
 namespace {
 
@@ -10,15 +12,14 @@ constexpr CustomerId kOther{2};
 constexpr Duration kSlice = 200us;
 
 // The share of ten seconds that kGreedy gets with a limit of 10%, when all of these always have work.
-double greedy_share(std::initializer_list<CustomerId> busy) {
-  Scheduler scheduler;
+double greedy_share(std::initializer_list<CustomerId> busy, Scheduler scheduler = {}) {
   for (const CustomerId customer : busy) scheduler.add(customer);
   Duration used{};
   for (Time now{1h}; now < Time{1h} + 10s; now += kSlice) {
     const CustomerId customer = *scheduler.next(now);
     if (customer == kGreedy) used += kSlice;
-    scheduler.charge(now + kSlice, customer, kSlice, customer == kGreedy ? 10 : 100);
     scheduler.add(customer);
+    scheduler.charge(now + kSlice, customer, kSlice, customer == kGreedy ? 10 : 100);
   }
   return to_seconds(used) / 10;
 }
@@ -26,6 +27,25 @@ double greedy_share(std::initializer_list<CustomerId> busy) {
 TEST(Scheduler, HoldsACustomerToItsCpuLimitOnlyWhileAnotherHasWork) {
   EXPECT_NEAR(greedy_share({kGreedy, kOther}), 0.1, 0.01);
   EXPECT_EQ(greedy_share({kGreedy}), 1);
+}
+
+TEST(Scheduler, GivesAHandoverAllTheTimeThatItMayTake) {
+  Scheduler scheduler;
+  scheduler.add(kOther);
+  scheduler.hurry(kGreedy);
+  for (Time now{1h}; now < Time{1h} + ownership::kLongestHandover; now += kSlice) {
+    ASSERT_EQ(scheduler.next(now), kGreedy);
+    scheduler.add(kGreedy);
+    scheduler.charge(now + kSlice, kGreedy, kSlice, 10);
+  }
+}
+
+TEST(Scheduler, GivesAHandoverThatNeverEndsHalfTheTime) {
+  Scheduler scheduler;
+  scheduler.hurry(kGreedy);
+  EXPECT_NEAR(greedy_share({kOther}, scheduler), 0.5, 0.03);
+  scheduler.stop_hurrying(kGreedy);
+  EXPECT_NEAR(greedy_share({kOther}, scheduler), 0.1, 0.01);
 }
 
 }  // namespace

@@ -34,7 +34,8 @@ Machine::Machine(std::string name, Ipv4Address address, Timeline& timeline, Unde
 }
 
 Time Machine::now() const {
-  const Duration since = timeline_.now().time_since_epoch();
+  busy_until_ = std::max(busy_until_, timeline_.now()) + (is_in_round_ ? step_cost_ : Duration{});
+  const Duration since = busy_until_.time_since_epoch();
   return Time(offset_ + since + std::chrono::duration_cast<Duration>(since * drift_));
 }
 
@@ -121,6 +122,7 @@ void Machine::post(std::function<void()> task) {
 }
 
 void Machine::run_at(Time when) {
+  when = std::max(when, busy_until_);
   if (when >= run_at_) return;
   run_at_ = when;
   timeline_.at(when, [this, when] {
@@ -148,7 +150,9 @@ void Machine::run() {
   for (const auto& task : std::exchange(tasks_, {})) task();
   if (tasks_.empty()) closed_.clear();
 
+  is_in_round_ = true;
   const Time deadline = node_->poll();
+  is_in_round_ = false;
   if (deadline == kNever) return;
   const auto wait = std::chrono::duration_cast<Duration>((std::max(deadline, now()) - now()) / (1 + drift_));
   run_at(timeline_.now() + std::max(wait + 1us, kRound));

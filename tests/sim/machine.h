@@ -49,6 +49,9 @@ class Machine final : public Station, public runtime::Network {
   // A pause in which the process's deputy goes on saying that it is busy.
   void starve();
 
+  // The process is short of CPU: this much passes between any two of its readings of the clock.
+  void set_step_cost(Duration cost) { step_cost_ = cost; }
+
   // A real process can be up to date with one socket and behind with the other.
   void leave_outside_unread_for(Duration span) { outside_unread_until_ = timeline_.now() + span; }
 
@@ -104,6 +107,9 @@ class Machine final : public Station, public runtime::Network {
   bool powered_ = true;
   bool paused_ = false;
   Time outside_unread_until_{};
+  Duration step_cost_{};
+  bool is_in_round_ = false;
+  mutable Time busy_until_{};
   Time run_at_ = kNever;
   std::vector<Letter> letters_;
   std::vector<std::function<void()>> tasks_;
