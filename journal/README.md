@@ -363,6 +363,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
 | A74 | [A rollback that was stored already was called in effect at once](bug-repeated-rollback-does-not-wait.md) | fixed |
 | A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
+| A80 | [Routes were withdrawn after the loss of both hosts under a new leader, although the gate could date the fault](bug-promoted-shadow-hides-the-date.md) | fixed |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |
@@ -540,3 +541,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z70 | [After an election in a site with no standbys, a drain was called safe although its successor was dead](bug-drain-forgets-shadows-at-an-election.md) | fixed |
 | Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
+| Z73 | [The drain of a silent node stayed `draining` for ever, and never said why](bug-drain-of-a-silent-node-never-says-why.md) | fixed |

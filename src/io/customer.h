@@ -93,9 +93,10 @@ struct Customer {
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
   Epoch logged_epoch{};
-  Epoch relieve_epoch{};        // see Assign
-  bool lacks_stand_in = false;  // since its frames last flowed
-  uint64_t paths_version = 0;   // of the Reachability, when the gate was last given its paths
+  std::optional<Time> fault_at;  // for which this node has promoted the owner of that epoch
+  Epoch relieve_epoch{};         // see Assign
+  bool lacks_stand_in = false;   // since its frames last flowed
+  uint64_t paths_version = 0;    // of the Reachability, when the gate was last given its paths
   std::vector<RemovedCircuit> removed_circuits;  // the earliest first
   Time drop_at{};
   Time drop_by{};

@@ -409,6 +409,8 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) {
+    const bool has_promoted = ownership::term_of(customer.gate.epoch()) == customer.logged_epoch;
+    customer.fault_at = has_promoted ? std::optional(now - customer.gate.last_failover()) : std::nullopt;
     log_new_epoch(customer);
     if (!reachability_.troubled().empty()) update_paths(now, customer);
   }
@@ -546,6 +548,8 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     proto::GateReport& entry = *report.add_gates() = report_of(customer);
     if (report.complete() && customer.state == State::assigned)
       entry.mutable_term()->ParseFromString(customer.term);
+    if (customer.fault_at && entry.recovering() && customer.gate.epoch() == customer.logged_epoch)
+      entry.set_fault_ms_ago(static_cast<uint32_t>(std::min<Duration>(now - *customer.fault_at, 24h) / 1ms));
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
   }
 }

@@ -54,6 +54,25 @@ TEST(FaultInADrain, TheLossOfAHostThatTookACopyBlocksItUntilThereIsAnother) {
   }
 }
 
+TEST(FaultInADrain, OfANodeThatDoesNotReportSaysSo) {
+  for (const char* seat : {"owner", "shadow", "gate", "standby"}) {
+    SCOPED_TRACE(seat);
+    TestSite site({.io_nodes = 3, .hosts = 3});
+    site.provision("c", 1);
+    const std::string node = site.customer("c-0")[seat];
+    site.power_off(node);
+    site.run_for(10s);
+    const Json request{{"nodes", {node}}};
+    EXPECT_EQ(site.call("POST", "/v1/drain?dry_run=true", request).body["drains"][0]["state"], "blocked");
+    site.call("POST", "/v1/drain", request);
+    EXPECT_TRUE(site.drain_becomes("blocked", {node}));
+    EXPECT_THAT(site.node(node)["drain"].dump(), testing::HasSubstr("does not report"));
+
+    site.start(node);
+    EXPECT_TRUE(site.drain_becomes("done", {node}));
+  }
+}
+
 TEST(FaultInADrain, ItIsNotDoneAgainBeforeTheNodeThatHasReturnedIsTheStandby) {
   TestSite site({.io_nodes = 3});
   site.provision("c", 1);

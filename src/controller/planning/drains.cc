@@ -123,6 +123,12 @@ Company hosts_after(const Forecast& forecast, const Customer& customer) {
   return hosts;
 }
 
+constexpr const char* kDoesNotReport = "the node does not report, so what it holds is not known";
+
+bool has_stopped_reporting(const Node& node, const Cell& cell) {
+  return !cell.fleet.gone(node.process()) && cell.fleet.unheard_for(node.process(), cell.now()) >= kHostLost;
+}
+
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
   DrainProgress outcome{.total = node.customers.size(),
                         .remaining = node.customers.size(),
@@ -136,6 +142,8 @@ DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell
       outcome.blocked.push_back({customer.name(), kOnOneMachine});
     }
   }
+  if (outcome.blocked.empty() && has_stopped_reporting(node, cell))
+    outcome.blocked.push_back({"", kDoesNotReport});
   if (!outcome.blocked.empty()) outcome.state = State::blocked;
   return outcome;
 }
@@ -397,6 +405,9 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     } else if (customer.moves.empty() && !customer.pending() &&
                leaves_on_one_machine(node, hosts_of(customer), cell_.fleet)) {
       progress.blocked.push_back({customer.name(), kOnOneMachine});
+    } else if (link && customer.moves.empty() && !customer.pending() &&
+               !customer.in_any_term(node.process()) && has_stopped_reporting(node, cell_)) {
+      progress.blocked.push_back({customer.name(), kDoesNotReport});
     }
   }
   if (is_any_copy_held_up && progress.blocked.size() + in_line.size() == remaining.size())
@@ -409,9 +420,9 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     if (progress.blocked.size() == remaining.size()) progress.state = State::blocked;
   } else if (gone || (node.up && node.strays.empty())) {
     progress.state = State::done;
-  } else if (cell_.fleet.unheard_for(node.process(), cell_.now()) >= kHostLost) {
+  } else if (has_stopped_reporting(node, cell_)) {
     progress.state = State::blocked;
-    progress.blocked.push_back({"", "the node does not report, so what it holds is not known"});
+    progress.blocked.push_back({"", kDoesNotReport});
   }
   return progress;
 }

@@ -97,6 +97,9 @@ class Intake {
     note_epoch(*customer, epoch);
     if (ownership::term_of(epoch) == ownership::term_of(customer->active))
       customer->revision_at_gate = Revision{report.assigned_revision()};
+    if (epoch == customer->active && report.has_fault_ms_ago())
+      customer->healthy_at =
+          std::max(customer->healthy_at, node_.reported_after - report.fault_ms_ago() * 1ms);
     tell_of_promotion(*customer, report);
   }
 
