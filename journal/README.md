@@ -404,6 +404,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
+| C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
+| C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
+| C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |

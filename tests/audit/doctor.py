@@ -515,6 +515,15 @@ class Doctor:
     def drain_failed__beside_a_deaf_host_that_is_not_the_reason(self):
         self._block_a_drain({"what": "cut_shadows_streams", "side": ["host-1"]}, "host-0", "no host has 96 MB free")
 
+    def drain_failed__long_after_a_loss(self):
+        self._block_a_drain({"what": "loss", "percent": 20, "side": ["io-2"]}, "io-1", "no other I/O node can be its standby", self._end + 6)
+
+    def drain_failed__after_a_loss_at_a_host(self):
+        self._block_a_drain({"what": "loss", "percent": 20, "side": ["host-2"]}, "io-1", "no other I/O node can be its standby", self._end)
+
+    def drain_failed__after_a_loss_for_another_reason(self):
+        self._block_a_drain({"what": "loss", "percent": 20, "side": ["io-2"]}, "io-1", "io-0 is overloaded", self._end)
+
     def drain_failed__while_one_controller_is_down(self):
         self._block_a_drain({"down": ["controller-0"]}, "host-0", "no other host will do")
 
@@ -552,6 +561,12 @@ class Doctor:
 
     def false_state__serving_while_all_packets_are_lost(self):
         self._only_faults()
+        self._lose_the_first(15)
+        self._call_it_healthy()
+        self._diary["shown"] = [{"customer": self.customer.name, "at": 0, "state": "serving", "established": 4, "sessions": 4}]
+
+    def false_state__serving_with_all_sessions_while_its_routers_are_away(self):
+        self._only_faults({"what": "routers_away"})
         self._lose_the_first(15)
         self._call_it_healthy()
         self._diary["shown"] = [{"customer": self.customer.name, "at": 0, "state": "serving", "established": 4, "sessions": 4}]

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from . import plan
-from .checker import wire
+from .checker import operations, routing, wire
 from .checker.excuses import Excuses
 from .checker.record import Record
 from .checker.sessions import Sessions
@@ -196,6 +196,18 @@ def test_the_routes_of_a_session_that_nobody_closed_go_when_the_peers_timers_run
     assert Sessions(story, excuses(down(*LAYOUT.forwarders), for_s=120)).may_withdraw(FAULT_AT + after_s) == is_excused
 
 
+@pytest.mark.parametrize("hosts, controllers, for_s, after_s, is_excused", [
+    (2, 2, 60, 30, True), (2, 2, 60, 25, False), (2, 1, 60, 30, False), (1, 3, 60, 30, False), (2, 3, 20, 30, False)])
+def test_they_also_go_if_no_leader_could_replace_both_hosts(hosts, controllers, for_s, after_s, is_excused):
+    offer = bytes([wire.CAPABILITIES, 4, wire.GRACEFUL_RESTART, 2, 0x40, 21])
+    ours = wire.Stream(0)
+    ours.messages = [wire.Message(10, wire.OPEN, bytes(9) + bytes([len(offer)]) + offer), wire.Message(FAULT_AT, wire.KEEPALIVE, b"")]
+    session = SimpleNamespace(established=10, ended=None, streams={True: ours})
+    story = SimpleNamespace(customer=CUSTOMER, lost=[], sessions={name: [session] for name in plan.REFLECTORS})
+    fault = down("io-2", *LAYOUT.hosts[:hosts], *LAYOUT.controllers[:controllers])
+    assert Sessions(story, excuses(fault, for_s=for_s)).may_withdraw(FAULT_AT + after_s) == is_excused
+
+
 @pytest.mark.parametrize("what, after_s, is_excused", [("routers_away", 70, False), ("routers_away", 105, True), ("cut", 105, False)])
 def test_the_routes_of_a_router_that_stays_away_go_when_a_replacement_gives_it_up(what, after_s, is_excused):
     ours = wire.Stream(0)
@@ -211,3 +223,46 @@ def test_a_majority_is_controllers_that_run_and_reach_each_other():
     assert excuses(link).has_a_majority(FAULT_AT + 3)
     assert not excuses(link, down("controller-2")).has_a_majority(FAULT_AT + 3)
     assert excuses(link, down("controller-2")).has_a_majority(FAULT_AT + 25)
+
+
+def test_a_reset_that_frees_a_port_ends_the_earlier_connection():
+    ours, theirs = ("10.0.2.1", 50287), ("10.0.2.2", 179)
+    sent = [(ours, 1, wire.SYN), (theirs, 7, wire.SYN | wire.ACK), (ours, 900, wire.SYN), (theirs, 8, wire.ACK), (ours, 2, wire.RST),
+            (ours, 900, wire.SYN), (theirs, 70, wire.SYN | wire.ACK), (ours, 901, wire.RST)]
+    segments = [wire.Segment(at, source, theirs if source == ours else ours, sequence, 0, flags, b"")
+                for at, (source, sequence, flags) in enumerate(sent)]
+    assert [each.ended[0] for each in wire.connections(segments, ours[0])] == [4, 7]
+
+
+def session(established, *spoke_at, ended=None):
+    ours = wire.Stream(0)
+    ours.messages = [wire.Message(at, wire.KEEPALIVE, b"") for at in (established, *spoke_at)]
+    return SimpleNamespace(established=established, ended=ended and (ended, "FIN from Perch"), streams={True: ours})
+
+
+@pytest.mark.parametrize("what, other, is_excused", [
+    ("routers_away", session(10, 148), True), ("cut", session(10, 148), False),
+    ("routers_away", session(10, 140), False), ("routers_away", session(10, 148, ended=149), False)])
+def test_a_sandbox_whose_routers_are_away_serves_only_while_it_speaks_to_both_reflectors(what, other, is_excused):
+    story = SimpleNamespace(customer=CUSTOMER, lost=[], sessions=dict(zip(plan.REFLECTORS, [[session(10, 148)], [other]])))
+    assert Sessions(story, excuses(cut(LAYOUT.io_nodes, ["edge-0"], what), for_s=135)).lacks_only_its_routers(150) == is_excused
+
+
+@pytest.mark.parametrize("withdrawn_at, announced_at, convicted", [
+    ([109], [236], []), ([109], [236, 237], [237]), ([109], [200], [200]), ([109], [280], [280]), ([], [236], [236]), ([50], [236], [236])])
+def test_a_route_that_went_with_its_router_is_announced_once_when_that_returns(withdrawn_at, announced_at, convicted):
+    route, reflector = ["10.1.0.0/24"], plan.REFLECTORS[0]
+    updates = [SimpleNamespace(at=at, announced=[] if at in withdrawn_at else route, withdrawn=route if at in withdrawn_at else [])
+               for at in [11, *withdrawn_at, *announced_at]]
+    story = SimpleNamespace(customer=CUSTOMER, name=CUSTOMER.name, lost=[], resets=[], record=SimpleNamespace(start=0),
+                            sessions={"bird": [session(10, ended=109), session(235)]}, updates={reflector: [updates]})
+    story.course = Sessions(story, excuses(cut(LAYOUT.io_nodes, ["edge-0"], "routers_away"), for_s=135))
+    assert [violation.at for violation in routing.check_updates(story, None)] == convicted
+
+
+@pytest.mark.parametrize("lossy, percent, after_s, is_excused", [
+    ("io-2", 20, 10, True), ("io-2", 20, 16, False), ("io-2", 1, 10, False), ("io-1", 20, 10, False), ("host-2", 20, 10, False)])
+def test_a_drain_may_find_no_standby_while_the_only_one_is_still_graded_lossy(lossy, percent, after_s, is_excused):
+    made = excuses(cut([lossy], LAYOUT.nodes, "loss") | {"side": [lossy], "percent": percent})
+    drain = {"machine": "io-1", "at": FAULT_AT + 20 + after_s, "said": "  io-1: audit-0: no other I/O node can be its standby"}
+    assert operations.is_blocked_for_cause(SimpleNamespace(layout=LAYOUT), made, drain) == is_excused

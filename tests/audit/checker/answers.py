@@ -43,7 +43,8 @@ def check_shown(story, excuses):
     for seen, following in itertools.pairwise([*looks, {"not_before": story.record.end}]):
         answered = [look["at"] for look in story.record.diary["status"] if seen["at"] < look["start"] and look["at"] < following["not_before"]]
         for first, last in outages if seen["state"] == "serving" else []:
-            if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S]:
+            if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S and not (
+                    seen["established"] < seen["sessions"] and story.course.lacks_only_its_routers(at))]:
                 yield Violation("answers", "false_state", late[0], f"{story.name} was shown as serving {late[-1] - first:.0f} s into an outage")
         for peer, first, last in story.course.absences() if seen["established"] == seen["sessions"] else []:
             if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S]:

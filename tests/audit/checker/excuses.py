@@ -255,6 +255,16 @@ class Excuses:
     def has_lost_every_host(self, at):
         return any(fault["what"] == "kill_all_hosts" or set(fault["down"]) >= set(self._layout.forwarders) for fault in self.faults_at(at))
 
+    def has_no_host_and_no_leader(self, customer, since, until):
+        """Throughout, its owner and its shadow were down, and so were most controllers: nobody could name a replacement."""
+        placements, controllers = self._placements[customer], set(self._layout.controllers)
+        for fault in self.faults_at(until):
+            hosts = placements.members(fault["start"], fault["start"]) & set(self._layout.hosts)
+            if (fault["start"] < since and until < fault.get("healed", -math.inf) and hosts and hosts <= set(fault["down"]) and
+                    2 * len(controllers.intersection(fault["down"])) > len(controllers)):
+                return True
+        return False
+
     def are_routers_away(self, at):
         return any(fault["what"] == "routers_away" for fault in self.faults_at(at))
 

@@ -9,6 +9,14 @@ from .record import Violation
 RECOVERY_S = 120
 NOTICING_S = 3
 HUNG_MEMBER_S = 10
+MENDING_S = 15  # docs/paths.md: without loss, until a path is clean again
+
+
+def is_mending(record, fault, drain):
+    """Another I/O node lost over 2% until just now, and without it there are too few for a gate and a standby."""
+    others = set(record.layout.io_nodes) - {drain["machine"]}
+    return (fault["what"] == "loss" and fault["percent"] > 2 and fault["side"][0] in others and len(others) == 2 and
+            fault["start"] < drain["at"] < fault["healed"] + MENDING_S)
 
 
 def is_blocked_for_cause(record, excuses, drain):
@@ -16,6 +24,9 @@ def is_blocked_for_cause(record, excuses, drain):
     reasons = re.findall(rf"^  {drain['machine']}: [\w-]+: (.*)", drain["said"], re.MULTILINE)
     is_a_gate = drain["machine"] in record.layout.io_nodes
     for fault in excuses.injected:
+        if (reasons and is_a_gate and all(reason == "no other I/O node can be its standby" for reason in reasons) and
+                is_mending(record, fault, drain)):
+            return True
         if not reasons or not fault["start"] < drain["at"] < fault["healed"] + NOTICING_S:
             continue
         if fault["what"] == "overload" and is_a_gate and all("is overloaded" in reason for reason in reasons):

@@ -78,16 +78,24 @@ def check_resets(story, excuses):
 
 
 def check_updates(story, _):
-    """Only the customer's own routes; and a route that never changes is sent once, unless a session was reset."""
+    """Only the customer's own routes; and a route that never changes is sent once, unless a session was reset.
+
+    One that was rightly withdrawn may be sent once more, when a router has come back.
+    """
     changing = f"172.{16 + story.customer.index}.", "198."
     for peer, sessions in story.updates.items():
         steady = story.customer.routes_for(peer)
         for updates in sessions:
-            sent = set()
+            sent, taken_back = set(), set()
             for update in updates:
                 if stray := [prefix for prefix in update.announced if prefix not in steady and not prefix.startswith(changing)]:
                     yield Violation("one_owner", "stray_route", update.at, f"{story.name} to {peer}: {stray[:3]}")
                 needless = sent.intersection(update.announced) - {plan.TAGGED}
+                if needless & taken_back and story.course.is_relearning(update.at):
+                    needless -= taken_back
+                taken_back.difference_update(update.announced)
+                if (gone := steady.intersection(update.withdrawn)) and story.course.may_withdraw(update.at):
+                    taken_back |= gone
                 if needless and update.at > story.record.start and not any(-10 < update.at - at < RELEARNING_S
                                                                            for _, at, _ in story.resets):
                     yield Violation("moves", "unexplained_update", update.at, f"{story.name} to {peer}: {sorted(needless)[:3]}")

@@ -28,13 +28,15 @@ def spans(sessions):
 
 class Sessions:
     def __init__(self, story, excuses):
-        self._customer, self._excuses = story.customer, excuses
+        self._customer, self._excuses, self._sessions = story.customer, excuses, story.sessions
         self._spans = {peer: spans(sessions) for peer, sessions in story.sessions.items()}
         self._gaps = [Span(window[0].at, window[-1].at) for window in packets.windows(story.lost)
                       if window[-1].at - window[0].at > packets.MOVE_LOSS_S]
         self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.absences()] + [
             Span(expiry, span.end) for peer, sessions in story.sessions.items() for each, span in zip(sessions, self._spans[peer])
-            if (expiry := self._expiry(peer, each.streams[True])) < span.end and excuses.has_lost_every_host(expiry)]
+            if (expiry := self._expiry(peer, each.streams[True])) < span.end and (
+                excuses.has_lost_every_host(expiry) or
+                excuses.has_no_host_and_no_leader(self._customer, each.streams[True].messages[-1].at + self._hold_s(peer), expiry))]
         self._without_a_session += [
             Span(given_up, span.end) for peer, sessions in story.sessions.items() if peer in plan.ROUTER_ADDRESS
             for each, span in zip(sessions, self._spans[peer])
@@ -71,6 +73,18 @@ class Sessions:
         """
         return any(span.start < at < span.end + RELEARNING_S for span in self._without_a_session) and self._excuses.allow_withdrawal(
             self._customer, at)
+
+    def is_relearning(self, at):
+        """A session to one of its routers has just come back."""
+        return any(0 < at - back < RELEARNING_S for peer, _, back in self.absences() if peer in plan.ROUTER_ADDRESS)
+
+    def lacks_only_its_routers(self, at):
+        """They are away, and the sandbox keeps up its sessions to both reflectors."""
+        def speaks_to(peer):
+            return self._session(peer, at) and any(at - HOLD_S < message.at <= at for each in self._sessions[peer]
+                                                   for message in each.streams[True].messages)
+
+        return self._excuses.are_routers_away(at) and all(map(speaks_to, plan.REFLECTORS))
 
     def may_reset(self, peer, at):
         """A fault may end a session that it found, by taking its state or by starving it. It may end no later one."""

@@ -129,7 +129,7 @@ class Connection:
 
 def connections(segments, sandbox):
     """Those of the sandbox with that address."""
-    found, latest = [], {}
+    found, latest, earlier = [], {}, {}
     for segment in segments:
         ours = segment.source[0] == sandbox
         if not ours and segment.destination[0] != sandbox:
@@ -139,13 +139,16 @@ def connections(segments, sandbox):
         stream = connection and connection.streams.get(ours)
         if segment.flags & SYN and not (stream and stream.first_sequence == segment.sequence):
             if not connection or not segment.flags & ACK:
+                earlier[key] = connection
                 connection = latest[key] = Connection(*key)
                 found.append(connection)
             connection.streams[ours] = Stream(segment.sequence)
         elif stream:
             if segment.flags & (FIN | RST):
                 how = f"{'RST' if segment.flags & RST else 'FIN'} from {'Perch' if ours else 'the peer'}"
-                connection.closings.append((segment.at, how))
+                # A replacement may draw the port of a session that the peer still has, and then resets that one (RFC 9293, 3.5.1).
+                is_for_the_earlier = ours and segment.flags & RST and False not in connection.streams and earlier[key]
+                (earlier[key] if is_for_the_earlier else connection).closings.append((segment.at, how))
             if not segment.flags & RST:
                 stream.add(segment)
                 if not ours and True in connection.streams and segment.flags & ACK:
