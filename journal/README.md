@@ -465,6 +465,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R29 | [A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN](bug-restarted-reflector-waits-too-long.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
 | R31 | [GoBGP sends every VPN's withdrawals to every sandbox](bug-gobgp-floods-withdrawals.md) | open |
+| R40 | [A router with a minimum hold time refused every replacement for 80 s](bug-minimum-hold-time-refuses-a-replacement.md) | fixed |
+| R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
+| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

@@ -37,8 +37,13 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
   const config::Customer& old_customer = before.router().customer;
   const config::Customer& customer = config.router().customer;
 
+  const SessionSettings old_settings = session_.settings();
   Listener listener(*this, context);
   session_.configure(listener.lend(), config.session_settings(key().address));
+  // A session that is down has no reset to take with it the routes that its router can no longer send.
+  const SessionSettings& settings = session_.settings();
+  if (settings.remote_asn != old_settings.remote_asn) stale_.flush_stale(routes(context));
+  if (settings.families != old_settings.families) stale_.keep_only(routes(context), settings.families);
   if (config.neighbour().shutdown && !before.neighbour().shutdown) stale_.flush_all(routes(context));
   if (is_reflector() && customer.identity != old_customer.identity) {
     stop(context, {ErrorCode::config_change}, context.now);

@@ -209,7 +209,7 @@ class Peer::Listener final : public SessionListener {
   [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
 
   [[nodiscard]] Open offer() const override {
-    return context_.recovery.offer(context_.now, peer_.session_.settings(), peer_.told_, peer_.resumed_after_,
+    return context_.recovery.offer(context_.now, peer_.session_, peer_.told_, peer_.resumed_after_,
                                    peer_.earlier_fault_);
   }
   void on_established(const Channel& channel) override { peer_.on_established(context_, channel); }

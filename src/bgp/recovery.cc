@@ -79,14 +79,17 @@ Time Recovery::next_deadline(Time now) const {
   return next;
 }
 
-Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time resumed_after,
+Open Recovery::offer(Time now, const Session& session, bool told, Time resumed_after,
                      Time earlier_fault) const {
+  const SessionSettings& settings = session.settings();
   const bool restarted = active() && !told;
   // A recovery's own deadline is the one that resets a session, though a resumption may have a later date.
   const bool continues_predecessor =
       restarted ? now < forced_end_of_rib(earlier_fault)
                 : resumed_after != kNever && now < end_of_rib_deadline(resumed_after);
-  const Retention retention = continues_predecessor ? kShortRetention : kWholeRetention;
+  // A peer that refuses the short hold time is offered the whole, so it must drop the predecessor's routes.
+  const bool forwarding = continues_predecessor ? !session.was_refused_its_hold_time() : told;
+  const Retention retention = continues_predecessor && forwarding ? kShortRetention : kWholeRetention;
   const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
   Open open{.asn = settings.local_asn,
             .hold_s = static_cast<uint16_t>(std::min(seconds(settings.hold_s), longest_hold).count()),
@@ -94,7 +97,7 @@ Open Recovery::offer(Time now, const SessionSettings& settings, bool told, Time 
             .families = settings.families,
             .four_byte_as = true,
             .route_refresh = true};
-  if (settings.graceful_restart) offer_restart(open, retention, restarted, told || continues_predecessor);
+  if (settings.graceful_restart) offer_restart(open, retention, restarted, forwarding);
   return open;
 }
 

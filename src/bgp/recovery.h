@@ -37,7 +37,7 @@ class Recovery {
   // `told` is whether this peer has acknowledged an End-of-RIB since the restart. `resumed_after` is the
   // fault after which its session was resumed, for as long as the peer has not shown that it went on too.
   // `earlier_fault` is one before this recovery's, from before which the peer may still hold routes.
-  [[nodiscard]] Open offer(Time now, const SessionSettings& settings, bool told, Time resumed_after,
+  [[nodiscard]] Open offer(Time now, const Session& session, bool told, Time resumed_after,
                            Time earlier_fault) const;
   [[nodiscard]] static Time end_of_rib_deadline(Time fault);
   [[nodiscard]] Time fault() const { return active() ? fault_ : kNever; }

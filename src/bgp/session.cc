@@ -177,6 +177,11 @@ Duration Session::overdue_silence(Time now) const {
   return silence > channel->hold_time() ? silence : 0s;
 }
 
+bool Session::was_refused_its_hold_time() const {
+  return last_ending_ && last_ending_->cause == Ending::Cause::received &&
+         last_ending_->notification.code == ErrorCode::unacceptable_hold_time;
+}
+
 bool Session::has_said_all() const {
   return std::ranges::all_of(channels_, [](const Channel& channel) {
     return channel.tcp().closed() || channel.tcp().unacknowledged() == 0;

@@ -113,6 +113,7 @@ class Session {
   [[nodiscard]] size_t allocated_bytes() const;
   [[nodiscard]] const SessionSettings& settings() const { return settings_; }
   [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }
+  [[nodiscard]] bool was_refused_its_hold_time() const;
   [[nodiscard]] Time changed_at() const { return changed_at_; }
   [[nodiscard]] uint32_t resets() const { return resets_; }
 

@@ -76,6 +76,8 @@ void StaleRoutes::flush_stale(AdjRibIn routes, Family family) {
   narrow(routes, others);
 }
 
+void StaleRoutes::keep_only(AdjRibIn routes, AfiSafiSet kinds) { narrow(routes, by_family(kinds)); }
+
 void StaleRoutes::on_deadline(Time now, AdjRibIn routes) {
   if (phase_ != Phase::restarting || now >= limit_) return narrow(routes, {});
   phase_ = Phase::long_lived;

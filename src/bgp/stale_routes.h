@@ -29,6 +29,7 @@ class StaleRoutes {
   void inherit(AdjRibIn routes, Time until);
   void flush_stale(AdjRibIn routes) { narrow(routes, {}); }
   void flush_stale(AdjRibIn routes, Family family);
+  void keep_only(AdjRibIn routes, AfiSafiSet kinds);
   // Removes every route, stale or not.
   void flush_all(AdjRibIn routes);
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -117,6 +118,30 @@ TEST(Helper, DoesNothingWhereItIsSwitchedOff) {
   EXPECT_FALSE(sim.routes("20.0.0.1"));
 }
 
+TEST(Helper, DropsTheStaleRoutesThatAChangeOfConfigRulesOut) {
+  const struct {
+    const char* name;
+    void (*change)(config::Neighbour&);
+    bool keeps_ipv4;
+  } cases[] = {
+      {"asn", [](config::Neighbour& it) { it.asn = 65050; }, false},
+      {"no IPv4", [](config::Neighbour& it) { it.families = {Family::ipv6}; }, false},
+      {"no IPv6", [](config::Neighbour& it) { it.families = {Family::ipv4}; }, true},
+      {"MD5", [](config::Neighbour& it) { it.md5_password = "new"; }, true},
+  };
+  for (const auto& c : cases) {
+    Sim sim;
+    start_with_routes(sim);
+    go_away(sim, sim.ce(0));
+    c.change(sim.neighbour(0));
+    sim.reconfigure();
+    EXPECT_EQ(sim.routes("20.0.0.1"), c.keeps_ipv4) << c.name;
+    EXPECT_EQ(sim.reflector(0).has(kKept), c.keeps_ipv4) << c.name;
+    sim.run_for(31s);
+    EXPECT_FALSE(sim.routes("20.0.0.1")) << c.name;
+  }
+}
+
 TEST(Helper, KeepsLongLivedRoutesAsALastResort) {
   Sim sim;
   sim.ce(0).open.long_lived = sim.ce(1).open.long_lived = {{AfiSafi::ipv4}, {AfiSafi::ipv4}, 60};
@@ -182,6 +207,42 @@ TEST(Offer, CapsTheHoldTimeOfACustomersRouterWithOrWithoutGracefulRestart) {
   EXPECT_EQ(total_offered_s(sim.ce(0).received_open), 110);
   EXPECT_EQ(sim.ce(0).received_open.hold_s, 90);
   EXPECT_EQ(sim.ce(1).received_open.hold_s, 90);
+}
+
+// Customer router 0 accepts no hold time under 60 s.
+void crash_beside_a_minimum_hold_time(Sim& sim, bool with_copy) {
+  sim.neighbour(0).hold_s = sim.neighbour(1).hold_s = 90;
+  sim.ce(0).minimum_hold_s = 60;
+  start_with_routes(sim);
+  sim.crash(1s, with_copy);
+  sim.run_for(1s);
+}
+
+TEST(Offer, IsWholeForARouterThatRefusesTheShortHoldTime) {
+  for (const bool with_copy : {false, true}) {
+    Sim sim;
+    crash_beside_a_minimum_hold_time(sim, with_copy);
+    ASSERT_TRUE(sim.ce(0).established);
+    const Open& open = sim.ce(0).received_open;
+    EXPECT_EQ(open.hold_s, 90);
+    EXPECT_EQ(total_offered_s(open), 110);
+    EXPECT_TRUE(open.graceful_restart->forwarding.empty()) << "a second loss would keep old routes too long";
+    EXPECT_EQ(total_offered_s(sim.ce(1).received_open), 30);
+
+    feed_again_but_for(sim, nullptr);
+    sim.run_for(90s);
+    EXPECT_TRUE(sim.reflector(0).has(kKept));
+    EXPECT_TRUE(sim.ce(0).has(kRemote));
+    EXPECT_EQ(sim.ce(0).sessions, 2);
+  }
+}
+
+TEST(Offer, LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes) {
+  const KnownBug bug("R42");
+  Sim sim;
+  crash_beside_a_minimum_hold_time(sim, true);
+  EXPECT_TRUE(sim.ce(0).established);
+  EXPECT_TRUE(sim.ce(0).received_open.graceful_restart->forwarding.has(AfiSafi::ipv4));
 }
 
 TEST(Offer, HasLongLivedRestartWithNoTimeInWhichRoutesCouldBeTagged) {

@@ -106,8 +106,10 @@ void FakeRouter::read() {
 void FakeRouter::on_message(MessageType type, Bytes body) {
   if (type == MessageType::open) {
     received_open = *decode_open(body);
+    if (received_open.hold_s < minimum_hold_s) return notify({ErrorCode::unacceptable_hold_time});
     if (sends_open) next_keepalive_ = now_;
   } else if (type == MessageType::keepalive) {
+    if (received_open.hold_s < minimum_hold_s) return;
     keepalives.push_back(now_);
     if (std::exchange(established, true)) return;
     ++sessions;

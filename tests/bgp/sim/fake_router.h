@@ -45,6 +45,7 @@ class FakeRouter : private tcp::SegmentSink {
   bool resets_strangers = true;  // segments that are not of its one connection
   bool sends_open = true;
   bool reads = true;
+  uint16_t minimum_hold_s = 0;
   size_t messages_per_poll = SIZE_MAX;           // that it reads
   bool remembers = true;                         // otherwise it only counts UPDATEs and announcements
   bool silent = false;                           // neither hears nor speaks
