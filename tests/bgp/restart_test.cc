@@ -142,6 +142,21 @@ TEST(Helper, DropsTheStaleRoutesThatAChangeOfConfigRulesOut) {
   }
 }
 
+TEST(Helper, KeepsTheRoutesOfASandboxThatIsLaterBackFromAPartition) {
+  const KnownBug bug("R43");
+  Sim sim;
+  for (const size_t n : {0, 1}) sim.reflector(n).open.graceful_restart->restart_s = 120;
+  start_with_routes(sim);
+  for (const size_t n : {0, 1}) go_away(sim, sim.reflector(n));
+  sim.run_for(45s);
+  come_back(sim, sim.reflector(0));
+  sim.reflector(0).send_end_of_rib();  // the other sandbox's short offer has run out there
+  sim.run_for(3s);
+  sim.reflector(0).announce(kRemote, from_backbone());
+  sim.settle();
+  EXPECT_EQ(sim.ce(0).withdrawn, 0);
+}
+
 TEST(Helper, KeepsLongLivedRoutesAsALastResort) {
   Sim sim;
   sim.ce(0).open.long_lived = sim.ce(1).open.long_lived = {{AfiSafi::ipv4}, {AfiSafi::ipv4}, 60};
