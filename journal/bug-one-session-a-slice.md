@@ -12,4 +12,4 @@ Bug L13. Fixed.
 
 **Test.** `tests/bgp/slices_test.cc`: `EveryPeerThatHasInputIsReadInEach`.
 
-**Cost.** A journal replays differently than in earlier builds, none of which was released.
+**Cost.** A journal replays differently than in earlier builds, none of which was released. Beside one of those, a shadow diverges and the customer is unprotected; [releases.md](../docs/releases.md) says so.

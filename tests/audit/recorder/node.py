@@ -90,7 +90,7 @@ class Node:
         run("sync", "--file-system", self.disk)
 
     def _start(self):
-        # A time namespace gives each start a monotonic clock of its own, as a reboot does.
+        # A time namespace gives each start a monotonic clock of its own. The boot clock stays the machine's.
         uptime = str(int.from_bytes(os.urandom(3), "big"))
         kit = self._part.kit
         self._process = start(self._part.out / "perchd.log", "unshare", "--time", "--monotonic", uptime,
