@@ -36,6 +36,15 @@ void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const
   wire::write_arp_frame(frame, to, arp);
 }
 
+// Hosts may know a new address by another MAC, and a new switch may know ours behind another gate.
+bool has_news_for_neighbours(const Interfaces& before, const Interfaces& after) {
+  return std::ranges::any_of(after.all(), [&](const Interface& interface) {
+    const Interface* old = before.find(interface.vni);
+    return old == nullptr || !std::ranges::equal(old->circuit->addresses, interface.circuit->addresses) ||
+           !std::ranges::equal(old->circuit->switches, interface.circuit->switches);
+  });
+}
+
 }  // namespace
 
 bool Neighbour::is_silent() const { return unanswered > kTries; }
@@ -50,6 +59,8 @@ Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
 
 void Neighbours::configure(Time now, const Interfaces& interfaces) {
   ++version_;
+  if (has_news_for_neighbours(*interfaces_, interfaces))
+    announce(std::min(announce_at_, now + 1ms));  // in a step of its own, as both can be long
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 

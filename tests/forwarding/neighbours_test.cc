@@ -275,6 +275,27 @@ TEST(Neighbours, AnnouncementsAreRepeatedOnEveryCircuit) {
   }
 }
 
+TEST(Neighbours, ANewCircuitAddressOrSwitchIsAnnounced) {
+  config::Router config = edge_config();
+  const config::Circuit east = config.customer.circuits[1];
+  config.customer.circuits.pop_back();
+  Edge edge(config);
+  const auto announcements = [&] {
+    edge.unanswered.clear();
+    edge.configure(config);
+    edge.run_for(10s);
+    return std::ranges::count(lines(edge, edge.unanswered), "east to all: arp 1 198.51.100.1 > 198.51.100.1");
+  };
+  config.customer.circuits.push_back(east);
+  EXPECT_EQ(announcements(), 6);
+  config.customer.circuits[1].rate_kbps = 1000;
+  EXPECT_EQ(announcements(), 0);
+  config.customer.circuits[1].addresses.push_back(prefix("198.51.101.1/24"));
+  EXPECT_EQ(announcements(), 6);
+  config.customer.circuits[1].switches.push_back({{0x0b000000}, 4789});
+  EXPECT_EQ(announcements(), 6);
+}
+
 config::Router with_switches(uint32_t count) {
   config::Router config = edge_config();
   for (config::Circuit& circuit : config.customer.circuits) {
