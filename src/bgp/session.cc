@@ -97,7 +97,10 @@ void Session::configure(const SessionContext& context, SessionSettings settings)
     failures_ = 0;
     schedule_connect(context);
   }
-  for (Channel& channel : channels_) channel.tcp().change_md5_key(*settings.md5_password);
+  for (Channel& channel : channels_) {
+    channel.tcp().change_md5_key(*settings.md5_password);
+    channel.tcp().limit_mss(settings.mss);
+  }
   settings_ = std::move(settings);
 }
 

@@ -80,6 +80,9 @@ class Connection {
   // After a failover: forgets the back-off, and the next poll() sends an ACK and what is unacknowledged.
   void retransmit_now();
 
+  // Sends no larger segments from now on. The peer cannot be told, and so the MSS never rises.
+  void limit_mss(uint16_t mss);
+
   // From one key to another. The two ends do not hear each other until both have changed.
   void change_md5_key(std::string_view key) {
     if (md5_key_ && !key.empty()) *md5_key_ = key;

@@ -22,9 +22,16 @@ void Flight::add(Time now, Range range) {
   count(segments_.emplace_back(Sent{range, now, ++transmissions_}), +1);
 }
 
-Range Flight::resend(Time now) {
-  const auto sent = std::ranges::find(segments_, Fate::lost, &Sent::fate);
+Range Flight::resend(Time now, uint32_t mss, bool ends_with_fin) {
+  auto sent = std::ranges::find(segments_, Fate::lost, &Sent::fate);
   PERCH_CHECK(sent != segments_.end());
+  const bool has_fin = ends_with_fin && sent + 1 == segments_.end();
+  if (sent->range.end - sent->range.begin > mss + (has_fin ? 1 : 0)) {
+    sent->resent = true;  // so that the rest is not timed
+    Sent first = *sent;
+    first.range.end = sent->range.begin = first.range.begin + mss;
+    sent = segments_.insert(sent, first);
+  }
   set_fate(*sent, Fate::in_network);
   *sent = {sent->range, now, ++transmissions_, Fate::in_network, true};
   return sent->range;
@@ -99,7 +106,7 @@ bool Flight::covers(Range range, uint32_t longest) const {
       return false;
     range.begin = sent.range.end;
   }
-  return range.begin == range.end && size() <= kMaxSegments;
+  return range.begin == range.end;
 }
 
 void Flight::set_fate(Sent& sent, Fate fate) {

@@ -25,8 +25,8 @@ class Flight {
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
 
   void add(Time now, Range range);
-  // Takes the first lost segment, which the caller sends again.
-  Range resend(Time now);
+  // Takes the first lost segment, which the caller sends again, or `mss` bytes of it if the MSS has fallen.
+  Range resend(Time now, uint32_t mss, bool ends_with_fin);
 
   // Takes note of an ACK. True if it told of a segment that was not known to have arrived.
   bool acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip);

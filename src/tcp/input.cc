@@ -106,6 +106,12 @@ Verdict Connection::challenge(Time now) {
   return Verdict::unacceptable;
 }
 
+void Connection::limit_mss(uint16_t mss) {
+  mss_ = std::min(mss_, mss);
+  sender_.limit_mss(
+      static_cast<uint16_t>(std::max(mss_, kLeastMss) - (md5_key_ ? kSignatureOptionBytes : 0)));
+}
+
 void Connection::synchronise(const Header& syn) {
   const uint16_t mss =
       std::max(std::min(mss_, syn.mss.value_or(default_mss(tuple_.local.family))), kLeastMss);

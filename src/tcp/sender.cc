@@ -230,7 +230,7 @@ uint32_t Sender::next_size() const { return std::min({unsent(), usable_window(),
 
 bool Sender::has_new_piece() const {
   const Backlog& b = *backlog_;
-  if (b.fin_sent || usable_window() == 0 || b.flight.size() == Flight::kMaxSegments) return false;
+  if (b.fin_sent || usable_window() == 0 || b.flight.size() >= Flight::kMaxSegments) return false;
   if (unsent() == 0) return finishing_;
   // A sliver of window is not worth a segment while an ACK may yet widen it (RFC 9293, 3.8.6.2.1).
   return next_size() == std::min<uint32_t>(unsent(), mss_) || b.flight.empty();
@@ -246,7 +246,7 @@ Sender::Piece Sender::take(Time now) {
   b.probe_due = false;
   if (b.flight.has_lost()) {
     ++retransmissions_;
-    return piece(b.flight.resend(now), false);
+    return piece(b.flight.resend(now, mss_, b.fin_sent), false);
   }
   // An old sequence number draws an ACK, which tells the window.
   if (!has_new_piece()) return {unacknowledged_ - 1};
@@ -274,7 +274,7 @@ bool Sender::consistent() const {
   if (!backlog_) return next_ == unacknowledged_;
   const size_t sent = next_ - unacknowledged_;
   return (backlog_->fin_sent ? sent == queued() + 1 : sent <= queued()) &&
-         backlog_->flight.covers({unacknowledged_, next_}, mss_ + 1U);
+         backlog_->flight.covers({unacknowledged_, next_}, UINT16_MAX + 1U);
 }
 
 }  // namespace perch::tcp

@@ -25,6 +25,7 @@ class Sender {
 
   // The peer's SYN is in. `mss` is the payload of a full segment.
   void start(const Header& syn, uint16_t mss);
+  void limit_mss(uint16_t mss) { mss_ = std::min(mss_, mss); }
 
   [[nodiscard]] size_t writable() const { return capacity_ - std::min<size_t>(capacity_, queued()); }
   [[nodiscard]] size_t queued() const { return backlog_ ? backlog_->bytes.size() : 0; }

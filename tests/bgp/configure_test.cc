@@ -200,5 +200,25 @@ TEST(Copy, IsRefusedIfItIsCutShortOrOfAnotherConfig) {
   EXPECT_FALSE(loads(saved));
 }
 
+TEST(Configure, ALowerMtuLimitsTheSegmentsOfASessionThatIsUp) {
+  Sim sim;
+  sim.start();
+  sim.config.customer.circuits[0].mtu = 1280;
+  sim.reconfigure();
+  size_t largest = 0;
+  sim.after_step = [&](const std::vector<Packet>& sent) {
+    for (const Packet& packet : sent) {
+      if (packet.envelope.remote == sim.ce(0).envelope.remote)
+        largest = std::max(largest, packet.bytes.size());
+    }
+  };
+  for (int n = 0; n < 250; ++n)
+    sim.ce(1).announce(fmt::format("20.0.{}.0/24", n), via_ases({65002, 1000u + n}));
+  sim.run_for(1s);
+  EXPECT_EQ(largest, 1280u - 20);
+  EXPECT_EQ(sim.ce(0).routes.size(), 250u);
+  EXPECT_EQ(sim.ce(0).sessions, 1);
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing

@@ -35,6 +35,22 @@ TEST(Transfer, SendsFullSegmentsAndFewAcksOnACleanLink) {
   EXPECT_LT(link.server.segments_sent, link.client.segments_sent / 20);
 }
 
+TEST(Transfer, GoesOnInSmallerSegmentsWhenTheMtuFallsUnderThoseInFlight) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Link link(seed);
+    link.faults = kHostile;
+    link.reload = true;
+    link.client.settings.mss = link.server.settings.mss = 8960;
+    link.client.to_write = kMegabyte;
+    link.connect();
+    ASSERT_FALSE(link.transfer(static_cast<int>(seed) * 500us));
+    link.drop = [](const Packet& packet) { return packet.segment().payload.size() > 1460; };
+    link.client.tcp.limit_mss(1460);
+    expect_intact(link, 20s);
+  }
+}
+
 TEST(Transfer, StaysQuickUnderLossReorderingAndDuplication) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
