@@ -396,9 +396,9 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B46 | [At a promotion the policers charged again for the packets that had waited, and dropped live ones](bug-promotion-polices-twice.md) | fixed |
 | B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | fixed |
 | B48 | [After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB](bug-loop-until-a-late-end-of-rib.md) | fixed |
-| B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | B49 | [A circuit that was added to a running customer was never announced](bug-new-circuit-is-not-announced.md) | fixed |
 | B50 | [A BGP session went on sending frames over a circuit's lowered MTU, and stalled](bug-session-ignores-a-lower-mtu.md) | fixed |
+| B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
 | C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
@@ -471,6 +471,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdraws live VPN routes for seconds as it heals](bug-short-offer-outlasts-its-recovery.md) | open |
+| R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |

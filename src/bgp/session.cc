@@ -34,6 +34,12 @@ bool keeps_routes(const Channel& channel, const Ending& ending) {
   return channel.graceful_notification() && ending.notification.code != ErrorCode::hard_reset;
 }
 
+// The other half of that: BIRD drops our routes at any NOTIFICATION, and keeps them if we just close.
+bool is_kept_only_unsaid(const Channel& channel, ErrorCode expired) {
+  return channel.phase() == Channel::Phase::established && !channel.graceful_notification() &&
+         keeps_routes(channel, {Ending::Cause::sent, {expired}});
+}
+
 }  // namespace
 
 std::string_view name_of(SessionState state) {
@@ -141,7 +147,8 @@ void Session::poll(const SessionContext& context, tcp::SegmentSink& out) {
   if (may_connect() && context.now >= std::max(connect_at_, idle_until_)) connect(context);
   for (Channel& channel : channels_) {
     if (const auto expired = channel.run_timers(context.now, send_hold())) {
-      reject(context, channel, {*expired});
+      is_kept_only_unsaid(channel, *expired) ? end(context, channel, {Ending::Cause::timed_out})
+                                             : reject(context, channel, {*expired});
     }
     channel.tcp().poll(context.now, out);
     if (channel.tcp().closed()) advance(context, channel);

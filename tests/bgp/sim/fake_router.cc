@@ -72,7 +72,7 @@ void FakeRouter::poll(Time now, std::vector<Packet>& out) {
   if (reads) read();
   if (tcp_.peer_closed() && (tcp_.connected() || established)) close();
   if (now >= next_keepalive_) {
-    send(message(MessageType::keepalive, {}));
+    if (sends_keepalives || !established) send(message(MessageType::keepalive, {}));
     next_keepalive_ = now + 1s;
   }
   tcp_.poll(now, *this);

@@ -44,6 +44,7 @@ class FakeRouter : private tcp::SegmentSink {
   bool listens = true;
   bool resets_strangers = true;  // segments that are not of its one connection
   bool sends_open = true;
+  bool sends_keepalives = true;  // once it is established
   bool reads = true;
   uint16_t minimum_hold_s = 0;
   size_t messages_per_poll = SIZE_MAX;           // that it reads
