@@ -46,12 +46,14 @@ def controller(keys):
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls.load_cert_chain(keys / "c/node.pem")
 
-    def start(*answers, heard=None, has_tickets=True):
+    def start(*answers, heard=None, bodies=None, has_tickets=True):
         script, tickets = list(answers), itertools.count(1)
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def answer(self):
-                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if bodies is not None:
+                    bodies.append((self.path, request))
                 if self.path == "/v1/ticket":
                     answer = (200, {"ticket": f"1.{next(tickets)}"}) if has_tickets else NOT_FOUND
                 else:
@@ -228,6 +230,37 @@ def test_a_resumed_patch_runs_no_command_beside_the_earlier_one(perch_for, contr
     finally:
         gate.unlink()
     assert "exited with 7" in perch(*patch, "--resume", "--run", "exit 7", exits=1).stderr
+
+
+def test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_asked_for(perch_for, controller, tmp_path):
+    node = {"name": "controller-0", "role": "controller", "state": "up", "address": "127.0.0.2", "incarnation": "1", "voting": True}
+    to_any_request = {**node, "nodes": [node | {"name": f"controller-{n}"} for n in range(3)], "customers": [], "deleted": True}
+    heard = []
+    perch = perch_for(controller((200, to_any_request), heard=heard))
+    patch, gate = ["patch", "--log", tmp_path / "log"], tmp_path / "gate"
+    gate.touch()
+    try:
+        slow = f"exec >/dev/null 2>&1; while test -e {gate}; do sleep 0.1; done"
+        assert "is still running" in perch(*patch, "--run", slow, "--timeout", "1s", exits=1).stderr
+    finally:
+        gate.unlink()
+    heard.clear()
+    assert "in vain" in perch(*patch, "--resume", "--run", "exit 7", "--timeout", "1s", exits=1).stderr
+    assert not any("/commands" in path for path in heard)
+
+    for each in [to_any_request, *to_any_request["nodes"]]:
+        each["incarnation"] = "2"
+    for _ in range(2):  # one that was seen to fail is repeated at once
+        assert "exited with 7" in perch(*patch, "--resume", "--run", "exit 7", exits=1).stderr
+
+
+def test_a_patch_rehearses_the_drain_that_it_will_make(perch_for, controller, tmp_path):
+    node = {"name": "io-0", "role": "io", "state": "up", "address": "127.0.0.2", "incarnation": "1", "drain": {"state": "done"}}
+    to_any_request = {**node, "nodes": [node], "customers": [], "drains": [{"node": "io-0", "state": "done"}], "deleted": True}
+    bodies = []
+    perch_for(controller((200, to_any_request), bodies=bodies))("patch", "--log", tmp_path / "log", "--run", "exit 7", exits=1)
+    rehearsals = [json.loads(body) for path, body in bodies if path.startswith("/v1/drain?") and "dry_run" in path]
+    assert rehearsals and all(body.get("for_patch") for body in rehearsals)
 
 
 def test_a_confirm_whose_outcome_is_unknown_is_safe_to_repeat_only_with_its_number(perch_for, controller):

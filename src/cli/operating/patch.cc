@@ -114,12 +114,15 @@ class SitePatch {
     return entry(node).stage != Stage::untouched && entry(node).stage != Stage::done;
   }
 
+  bool is_controller_yet_to_restart(const std::string& name) {
+    const Json node = client_.get(node_path(name));
+    return node.at("role") == "controller" && is_up(node) &&
+           node.at("incarnation") == entry(name).incarnation;
+  }
+
   // A controller has no drain that would tell this patch, or the next, not to count on it.
   void refuse_if_restart_is_due(const std::string& skipped) {
-    if (entry(skipped).stage != Stage::command_succeeded) return;
-    const Json node = client_.get(node_path(skipped));
-    if (node.at("role") == "controller" && is_up(node) &&
-        node.at("incarnation") == entry(skipped).incarnation)
+    if (entry(skipped).stage == Stage::command_succeeded && is_controller_yet_to_restart(skipped))
       give_up(Cause::failed,
               "the command may yet restart {0}; do not leave {0} out, or restart it yourself first", skipped);
   }
@@ -137,6 +140,13 @@ class SitePatch {
       if (has(site_.left_out, name) && client_.get(node_path(name)).at("role") != "controller") continue;
       wait_until(fmt::format("the earlier command for {}, process {}, to end", name, *process),
                  [&] { return !process_of_command(command); });
+    }
+    for (const std::string& name : names) {
+      // Nobody saw how its command ended, so that may have succeeded.
+      if (entry(name).stage != Stage::taken || entry(name).incarnation.empty()) continue;
+      has_earlier_command_ = true;
+      wait_until(name + " to restart after its earlier command (if that has failed, restart it yourself)",
+                 [&] { return !is_controller_yet_to_restart(name); });
     }
     has_earlier_command_ = false;
   }
@@ -168,7 +178,8 @@ class SitePatch {
     if (role == "controller") return names;
     Json drains;
     const auto can_be_drained = [&] {
-      drains = begin_drains(client_, {{"nodes", names}}, /*dry_run=*/true);
+      drains = as_patch({{"nodes", names}},
+                        [&](const Json& body) { return begin_drains(client_, body, /*dry_run=*/true); });
       return count_in(drains, "blocked") == 0;
     };
     while (!can_be_drained()) {
@@ -275,12 +286,14 @@ class SitePatch {
                                                                {"address", node.at("address")},
                                                                {"role", node.at("role")},
                                                                {"site", site_.name()}});
-      record(node.at("name"), {Stage::taken, "", entry(node.at("name")).was_drained, commands.back().id()});
+      record(node.at("name"), {Stage::taken, text_at(node, "incarnation"), entry(node.at("name")).was_drained,
+                               commands.back().id()});
     }
     std::optional<Failure> failure = wait_for_commands(nodes, commands);
     for (size_t i = 0; i < nodes.size(); ++i) {
       const std::optional<int> status = commands[i].exit_status();
       if (!status) claim_.keep();
+      if (status.value_or(0) != 0) record(nodes[i], {Stage::taken, "", entry(nodes[i]).was_drained});
       if (status == 0) {
         record(nodes[i],
                {Stage::command_succeeded, text_at(before[i], "incarnation"), entry(nodes[i]).was_drained});

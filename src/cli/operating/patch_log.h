@@ -18,7 +18,7 @@ class PatchLog {
 
   struct Entry {
     Stage stage = Stage::untouched;
-    std::string incarnation;   // that the command was to end
+    std::string incarnation;   // that the command was to end, unless it was seen to fail
     bool was_drained = false;  // by somebody else, so it stays so
     std::string command{};     // the id of one that was begun, and may outlive us
   };
