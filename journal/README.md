@@ -473,6 +473,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdraws live VPN routes for seconds as it heals](bug-short-offer-outlasts-its-recovery.md) | open |
+| R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
 | R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |

@@ -38,6 +38,14 @@ Merit merit_of(const Attributes& received, const config::Set& edit) {
   };
 }
 
+PathId best_own_path(const Paths& paths, const PathIds& all) {
+  PathIds own;
+  for (const PathId path : all) {
+    if (paths.source_of(path).via.next_hop.kind != NextHop::Kind::backbone) own.push_back(path);
+  }
+  return own.empty() ? kNoPath : choose(paths, own, 1).best;
+}
+
 const config::Set kNoEdit;
 
 }  // namespace
@@ -92,6 +100,8 @@ Held<ListId> Paths::intern(PathList list) {
     for (const PathId path : added.paths) retain(path);
     Choice choice = choose(*this, added.paths, added.max_paths);
     added.best = choice.best;
+    if (!choice.hops.empty() && choice.hops.front().kind == NextHop::Kind::backbone)
+      added.best_own = best_own_path(*this, added.paths);
     if (choice.hops.size() == 1) added.hops = (*this)[choice.best].hops();
     if (choice.hops.size() > 1)
       added.hops = HopsRef(add<HopsId>(std::move(choice.hops), [](Hops&) {}).leak());

@@ -139,6 +139,7 @@ struct PathList {
   // These follow from the above.
   PathId best{};
   HopsRef hops;
+  PathId best_own{};  // if the best leads to another PE: the best of those that do not, if any
 
   bool operator==(const PathList& o) const { return paths == o.paths && max_paths == o.max_paths; }
   template <class H>

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "routing/backlog.h"
-#include "routing/best_path.h"
 #include "routing/exporter.h"
 #include "routing/importer.h"
 #include "routing/local_routes.h"
@@ -54,18 +53,10 @@ bool is_own(const Paths& paths, PathId path) {
   return path != kNoPath && paths.source_of(path).via.next_hop.kind != NextHop::Kind::backbone;
 }
 
-// The best of those that do not lead to another PE, if any.
-PathId best_own_path(const Paths& paths, Entry entry) {
-  PathIds own;
-  paths.for_each_path(entry, [&](PathId path) {
-    if (is_own(paths, path)) own.push_back(path);
-  });
-  return own.empty() ? kNoPath : choose(paths, own, 1).best;
-}
-
 // Whether each of its next hops has given it all these targets.
 bool carries_all(const Paths& paths, Entry entry, std::span<const ExtendedCommunity> targets) {
-  const PathIds all = paths.paths_of(entry);
+  const PathId only = entry.path();
+  const auto all = entry.is_list() ? std::span<const PathId>(paths[entry.list()].paths) : std::span(&only, 1);
   return std::ranges::all_of(paths.hops(entry.hops()), [&](const NextHop& hop) {
     const auto path = std::ranges::find_if(all, [&](PathId id) {
       return paths[id].verdict.accepted() && paths.source_of(id).via.next_hop == hop;
@@ -399,7 +390,7 @@ Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address send
     if (is_own(paths, offer)) return {prefix.network(), paths.hops(paths[offer].hops())};
     if (std::exchange(may_go_on, false) && carries_all(paths, entry, targets))
       return {prefix.network(), next_hops};
-    if (const PathId own = best_own_path(paths, entry); own != kNoPath)
+    if (const PathId own = entry.is_list() ? paths[entry.list()].best_own : kNoPath; own != kNoPath)
       return {prefix.network(), paths.hops(paths[own].hops())};
   }
   return {};
