@@ -430,6 +430,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | H23 | [A path whose routers were all far away was never `up`](bug-far-routers.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
 | H25 | [With a long `linger_us`, a gate that dies after a false alarm resets fast BFD](bug-linger-stretches-a-false-alarm.md) | fixed |
+| H26 | [An owner that resumed in a new term waited afresh for a shadow that had long been out of reach](bug-new-term-waits-afresh-for-a-silent-shadow.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |

@@ -129,6 +129,11 @@ std::map<Incarnation, Duration> Channels::silent_partners() const {
   return silent;
 }
 
+Duration Channels::unreached_for(Incarnation partner) const {
+  const auto found = partners_.find(partner);
+  return found == partners_.end() ? 0ms : std::max(found->second - 1 - kTicksBetweenPartnersPings, 0) * kTick;
+}
+
 Time Channels::poll(Time now) {
   if (now >= tick_at_) {
     tick();

@@ -60,6 +60,9 @@ class Channels {
   [[nodiscard]] bool is_tick_due(Time now) const { return now >= tick_at_; }
   [[nodiscard]] std::map<Incarnation, Duration> silent_partners() const;
 
+  // For how long a partner has surely been out of reach. Zero for any other host.
+  [[nodiscard]] Duration unreached_for(Incarnation partner) const;
+
   // These count as partners too, and a stream to each is kept open.
   void set_trials(std::vector<ownership::Process> hosts);
 

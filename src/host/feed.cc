@@ -150,7 +150,10 @@ void Feed::end(Epoch epoch) {
 
 Feed::Status Feed::status_of(Incarnation host) const {
   const auto found = std::ranges::find(subscribers_, host, &Subscriber::host);
-  if (found == subscribers_.end()) return {host == lost_ ? Progress::absent : Progress::expected};
+  if (found == subscribers_.end()) {
+    if (host == lost_) return {Progress::absent};
+    return {.progress = Progress::expected, .unreached_for = channels_.unreached_for(host)};
+  }
   if (found->state == State::following) return {Progress::following, found->applied, found->progress_at};
   return {found->state == State::asked ? Progress::expected : Progress::absent};
 }

@@ -44,6 +44,7 @@ class Feed {
     Progress progress = Progress::expected;
     uint64_t applied = 0;
     Time progress_at{};
+    Duration unreached_for{};  // only of one that has yet to ask
   };
   [[nodiscard]] Status status_of(Incarnation host) const;
 

@@ -57,7 +57,9 @@ Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_ga
   const auto overdue_at = [&] {
     if (held_.empty()) return kNever;
     const bool slow = shadow.progress_at > held_.front().at + ownership::kSyncAckTimeout / 2;
-    return held_.front().at + (slow ? ownership::kSyncAckTimeout : ownership::kSilentShadowTimeout);
+    // A new epoch does not begin the wait afresh: the peers' hold timers have run all the while.
+    const Time since = std::min(held_.front().at, now - shadow.unreached_for);
+    return since + (slow ? ownership::kSyncAckTimeout : ownership::kSilentShadowTimeout);
   };
   if (now >= overdue_at()) slow_at_ = now;
   alone_ =
