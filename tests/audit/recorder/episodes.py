@@ -39,8 +39,8 @@ class Episodes:
     def _aim(self, episode, at):
         seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
         seats["survivor"] = self._part.schedule.random("survivor", episode.number).choice(self._part.layout.controllers)
-        if has(episode, "kill_all_hosts") or has(episode, "patch_the_site"):  # one host that thought otherwise would spoil it
-            return seats
+        if any(has(episode, what) for what in ("kill_all_hosts", "patch_the_site", "routers_away")):
+            return seats  # one machine that thought otherwise would spoil it
         loses_disks = any(has(episode, what) for what in LOSES_WRITES)  # one controller that stayed out would spoil that
         if not loses_disks and not wait_for(self._api.is_well, at - AIMING_S - time.time()):
             return None
