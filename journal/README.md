@@ -398,6 +398,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B48 | [After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB](bug-loop-until-a-late-end-of-rib.md) | fixed |
 | B49 | [A circuit that was added to a running customer was never announced](bug-new-circuit-is-not-announced.md) | fixed |
 | B50 | [A BGP session went on sending frames over a circuit's lowered MTU, and stalled](bug-session-ignores-a-lower-mtu.md) | fixed |
+| B51 | [Beside customers with many switches, a customer's later circuits never heard of its new gate](bug-late-circuits-are-not-announced.md) | fixed |
+| B52 | [If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement](bug-announcements-run-out.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |

@@ -17,3 +17,4 @@ In one run of the tester's case no session was reset, the drain caused no failov
 
 **Cost.** After a failover, the last switch hears of the new gate 5 ms later for each 1,000 copies of all the customers that moved. A request for a neighbour on such a circuit waits behind its own customer's announcements.
 What has waited for 750 ms since its last repeat is dropped as `expired`, which takes some 150,000 copies. If the owner changes meanwhile, only the later repeats are sent.
+At first some circuits could so miss every announcement ([B51](bug-late-circuits-are-not-announced.md)), and at extreme sizes they still can ([B52](bug-announcements-run-out.md)).

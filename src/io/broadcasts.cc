@@ -2,27 +2,35 @@
 
 namespace perch::io {
 
-void Broadcasts::add(Waiting broadcast) {
+void Broadcasts::add(Waiting broadcast, size_t copies) {
   Queue& queue = queues_[broadcast.customer];
-  if (queue.order.empty()) turns_.push_back(broadcast.customer);
-  const auto [place, is_new] =
-      queue.permits.insert_or_assign({broadcast.circuit, std::move(broadcast.frame)}, broadcast.permit);
-  if (is_new) queue.order.push_back(place);
+  if (queue.order.empty()) turns_.emplace(share_ + copies, broadcast.customer);
+  const auto [entry, is_new] = queue.entries.insert_or_assign({broadcast.circuit, std::move(broadcast.frame)},
+                                                              Entry{broadcast.permit, copies});
+  if (!is_new) return;
+  const auto kept = kept_places_.extract({broadcast.customer, broadcast.circuit});
+  queue.order.emplace(kept.empty() ? next_place_++ : kept.mapped(), entry);
 }
 
 std::optional<Broadcasts::Waiting> Broadcasts::take_due(Time now) {
   if (now < next_deadline()) return std::nullopt;
-  Customer* customer = turns_.front();
-  turns_.pop_front();
+  const auto [share, customer] = *turns_.begin();
+  turns_.erase(turns_.begin());
+  share_ = share;
   Queue& queue = queues_.at(customer);
-  auto first = queue.permits.extract(queue.order.front());
-  queue.order.pop_front();
+  const auto [place, entry] = *queue.order.begin();
+  queue.order.erase(queue.order.begin());
+  auto first = queue.entries.extract(entry);
+  auto& [circuit, frame] = first.key();
+  const auto [permit, copies] = first.mapped();
+  const bool has_expired = now > permit.expires_at;
+  if (has_expired) kept_places_.try_emplace({customer, circuit}, place);
   if (queue.order.empty()) {
     queues_.erase(customer);
   } else {
-    turns_.push_back(customer);
+    turns_.emplace(share_ + (has_expired ? 0 : copies), customer);
   }
-  return Waiting{customer, first.key().first, std::move(first.key().second), first.mapped()};
+  return Waiting{customer, circuit, std::move(frame), permit};
 }
 
 }  // namespace perch::io

@@ -2,9 +2,8 @@
 
 // A broadcast is copied for each switch of its circuit, so a few bundles can hold more work than a gate may
 // do between two heartbeats. The copies for wide circuits therefore have one pace for the whole gate. What
-// exceeds it waits here, and the customers take turns.
+// exceeds it waits here, and the customers get equal shares of the copies.
 
-#include <deque>
 #include <map>
 
 #include "base/token_bucket.h"
@@ -36,7 +35,8 @@ class Broadcasts {
   void charge(Time now, size_t copies) { pace_.charge(now, kPace, copies); }
 
   // The repeat of a frame that still waits only renews its permit.
-  void add(Waiting broadcast);
+  void add(Waiting broadcast, size_t copies);
+  // Also hands out those that have expired, to be dropped.
   std::optional<Waiting> take_due(Time now);
   [[nodiscard]] Time next_deadline() const { return turns_.empty() ? kNever : pace_.ready_at(kPace); }
 
@@ -44,15 +44,25 @@ class Broadcasts {
   // A copy takes 2 to 3 µs, so the burst is a step of 3 ms.
   static constexpr Rate kPace{200'000, 5ms};
 
+  struct Entry {
+    Permit permit;
+    size_t copies = 0;
+  };
   struct Queue {
-    using Permits = std::map<std::pair<Vni, Buffer>, Permit>;
-    Permits permits;
-    std::deque<Permits::iterator> order;
+    using Entries = std::map<std::pair<Vni, Buffer>, Entry>;
+    Entries entries;
+    std::map<uint64_t, Entries::iterator> order;  // by place
   };
 
   TokenBucket pace_;
   std::map<Customer*, Queue> queues_;
-  std::deque<Customer*> turns_;
+  // Self-clocked fair queueing: a turn is due when `share_`, which counts copies, has reached its key.
+  std::multimap<uint64_t, Customer*> turns_;
+  uint64_t share_ = 0;
+  uint64_t next_place_ = 0;
+  // A circuit whose frame has expired keeps that place for its next one. Each repeat begins with the same
+  // circuits, so the last ones would otherwise miss them all.
+  std::map<std::pair<Customer*, Vni>, uint64_t> kept_places_;
 };
 
 }  // namespace perch::io

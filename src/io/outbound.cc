@@ -99,9 +99,10 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
 
 [[gnu::noinline]] void Outbound::broadcast(Time now, const Leaver& leaver, Bytes frame,
                                            const Broadcasts::Permit& permit) {
+  const size_t copies = leaver.circuit->switches.size();
   if (!broadcasts_.may_pass(now))
-    return broadcasts_.add({leaver.customer, leaver.circuit->vni, copy_of(frame), permit});
-  broadcasts_.charge(now, leaver.circuit->switches.size());
+    return broadcasts_.add({leaver.customer, leaver.circuit->vni, copy_of(frame), permit}, copies);
+  broadcasts_.charge(now, copies);
   send(now, leaver, frame);
 }
 

@@ -1,0 +1,67 @@
+#include "io/broadcasts.h"
+
+#include <algorithm>
+#include <array>
+#include <set>
+#include <vector>
+
+#include <gtest/gtest.h>
+
+#include "../known_bug.h"
+
+namespace perch::io {
+namespace {
+
+// A customer whose circuits have one address each, and the circuits that have heard of its new gate.
+struct Mover {
+  uint32_t circuits = 0;
+  size_t switches = 0;
+  std::set<Vni> announced{};
+};
+
+// Announces them all at the times at which a sandbox does, and lets out what a gate would.
+void announce(std::vector<Mover>& movers, Duration how_long) {
+  constexpr std::array<Duration, 6> kRepeats{0ms, 5ms, 25ms, 125ms, 525ms, 2025ms};
+  constexpr Duration kPermitLasts = 750ms;
+  Broadcasts broadcasts;
+  for (Duration passed{}; passed < how_long; passed += 1ms) {
+    const Time now = Time{} + 1s + passed;
+    if (std::ranges::count(kRepeats, passed) != 0) {
+      for (Mover& mover : movers) {
+        auto* customer = reinterpret_cast<Customer*>(&mover);  // which is only a key to the queue
+        for (uint32_t vni = 1; vni <= mover.circuits; ++vni)
+          broadcasts.add({customer, Vni{vni}, Buffer(1), {.expires_at = now + kPermitLasts}}, mover.switches);
+      }
+    }
+    while (const auto due = broadcasts.take_due(now)) {
+      if (now > due->permit.expires_at) continue;
+      Mover& mover = *reinterpret_cast<Mover*>(due->customer);
+      broadcasts.charge(now, mover.switches);
+      mover.announced.insert(due->circuit);
+    }
+  }
+}
+
+TEST(Broadcasts, CustomersTakeTurnsByCopies) {
+  std::vector<Mover> movers(4, {.circuits = 160, .switches = 250});
+  movers.push_back({.circuits = 600, .switches = 5});
+  announce(movers, 100ms);
+  EXPECT_EQ(movers.back().announced.size(), 600u);
+  EXPECT_GE(movers.front().announced.size() * 250, 600u * 5);
+}
+
+TEST(Broadcasts, TheLastRepeatGoesFirstToTheCircuitsThatMissedTheOthers) {
+  std::vector<Mover> movers(4, {.circuits = 380, .switches = 250});
+  announce(movers, 3s);
+  for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);
+}
+
+TEST(Broadcasts, EveryCircuitIsAnnouncedAmongHalfAMillionCopies) {
+  const KnownBug bug("B52");
+  std::vector<Mover> movers(4, {.circuits = 500, .switches = 250});
+  announce(movers, 3s);
+  for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);
+}
+
+}  // namespace
+}  // namespace perch::io
