@@ -554,7 +554,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z60 | [A drain that leaves hosts on only one machine is called safe](bug-drain-puts-both-copies-on-one-machine.md) | fixed |
 | Z61 | [Held-back customers that were down waited for a fence that the status did not advise](bug-hold-waits-for-an-unadvised-fence.md) | fixed |
 | Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | open |
-| Z63 | [A customer that hangs hosts which are very short of CPU can end more than two](bug-hang-on-starved-hosts.md) | open |
+| Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
 | Z70 | [After an election in a site with no standbys, a drain was called safe although its successor was dead](bug-drain-forgets-shadows-at-an-election.md) | fixed |
 | Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kTimeForOthers = 3s;
 constexpr Duration kSilence = kTimeForOthers + 1s;
 
+// A deputy also speaks for a thread that will never have the core again.
+constexpr Duration kLongestHang = 30s;
+
 bool allows(uint32_t hold_s) { return hold_s * 2s >= 3 * kSilence; }
 
 }  // namespace
@@ -24,6 +27,7 @@ void CrashWatch::configure(const config::Router& config) {
 void CrashWatch::set_short_hold(uint32_t hold_s) { has_hasty_peer_ = hold_s != 0 && !allows(hold_s); }
 
 void CrashWatch::on_last_words(Time now, Incarnation host, bool conceal) {
+  hangs_.erase(host);
   // After a hang, the wait that has begun goes on.
   const bool was_stuck = stuck_ && stuck_->host == host;
   const Time until =
@@ -37,6 +41,10 @@ void CrashWatch::on_stuck(Time now, Incarnation host) {
   stuck_->lapses_at = now + ownership::kDownAfter;
 }
 
+void CrashWatch::on_hang(Time now, Incarnation host) {
+  hangs_.try_emplace(host, Hang{.began_at = now}).first->second.lapses_at = now + ownership::kHostLost;
+}
+
 Time CrashWatch::poll(Time now) {
   std::erase_if(crashed_, [now](const auto& entry) { return now >= entry.second; });
   if (concealed_ && !crashed_.contains(*concealed_)) concealed_.reset();
@@ -45,6 +53,12 @@ Time CrashWatch::poll(Time now) {
   Time next = stuck_ ? stuck_->lapses_at : kNever;
   if (has_stuck_host()) next = std::min(next, stuck_->wait_until);
   for (const auto& [host, until] : crashed_) next = std::min(next, until);
+  std::erase_if(hangs_, [now](const auto& entry) { return now >= entry.second.lapses_at; });
+  hangs_a_host_ = false;
+  for (const auto& [host, hang] : hangs_) {
+    hangs_a_host_ |= now < hang.began_at + kLongestHang;
+    next = std::min(next, hang.lapses_at);
+  }
   return next;
 }
 

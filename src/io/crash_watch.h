@@ -9,7 +9,8 @@
 //
 // A host that hangs says its last words only after the gate would have promoted the shadow. So the wait
 // begins when its deputy says that it is stuck. The call may yet end, so that blames nobody, and the shadow
-// stands in.
+// stands in. A host that is short of CPU takes longer over its last words than anybody waits for a silent
+// one, so the leader is told for as long as the deputy speaks.
 
 #include <map>
 
@@ -29,9 +30,11 @@ class CrashWatch final : public ownership::Peers {
   // Only the first from each process counts.
   void on_last_words(Time now, Incarnation host, bool conceal);
   void on_stuck(Time now, Incarnation host);
+  void on_hang(Time now, Incarnation host);  // the same notice, from any host of the customer's
   Time poll(Time now);
 
   [[nodiscard]] bool has_stuck_host() const { return stuck_ && stuck_->is_awaited; }
+  [[nodiscard]] bool hangs_a_host() const { return hangs_a_host_; }
 
   // Those that have crashed lately, for the leader.
   void for_each_crashed(auto visit) const {
@@ -67,10 +70,17 @@ class CrashWatch final : public ownership::Peers {
     bool is_awaited = true;
   };
 
+  struct Hang {
+    Time began_at;
+    Time lapses_at;
+  };
+
   ownership::Peers& real_;
   std::map<Incarnation, Time> crashed_;  // and until when that is news
   std::optional<Incarnation> concealed_;
   std::optional<Stuck> stuck_;
+  std::map<Incarnation, Hang> hangs_;
+  bool hangs_a_host_ = false;
   bool can_wait_ = false;  // by the config
   bool has_hasty_peer_ = false;
 };

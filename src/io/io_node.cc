@@ -247,8 +247,9 @@ void IoNode::on_blame(Time now, const node::Link& host, const wire::RecordHeader
                                 ownership::host_of(members->shadow->node) == members->shadow->node;
   if (blame.kind == wire::RecordKind::last_words) {
     customer.crashes.on_last_words(now, host.incarnation(), endangers_others);
-  } else if (endangers_others) {
-    customer.crashes.on_stuck(now, host.incarnation());
+  } else {
+    customer.crashes.on_hang(now, host.incarnation());
+    if (endangers_others) customer.crashes.on_stuck(now, host.incarnation());
   }
   attend(now, customer);
 }

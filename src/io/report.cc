@@ -34,6 +34,7 @@ proto::GateReport report_of(const Customer& customer) {
   for (const Incarnation host : customer.gate.leaderless_hosts()) report.add_leaderless(raw(host));
   customer.crashes.for_each_crashed([&](Incarnation host) { report.add_crashed(raw(host)); });
   report.set_is_stuck_on_owner(customer.crashes.has_stuck_host());
+  report.set_hangs_a_host(customer.crashes.hangs_a_host());
   return report;
 }
 

@@ -14,6 +14,11 @@ constexpr Duration kRearmGap = 4ms;
 // Of CPU time in one round, after which the thread is stuck rather than busy.
 constexpr Duration kLongestRound = 250ms;
 
+// With a small share of a core, that takes longer than the leader waits. So a round is also suspect once busy
+// notices have ceased to excuse it (node/fabric_busy.cc), if it has had the CPU time of many slices.
+constexpr Duration kOverdueAfter = 3500ms;
+constexpr Duration kLeastWorkOfHang = 50ms;
+
 constexpr int kNoticesInLateSecond = 1s / BusyNotices::kInterval / 3;
 constexpr int kLateSecondsInDemand = 3;
 
@@ -93,6 +98,11 @@ bool Deputy::is_stuck() const {
   return worked >= kLongestRound || (took >= patience_ && worked >= took / 4 * 3);
 }
 
+bool Deputy::is_overdue() const {
+  return monotonic_now() - round_at_.load() >= kOverdueAfter &&
+         read_clock(cpu_clock_) - cpu_at_round_.load() >= kLeastWorkOfHang;
+}
+
 void Deputy::speak(bool is_stuck) {
   const auto notices = this->notices();
   if (!notices) return;
@@ -104,6 +114,7 @@ void Deputy::speak(bool is_stuck) {
   if (is_stuck) return notices->write_if_stuck(send);
   ++spoken_;
   notices->write(send);
+  if (is_overdue()) notices->write_if_stuck(send);
 }
 
 }  // namespace perch::runtime

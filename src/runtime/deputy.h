@@ -34,6 +34,7 @@ class Deputy {
   void arm(Duration after);
   void run(const std::stop_token& stop);
   [[nodiscard]] bool is_stuck() const;
+  [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] std::shared_ptr<const BusyNotices> notices();
   void speak(bool is_stuck);
 

@@ -85,5 +85,26 @@ TEST_F(StuckOwner, IsNotAwaitedIfAPeerHasNegotiatedTooShortAHoldTime) {
   EXPECT_FALSE(is_awaited());
 }
 
+TEST_F(StuckOwner, IsNewsForTheLeaderUntilItsLastWordsOrItsSilence) {
+  watch.on_hang(now, kOwner);
+  pass(1400ms);
+  EXPECT_TRUE(watch.hangs_a_host());
+  pass(100ms);
+  EXPECT_FALSE(watch.hangs_a_host());
+
+  watch.on_hang(now, kOwner);
+  watch.on_last_words(now, kOwner, /*conceal=*/true);
+  pass(1ms);
+  EXPECT_FALSE(watch.hangs_a_host());
+}
+
+TEST_F(StuckOwner, IsNotNewsForEver) {
+  for (int seconds = 1; seconds < 60; ++seconds) {
+    watch.on_hang(now, kOwner);
+    pass(1s);
+    ASSERT_EQ(watch.hangs_a_host(), seconds < 30);
+  }
+}
+
 }  // namespace
 }  // namespace perch::io

@@ -2,6 +2,7 @@
 
 #include "../known_bug.h"
 #include "bundles.h"
+#include "host/suspect.h"
 #include "operations_fixture.h"
 #include "seats_fixture.h"
 
@@ -66,16 +67,32 @@ TEST_F(CrashedHosts, ACustomerThatIsBlamedByMistakeKeepsItsSessions) {
   EXPECT_TRUE(outside.shard().progress().converged());
 }
 
-// With a tenth of a core, a hang takes 7.5 s to use the CPU time that has it blamed.
+// With a twentieth of a core, a hang takes 15 s to use the CPU time that has it blamed.
 TEST_F(CrashedHosts, ThatAreSlowToFindAHangCostNoThirdHost) {
-  const KnownBug bug("Z63");
   const CustomerId culprit{call("GET", customer)["id"]};
   const std::set<std::string> victims{seat("owner"), seat("shadow")};
-  for (const std::string& victim : victims) machine(victim).pause();
-  timeline.run_for(7500ms);
+  for (const std::string& victim : victims) machine(victim).starve();
+  timeline.run_for(3500ms);
+  const host::Suspect suspect(culprit);  // whom the deputies name from now on
+  timeline.run_for(11500ms);
   const Json given_to = call("GET", customer)["owner"];
   for (const std::string& victim : victims) machine(victim).crash_for(culprit);
   EXPECT_TRUE(given_to.is_null() || victims.contains(given_to)) << given_to;
+
+  timeline.run_for(10s);
+  EXPECT_NE(status()["problems"].dump().find("quarantined"), std::string::npos) << status()["problems"];
+}
+
+TEST_F(CrashedHosts, ThatFallSilentInAHangAreNotWaitedFor) {
+  const CustomerId culprit{call("GET", customer)["id"]};
+  const std::set<std::string> victims{seat("owner"), seat("shadow")};
+  for (const std::string& victim : victims) machine(victim).starve();
+  timeline.run_for(3500ms);
+  const host::Suspect suspect(culprit);  // whom the deputies name from now on
+  timeline.run_for(6s);
+  for (const std::string& victim : victims) machine(victim).power_off();
+  timeline.run_for(3s);
+  EXPECT_FALSE(victims.contains(seat("owner"))) << seat("owner");
 }
 
 // Its hold time, like most BFD, does not outlive the wait, so its shadow is promoted at once.

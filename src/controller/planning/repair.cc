@@ -98,7 +98,7 @@ class Repairer {
               .replaces_failed = replaces_failed(*gate, *keeper)};
     }
     if (fleet_.gathering(now_) || awaits_blame(customer_, fleet_, now_ - stuck_for_, now_)) return {};
-    if (may_yet_be_blamed() || should_back_off()) return {};
+    if (may_yet_be_blamed() || hangs_a_host() || should_back_off()) return {};
     const Process fresh_gate = undrained(*gate);
     const auto owner = fresh_owner(&fresh_gate);
     if (!owner) return blocked(owner.error());
@@ -358,6 +358,13 @@ class Repairer {
         [&](const Process& host) { is_awaited |= fleet_.gone(host) && !fleet_.certainly_gone(host); });
     return was_changing && is_awaited && customer_.strikes() < kStrikesUntilQuarantine &&
            stuck_for_ < kWaitForBlame;
+  }
+
+  // That host is not dead, and will blame the customer once it has had the CPU time. The next would hang too.
+  [[nodiscard]] bool hangs_a_host() const {
+    const proto::GateReport* report = customer_.gate_report(latest_->gate);
+    return report && report->hangs_a_host() && fleet_.up(latest_->gate) &&
+           customer_.strikes() < kStrikesUntilQuarantine;
   }
 
   // Terms that never start stay listed, so a customer that crashes its hosts even sooner is tried less often.
