@@ -503,6 +503,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
+| V24 | [A packet from the backbone still paid for every path and next hop of its prefix](bug-packets-search-all-paths.md) | fixed |
+| V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |

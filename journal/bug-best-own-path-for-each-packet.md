@@ -12,4 +12,4 @@ Bug R44. Fixed.
 
 **Test.** `tests/routing/paths_test.cc`: `AListThatLeadsToAnotherPeKnowsItsBestOwnPath`. It checks that the choice is kept, not what a packet costs.
 
-**Cost.** A second choice when such a list changes. Each such packet still scans the paths for those of its next hops, and pays for a choice while the best path is withheld after a restart from a copy.
+**Cost.** A second choice when such a list changes. What else such a packet paid for is [V24](bug-packets-search-all-paths.md).

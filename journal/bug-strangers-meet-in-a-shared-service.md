@@ -15,7 +15,7 @@ so that the sender was offered it too. And the sending PE must be the next hop o
 
 **Test.** `tests/forwarding/strangers_test.cc`.
 
-**Cost.** No format or config changes. Other packets pay one comparison. One from the backbone whose longest match leads to a PE pays a search for each prefix length; that was not timed.
+**Cost.** No format or config changes. Other packets pay one comparison. One from the backbone whose longest match leads to a PE pays a second search; see [V24](bug-packets-search-all-paths.md).
 
 - A hub's sandbox no longer turns packets round between its spokes. They follow the hub's default or aggregate to its router, which may send them back. If that route discards, they are dropped: such spokes must import each other's target.
 - Where a dual-homed prefix's routes lack a target that the sandbox uses, as between two spokes, packets that reach the PE that has lost it are not sent on. They are lost until the withdrawal reaches the sender.

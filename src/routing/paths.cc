@@ -38,12 +38,25 @@ Merit merit_of(const Attributes& received, const config::Set& edit) {
   };
 }
 
-PathId best_own_path(const Paths& paths, const PathIds& all) {
-  PathIds own;
+bool is_own(const Source& source) { return source.via.next_hop.kind != NextHop::Kind::backbone; }
+bool is_fresh(const Source& source) { return !source.forwarding_only; }
+
+PathId best_among(const Paths& paths, const PathIds& all, bool (*counts)(const Source&)) {
+  PathIds some;
   for (const PathId path : all) {
-    if (paths.source_of(path).via.next_hop.kind != NextHop::Kind::backbone) own.push_back(path);
+    if (counts(paths.source_of(path))) some.push_back(path);
   }
-  return own.empty() ? kNoPath : choose(paths, own, 1).best;
+  return some.empty() ? kNoPath : choose(paths, some, 1).best;
+}
+
+// For a list whose best path leads to another PE.
+void choose_own(const Paths& paths, PathList& list) {
+  list.best_own = best_among(paths, list.paths, is_own);
+  list.offers_own = false;
+  if (list.best_own == kNoPath || is_fresh(paths.source_of(list.best))) return;
+  const PathId offer = best_among(paths, list.paths, is_fresh);
+  list.offers_own = offer != kNoPath && is_own(paths.source_of(offer));
+  if (list.offers_own) list.best_own = offer;
 }
 
 const config::Set kNoEdit;
@@ -100,8 +113,7 @@ Held<ListId> Paths::intern(PathList list) {
     for (const PathId path : added.paths) retain(path);
     Choice choice = choose(*this, added.paths, added.max_paths);
     added.best = choice.best;
-    if (!choice.hops.empty() && choice.hops.front().kind == NextHop::Kind::backbone)
-      added.best_own = best_own_path(*this, added.paths);
+    if (!choice.hops.empty() && choice.hops.front().kind == NextHop::Kind::backbone) choose_own(*this, added);
     if (choice.hops.size() == 1) added.hops = (*this)[choice.best].hops();
     if (choice.hops.size() > 1)
       added.hops = HopsRef(add<HopsId>(std::move(choice.hops), [](Hops&) {}).leak());
@@ -184,11 +196,36 @@ PathId Paths::offer_of(Entry entry) const {
   if (!source.forwarding_only) return best;
   if (source.peer == kNoPeer || !entry.is_list()) return kNoPath;
   // Peers hear what they would if the withheld paths were not there.
-  PathIds fresh;
-  for_each_path(entry, [&](PathId path) {
-    if (!source_of(path).forwarding_only) fresh.push_back(path);
+  return best_among(*this, (*this)[entry.list()].paths, is_fresh);
+}
+
+void Paths::withhold_received() {
+  pool<SourceId>().change_all([](Source& source) { source.forwarding_only |= source.peer != kNoPeer; });
+  pool<ListId>().change_all([&](PathList& list) {
+    if (list.offers_own) choose_own(*this, list);
   });
-  return choose(*this, fresh, 1).best;
+}
+
+bool Paths::carries_all(Entry entry, std::span<const ExtendedCommunity> targets) {
+  const auto has_targets = [&](PathId path) {
+    const Attributes attributes = received(path);
+    return std::ranges::all_of(targets, [&](ExtendedCommunity target) { return attributes.has(target); });
+  };
+  if (!entry.is_list()) return has_targets(entry.path());
+
+  if (!std::ranges::equal(targets, targets_)) {
+    targets_.assign(targets.begin(), targets.end());
+    pool<ListId>().change_all([](PathList& list) { list.carries_targets.reset(); });
+  }
+  const PathList& list = (*this)[entry.list()];
+  if (list.carries_targets) return *list.carries_targets;
+  const bool carries = std::ranges::all_of(hops(list.hops), [&](const NextHop& hop) {
+    return has_targets(*std::ranges::find_if(list.paths, [&](PathId id) {
+      return (*this)[id].verdict.accepted() && source_of(id).via.next_hop == hop;
+    }));
+  });
+  pool<ListId>().change(entry.list(), [&](PathList& asked) { asked.carries_targets = carries; });
+  return carries;
 }
 
 bool Paths::same_offer(PathId a, PathId b) const {

@@ -137,9 +137,11 @@ struct PathList {
   uint8_t max_paths = 1;
 
   // These follow from the above.
+  bool offers_own = false;              // the best is withheld, and `best_own` is offered in its place
+  std::optional<bool> carries_targets;  // what Paths::carries_all() has found
   PathId best{};
   HopsRef hops;
-  PathId best_own{};  // if the best leads to another PE: the best of those that do not, if any
+  PathId best_own{};  // if the best leads to another PE: the offered or else the best of those that do not
 
   bool operator==(const PathList& o) const { return paths == o.paths && max_paths == o.max_paths; }
   template <class H>
@@ -285,9 +287,11 @@ class Paths {
   [[nodiscard]] PathId offer_of(Entry entry) const;
 
   // Makes every peer's paths `forwarding_only`. Their generations must all be over.
-  void withhold_received() {
-    pool<SourceId>().change_all([](Source& source) { source.forwarding_only |= source.peer != kNoPeer; });
-  }
+  void withhold_received();
+
+  // Whether each of its next hops has given it all these targets. A list keeps the answer until other targets
+  // are asked for, as packets ask.
+  [[nodiscard]] bool carries_all(Entry entry, std::span<const ExtendedCommunity> targets);
 
   // No peer could tell the two apart.
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
@@ -328,7 +332,8 @@ class Paths {
   Pools pools_;
   uint64_t memory_bytes_ = 0;
   std::vector<uint64_t> bytes_by_peer_;
-  uint64_t heap_bytes_ = 0;  // what the values point to
+  std::vector<ExtendedCommunity> targets_;  // that the lists' `carries_targets` are about
+  uint64_t heap_bytes_ = 0;                 // what the values point to
 };
 
 template <class Id>

@@ -56,6 +56,7 @@ class Pool {
   }
 
   // `change` must leave each value's hash as it is, and make no two of them equal.
+  void change(Id id, auto change) { change(slot(id).value); }
   void change_all(auto change) {
     for (Page& page : pages_) {
       for (Slot& each : page.slots) {

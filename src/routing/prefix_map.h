@@ -48,6 +48,12 @@ class PrefixMap {
                                           : ipv6_.longest_match(bits<Wide>(address), wanted);
   }
 
+  // See Trie::visit_matches().
+  void visit_matches(const IpAddress& address, auto&& visitor) const {
+    address.family == Family::ipv4 ? ipv4_.visit_matches(bits<uint32_t>(address), visitor)
+                                   : ipv6_.visit_matches(bits<Wide>(address), visitor);
+  }
+
   static constexpr size_t kMostAtOnce = 32;
 
   struct Query {

@@ -49,21 +49,13 @@ void free_what_was_read(TableState& table) {
   }
 }
 
-bool is_own(const Paths& paths, PathId path) {
-  return path != kNoPath && paths.source_of(path).via.next_hop.kind != NextHop::Kind::backbone;
-}
-
-// Whether each of its next hops has given it all these targets.
-bool carries_all(const Paths& paths, Entry entry, std::span<const ExtendedCommunity> targets) {
-  const PathId only = entry.path();
-  const auto all = entry.is_list() ? std::span<const PathId>(paths[entry.list()].paths) : std::span(&only, 1);
-  return std::ranges::all_of(paths.hops(entry.hops()), [&](const NextHop& hop) {
-    const auto path = std::ranges::find_if(all, [&](PathId id) {
-      return paths[id].verdict.accepted() && paths.source_of(id).via.next_hop == hop;
-    });
-    const Attributes attributes = paths.received(*path);
-    return std::ranges::all_of(targets, [&](ExtendedCommunity target) { return attributes.has(target); });
-  });
+// The first flush after a config counts as revising, however late it comes. A failover begins with one.
+bool only_flushes_routers(const TableState& table) {
+  return table.unwritten_routes.empty() && table.upkeep && !table.upkeep->thorough &&
+         std::ranges::none_of(table.peers, [](const Peer& peer) {
+           return peer.protocol != Protocol::ebgp &&
+                  peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received > 0;
+         });
 }
 
 }  // namespace
@@ -376,24 +368,25 @@ void Table::lookup(std::span<Lookup> lookups) {
 
 Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
                                   std::span<const ExtendedCommunity> targets) const {
-  const Paths& paths = state_->paths;
+  Paths& paths = state_->paths;
   // A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
-  bool may_go_on = state_->remote_pes.contains(sender) && !is_revising();
-  for (int length = address_bits(destination.family); length >= 0; --length) {
-    const Prefix prefix{destination, static_cast<uint8_t>(length)};
-    const Entry entry(state_->entries.get(prefix));
+  bool may_go_on = state_->remote_pes.contains(sender) && (!is_revising() || only_flushes_routers(*state_));
+  const auto next_hops_of = [&](Entry entry) -> std::span<const NextHop> {
     const auto next_hops = paths.hops(entry.hops());
-    if (next_hops.empty()) continue;
-    if (next_hops.front().kind != NextHop::Kind::backbone) return {prefix.network(), next_hops};
+    if (next_hops.empty() || next_hops.front().kind != NextHop::Kind::backbone) return next_hops;
     // One of ours may be offered in the place of a withheld one. If so it is what drew the packet.
-    const PathId offer = paths.offer_of(entry);
-    if (is_own(paths, offer)) return {prefix.network(), paths.hops(paths[offer].hops())};
-    if (std::exchange(may_go_on, false) && carries_all(paths, entry, targets))
-      return {prefix.network(), next_hops};
-    if (const PathId own = entry.is_list() ? paths[entry.list()].best_own : kNoPath; own != kNoPath)
-      return {prefix.network(), paths.hops(paths[own].hops())};
-  }
-  return {};
+    const bool offers_own = entry.is_list() && paths[entry.list()].offers_own;
+    if (!offers_own && std::exchange(may_go_on, false) && paths.carries_all(entry, targets)) return next_hops;
+    const PathId own = entry.is_list() ? paths[entry.list()].best_own : kNoPath;
+    return paths.hops(own != kNoPath ? paths[own].hops() : HopsRef());
+  };
+  Match match;
+  state_->entries.visit_matches(destination, [&](uint8_t length, uint64_t value) {
+    match.next_hops = next_hops_of(Entry(value));
+    if (!match.next_hops.empty()) match.prefix = Prefix{destination, length}.network();
+    return match.next_hops.empty();
+  });
+  return match;
 }
 
 const RemotePes& Table::remote_pes() const { return state_->remote_pes; }

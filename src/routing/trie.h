@@ -95,6 +95,10 @@ class Trie {
     return search.longest_match(wanted);
   }
 
+  // Calls `visitor(length, value)` for each prefix that holds the address, longest first, until it returns
+  // false.
+  void visit_matches(Word address, auto&& visitor) const { visit_matches(root_, 0, address, visitor); }
+
   // Calls `visitor(key, value)` in order from `from` on. False if the visitor stopped it by returning false.
   bool visit(Key from, auto&& visitor) const { return visit(root_, 0, 0, &from, visitor); }
 
@@ -185,6 +189,23 @@ class Trie {
     }
     return prefixes;
   }();
+
+  static bool visit_matches(Link link, unsigned depth, Word address, auto& visitor) {
+    if (!is_node(link)) {
+      const std::span<Leaf> bucket = as_bucket(link);
+      return std::all_of(bucket.rbegin(), bucket.rend(), [&](const Leaf& leaf) {
+        return (address & mask(leaf.length)) != leaf.bits || visitor(leaf.length, leaf.value);
+      });
+    }
+    Node& node = *as_node(link);
+    const unsigned here = octet(address, depth);
+    if (!visit_matches(node.child(here), depth + 1, address, visitor)) return false;
+    for (unsigned length = 9; length-- > 0;) {
+      const uint64_t* value = node.find_value(position(here & (0xff00 >> length), length));
+      if (value != nullptr && !visitor(static_cast<uint8_t>(8 * depth + length), *value)) return false;
+    }
+    return true;
+  }
 
   // Room is a function of size, so it need not be stored, and it is given back as the size falls.
   static size_t node_bytes(size_t cells) {

@@ -101,6 +101,20 @@ TEST_F(Strangers, AreSentOnToAnotherSiteOfTheService) {
   EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
 }
 
+TEST_F(Strangers, AreSentOnWhileARoutersRoutesAreFlushedButNotAReflectors) {
+  announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
+  const auto router =
+      edge.table.add_peer(ip("192.0.2.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
+  const Prefix route = prefix("10.44.0.0/16");
+  edge.table.announce(router, {.next_hop = {routing::NextHop::Kind::neighbour, ip("192.0.2.2"), kWest}}, {},
+                      {&route, 1});
+  edge.table.configure(config.customer);
+  edge.table.flush(router, Family::ipv4);
+  EXPECT_THAT(from_acme("10.33.0.1"), MatchesRegex(".* at 203.0.113.33, udp .*"));
+  edge.table.remove_peer(reflector);
+  EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
+}
+
 TEST_F(Strangers, AreKeptApartIfOnlyAPolicyAddsTheTarget) {
   config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kBanks};
   config.customer.policies = {{"tag", {{.set = {.add_communities = {.extended = {kAcmes}}}}}}};

@@ -27,6 +27,18 @@ void compare(Dice& dice, const PrefixMap& map, const Obvious& obvious) {
   ASSERT_EQ(map.longest_match(address, wanted), longest_match(obvious, address, wanted))
       << to_string(address);
 
+  Items matches;
+  Items visited;
+  for (int length = address_bits(address.family); length >= 0; --length) {
+    const auto found = obvious.find(Prefix{address, static_cast<uint8_t>(length)}.network());
+    if (found != obvious.end()) matches.push_back(*found);
+  }
+  map.visit_matches(address, [&](uint8_t length, uint64_t value) {
+    visited.emplace_back(Prefix{address, length}.network(), value);
+    return true;
+  });
+  ASSERT_EQ(visited, matches) << to_string(address);
+
   const Prefix from = dice.prefix(dice.family());
   auto next = obvious.lower_bound(from);
   ASSERT_EQ(map.get(from), obvious.contains(from) ? next->second : 0);
