@@ -26,6 +26,7 @@ class Follower {
 
   [[nodiscard]] Time work_due_at() const;
   [[nodiscard]] bool has_batches() const { return !queue_.empty(); }
+  [[nodiscard]] bool has_marker() const { return marker_.has_value(); }  // that it has yet to reach
 
   // Replays a batch or adds a chunk. Returns the marker, if it has come to one.
   std::optional<ownership::Marker> work(Time now);

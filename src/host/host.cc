@@ -254,7 +254,8 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   const Suspect suspect(id);
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
-  replica.has_work(now) ? scheduler_.add(id) : scheduler_.stop_hurrying(id);
+  if (!replica.holds_up_handover()) scheduler_.stop_hurrying(id);
+  if (replica.has_work(now)) scheduler_.add(id);
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);

@@ -77,6 +77,7 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] bool has_work(Time now) const;
   [[nodiscard]] bool has_chunk_due(Time now) const;  // of a copy, either way
   [[nodiscard]] bool is_behind() const { return follower_.has_batches(); }
+  [[nodiscard]] bool holds_up_handover() const { return follower_.has_marker(); }
   [[nodiscard]] bool wants_allowance(Time now) const;
   uint32_t work(Time now, uint32_t allowance);
 

@@ -12,7 +12,7 @@ constexpr Duration kCpuBurst = 100ms;
 void Scheduler::add(CustomerId customer) {
   Account& account = accounts_[customer];
   if (std::exchange(account.queued, true)) return;
-  account.hurried ? hurried_.push_front(customer) : queue_.push_back(customer);
+  (account.hurried ? hurried_ : queue_).push_back(customer);
 }
 
 void Scheduler::hurry(CustomerId customer) {

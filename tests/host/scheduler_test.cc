@@ -40,6 +40,13 @@ TEST(Scheduler, GivesAHandoverAllTheTimeThatItMayTake) {
   }
 }
 
+TEST(Scheduler, HasHandoversTakeTurns) {
+  Scheduler scheduler;
+  scheduler.hurry(kOther);
+  scheduler.hurry(kGreedy);
+  EXPECT_NEAR(greedy_share({}, scheduler), 0.5, 0.01);
+}
+
 TEST(Scheduler, GivesAHandoverThatNeverEndsHalfTheTime) {
   Scheduler scheduler;
   scheduler.hurry(kGreedy);
