@@ -561,3 +561,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
 | Z73 | [The drain of a silent node stayed `draining` for ever, and never said why](bug-drain-of-a-silent-node-never-says-why.md) | fixed |
+| Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |

@@ -108,6 +108,13 @@ bool leaves_on_one_machine(const Node& drained, const Company& hosts, const Flee
          fleet.running(*hosts.owner)->machine != drained.machine;
 }
 
+// The mark by which a host's drain takes customers back, or none if it takes nobody back.
+DrainMark terms_of(const Node& node) {
+  const bool takes_back =
+      node.record.role == Role::host && node.up && node.mark() != DrainMark::allow_unprotected;
+  return takes_back ? node.mark() : DrainMark::none;
+}
+
 constexpr const char* kOnOneMachine = "only one machine is left for its owner and its shadow";
 
 Company hosts_of(const Customer& customer) {
@@ -231,20 +238,24 @@ std::set<CustomerId> Drains::bereft_of_standby(const Node& node) const {
   return bereft;
 }
 
-// The same for a host. Such a customer is to be seen through again.
+// The same for a host. Such a customer is to be seen through again. So is one that may have been let through
+// on easier terms: under another mark, or while the host was stopping or away.
 void Drains::recall_bereft_of_shadow(Drain& drain, const Node& node) {
   const Fleet& fleet = cell_.fleet;
-  if (node.record.role != Role::host || !node.up || node.mark() == DrainMark::allow_unprotected) return;
+  const bool has_new_terms = std::exchange(drain.judged_by, terms_of(node)) != terms_of(node);
+  if (terms_of(node) == DrainMark::none) return;
   const bool is_any_missing = std::ranges::any_of(fleet.nodes(), [&](const auto& entry) {
     const Node& other = entry.second;
     return other.record.role == Role::host && !other.is_solo() && other.record.drain == DrainMark::none &&
            (other.leaving || !fleet.up(other.process()));
   });
-  if (!is_any_missing) return;
+  if (!is_any_missing && !has_new_terms) return;
   for (const CustomerId id : drain.had_shadow) {
     const Customer* customer = cell_.find(id);
     const Members* running = customer ? customer->running() : nullptr;
-    if (running && !(running->shadow && fleet.up(*running->shadow) && fleet.up(running->owner)))
+    if (!running) continue;
+    if (!(running->shadow && fleet.up(*running->shadow) && fleet.up(running->owner)) ||
+        leaves_on_one_machine(node, hosts_of(*customer), fleet))
       drain.customers[id] = true;
   }
 }
@@ -348,7 +359,8 @@ DrainProgress Drains::progress(const Node& node) const {
   const auto found = drains_.find(node.name());
   if (found == drains_.end()) return progress;
   progress.lost_sessions = found->second.sessions.losses(cell_);
-  if (progress.state == State::done && found->second.sessions.is_waiting(cell_))
+  const bool awaits_tick = terms_of(node) != DrainMark::none && terms_of(node) != found->second.judged_by;
+  if (progress.state == State::done && (awaits_tick || found->second.sessions.is_waiting(cell_)))
     progress.state = State::draining;
   return progress;
 }

@@ -51,6 +51,7 @@ class Drains {
     std::set<CustomerId> had_shadow{};
     std::set<CustomerId> bereft{};             // of a standby, by the loss of a node, until they have another
     std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
+    DrainMark judged_by = DrainMark::none;     // at the last tick; not stored, so a new leader judges afresh
   };
 
   [[nodiscard]] static DrainRecord record_of(const Drain& drain, const Node& node);
