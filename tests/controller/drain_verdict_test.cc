@@ -118,5 +118,29 @@ TEST(VerdictOnTwoHosts, IsNotInheritedFromADrainThatGaveUpProtection) {
   EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
 }
 
+TEST(VerdictOfADryRun, CountsTheCustomersThatHaveLeftAlready) {
+  for (const Shape& shape : {Shape{.hosts = 3, .hosts_per_machine = 2}, Shape{.hosts = 2}}) {
+    TestSite site(shape);
+    site.provision("acme", 4);
+    const Names last{site.names("host").back()};
+    const Json plain{{"nodes", last}};
+    const Json unprotected{{"nodes", last}, {"unprotected", true}};
+    const auto rehearsed = [&](const Json& request) {
+      return site.call("POST", "/v1/drain?dry_run=true", request).body["drains"][0]["state"];
+    };
+    site.call("POST", "/v1/drain", plain);
+    ASSERT_TRUE(site.drain_becomes("blocked", last));
+    EXPECT_EQ(rehearsed(plain), "blocked");
+    EXPECT_NE(rehearsed(unprotected), "blocked");
+
+    site.call("POST", "/v1/drain", unprotected);
+    ASSERT_TRUE(site.drain_becomes("done", last));
+    site.run_for(1s);
+    EXPECT_EQ(rehearsed(plain), "blocked");
+    EXPECT_NE(rehearsed({{"nodes", last}, {"for_patch", true}}), "blocked");
+    EXPECT_EQ(site.node(last[0])["drain"]["state"], "done");
+  }
+}
+
 }  // namespace
 }  // namespace perch::controller::test

@@ -439,12 +439,34 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
   return progress;
 }
 
+// Those that have left a host under an earlier drain are in no forecast, but can block this one.
+void Drains::add_former_customers(DrainProgress& outcome, const Node& node) const {
+  const auto drain = drains_.find(node.name());
+  if (drain == drains_.end() || terms_of(node) != DrainMark::keep_protection) return;
+  for (const CustomerId id : drain->second.had_shadow) {
+    const Customer* customer = cell_.find(id);
+    const bool is_judged = drain->second.customers.contains(id) || drain->second.judged_by != terms_of(node);
+    if (!is_judged || !customer || node.customers.contains(id) || !customer->running() ||
+        !customer->moves.empty() || customer->pending() || customer->keeps_crashing())
+      continue;
+    const bool lacks_shadow = !customer->running()->shadow && !customer->obstacle.empty();
+    if (!lacks_shadow && !leaves_on_one_machine(node, hosts_of(*customer), cell_.fleet)) continue;
+    outcome.blocked.push_back({customer->name(), lacks_shadow ? customer->obstacle : kOnOneMachine});
+    outcome.state = State::blocked;
+    ++outcome.total;
+    ++outcome.remaining;
+  }
+}
+
 std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, DrainMark mark) {
   std::map<Node*, DrainMark> real_marks;
   for (Node* node : nodes) real_marks.emplace(node, std::exchange(node->record.drain, mark));
   const Forecast forecast = rehearse_drains(cell_);
   std::vector<DrainProgress> outcomes;
-  for (const Node* node : nodes) outcomes.push_back(outcome_for(*node, forecast, cell_));
+  for (const Node* node : nodes) {
+    outcomes.push_back(outcome_for(*node, forecast, cell_));
+    add_former_customers(outcomes.back(), *node);
+  }
   for (const auto& [node, real] : real_marks) node->record.drain = real;
   return outcomes;
 }
