@@ -563,3 +563,4 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z73 | [The drain of a silent node stayed `draining` for ever, and never said why](bug-drain-of-a-silent-node-never-says-why.md) | fixed |
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
+| Z92 | [Just after an undrain, a dry run can refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | open |

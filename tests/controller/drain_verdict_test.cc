@@ -1,6 +1,7 @@
 // A drain is not called safe while only the drained host could protect its customers, however that came
 // about.
 
+#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -140,6 +141,20 @@ TEST(VerdictOfADryRun, CountsTheCustomersThatHaveLeftAlready) {
     EXPECT_NE(rehearsed({{"nodes", last}, {"for_patch", true}}), "blocked");
     EXPECT_EQ(site.node(last[0])["drain"]["state"], "done");
   }
+}
+
+TEST(VerdictOfADryRun, IsNoRefusalWhileCopiesPartAfterAnUndrain) {
+  const KnownBug bug("Z92");
+  TestSite site({.hosts = 4, .hosts_per_machine = 2});
+  site.provision("acme", 6);
+  site.post("drain", {"host-0", "host-1"});
+  site.run_for(1s);
+  site.post("undrain", {"host-0", "host-1"});
+  const auto finds_no_host = [&] {
+    const Answer answer = site.call("POST", "/v1/drain?dry_run=true", {{"nodes", {"host-0", "host-2"}}});
+    return answer.body.dump().find("no host is left") != std::string::npos;
+  };
+  EXPECT_FALSE(site.timeline.run_until(3s, finds_no_host, 5ms));
 }
 
 }  // namespace
