@@ -400,6 +400,8 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B50 | [A BGP session went on sending frames over a circuit's lowered MTU, and stalled](bug-session-ignores-a-lower-mtu.md) | fixed |
 | B51 | [Beside customers with many switches, a customer's later circuits never heard of its new gate](bug-late-circuits-are-not-announced.md) | fixed |
 | B52 | [If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement](bug-announcements-run-out.md) | open |
+| B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
+| B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
@@ -413,6 +415,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
 | C11 | [A patch stopped at a host that was alone on one of two machines](bug-patch-rehearses-a-plain-drain.md) | fixed |
 | C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
+| C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
 | C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
@@ -561,6 +564,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
 | Z73 | [The drain of a silent node stayed `draining` for ever, and never said why](bug-drain-of-a-silent-node-never-says-why.md) | fixed |
+| Z74 | [The drain of a silent host that ran a quarantined customer did not say why it waited](bug-drain-of-a-silent-solo-host.md) | fixed |
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
 | Z92 | [Just after an undrain, a dry run can refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | open |

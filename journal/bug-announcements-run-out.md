@@ -15,4 +15,4 @@ The gate would have to ask the owner for the missed circuits again. That was not
 
 **Test.** Expected to fail: `tests/io/broadcasts_test.cc`: `EveryCircuitIsAnnouncedAmongHalfAMillionCopies`.
 
-**Until it is fixed.** Count the switches of each circuit that has over 4. Keep the largest customer's sum, times the number of such customers that would move to one gate, well under 400,000: add I/O nodes, or list fewer switches.
+**Until it is fixed.** Count the switches of each circuit that has over 4, and of all circuits of a customer that has over 16. Keep the largest customer's sum, times the number of such customers that would move to one gate, well under 400,000: add I/O nodes, or list fewer switches.

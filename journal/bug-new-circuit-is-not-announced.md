@@ -12,4 +12,4 @@ Bug B49. Fixed.
 
 **Test.** `tests/forwarding/neighbours_test.cc`: `ANewCircuitAddressOrSwitchIsAnnounced`.
 
-**Cost.** All of the customer's circuits are announced, not only the one that changed. An earlier build that replays such a change diverges, and copies afresh.
+**Cost.** It announced all of the customer's circuits, which was [B54](bug-new-circuit-announces-all.md). An earlier build that replays such a change diverges, and copies afresh.

@@ -37,12 +37,9 @@ void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const
 }
 
 // Hosts may know a new address by another MAC, and a new switch may know ours behind another gate.
-bool has_news_for_neighbours(const Interfaces& before, const Interfaces& after) {
-  return std::ranges::any_of(after.all(), [&](const Interface& interface) {
-    const Interface* old = before.find(interface.vni);
-    return old == nullptr || !std::ranges::equal(old->circuit->addresses, interface.circuit->addresses) ||
-           !std::ranges::equal(old->circuit->switches, interface.circuit->switches);
-  });
+bool is_news_for_neighbours(const Interface* old, const Interface& interface) {
+  return old == nullptr || !std::ranges::equal(old->circuit->addresses, interface.circuit->addresses) ||
+         !std::ranges::equal(old->circuit->switches, interface.circuit->switches);
 }
 
 }  // namespace
@@ -59,8 +56,7 @@ Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
 
 void Neighbours::configure(Time now, const Interfaces& interfaces) {
   ++version_;
-  if (has_news_for_neighbours(*interfaces_, interfaces))
-    announce(std::min(announce_at_, now + 1ms));  // in a step of its own, as both can be long
+  announce_changes(now, interfaces);
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 
@@ -259,6 +255,24 @@ void Neighbours::restart(Time now) {
 void Neighbours::announce(Time now) {
   announce_at_ = now;
   announcements_ = 0;
+  changed_.clear();
+}
+
+// What was being announced starts again with them.
+void Neighbours::announce_changes(Time now, const Interfaces& after) {
+  std::vector<Vni> circuits;
+  bool has_news = false;
+  for (const Interface& interface : after.all()) {
+    const bool is_news = is_news_for_neighbours(interfaces_->find(interface.vni), interface);
+    if (is_news || std::ranges::binary_search(changed_, interface.vni)) circuits.push_back(interface.vni);
+    has_news |= is_news;
+  }
+  if (!has_news) return;
+  const bool announces_all = announce_at_ != kNever && changed_.empty();
+  announce(std::min(announce_at_, now + 1ms));  // in a step of its own, as both can be long
+  if (announces_all) return;
+  std::ranges::sort(circuits);
+  changed_ = std::move(circuits);
 }
 
 void Neighbours::poll(Time now, wire::FrameSink& out) {
@@ -309,7 +323,11 @@ void Neighbours::ask(const Interface& on, const Neighbour& neighbour, wire::Fram
 void Neighbours::announce_slice(Time now, wire::FrameSink& out) {
   size_t of_first = 0;
   size_t of_all = 0;
+  const auto is_left_out = [&](const Interface& interface) {
+    return !changed_.empty() && !std::ranges::binary_search(changed_, interface.vni);
+  };
   for (const Interface& interface : interfaces_->all()) {
+    if (is_left_out(interface)) continue;
     of_first += interface.circuit->addresses.empty() ? 0 : interface.circuit->switches.size();
     of_all += interface.circuit->addresses.size() * interface.circuit->switches.size();
   }
@@ -321,6 +339,7 @@ void Neighbours::announce_slice(Time now, wire::FrameSink& out) {
   size_t next_first = 0;
   size_t next_other = of_first;
   for (const Interface& interface : interfaces_->all()) {
+    if (is_left_out(interface)) continue;
     size_t* place = &next_first;
     for (const Prefix& own : interface.circuit->addresses) {
       if (std::min(*place / size, slices - 1) == slice) announce_on(interface, own.address, out);
@@ -331,6 +350,7 @@ void Neighbours::announce_slice(Time now, wire::FrameSink& out) {
   const bool ends_round = slice == slices - 1;
   if (ends_round && round >= kAnnouncementGaps.size()) {
     announce_at_ = kNever;
+    changed_ = {};
     return;
   }
   ++announcements_;

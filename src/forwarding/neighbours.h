@@ -106,7 +106,7 @@ class Neighbours {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, random_);
+    a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, changed_, random_);
     a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
@@ -123,6 +123,7 @@ class Neighbours {
                                  Ipv4Address via);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out);
+  void announce_changes(Time now, const Interfaces& after);
   void announce_slice(Time now, wire::FrameSink& out);
   void announce_on(const Interface& interface, const IpAddress& address, wire::FrameSink& out) const;
 
@@ -134,6 +135,7 @@ class Neighbours {
   Time ask_at_ = kNever;  // no later than any neighbour's
   Time announce_at_ = kNever;
   uint8_t announcements_ = 0;  // slices of them, that have been sent
+  std::vector<Vni> changed_;   // in order; if there are any, only these circuits are being announced
   Random random_;
   uint64_t version_ = 0;
 };

@@ -17,6 +17,8 @@ class Broadcasts {
  public:
   // On a circuit with no more switches, the copies cost about what reading the frame did.
   static constexpr size_t kFewSwitches = 4;
+  // Even so, a customer with more circuits has too many to announce at once.
+  static constexpr size_t kFewCircuits = 16;
 
   // What the gate checks again when the frame's turn has come.
   struct Permit {

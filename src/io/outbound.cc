@@ -32,8 +32,9 @@ const Circuit* removed_way(const Outbound::Leaver& leaver) {
 }
 
 bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
-  if (leaver.record.header.port.via != Ipv4Address{} || leaver.circuit == nullptr ||
-      leaver.circuit->switches.size() <= Broadcasts::kFewSwitches)
+  if (leaver.record.header.port.via != Ipv4Address{} || leaver.circuit == nullptr) return false;
+  if (leaver.circuit->switches.size() <= Broadcasts::kFewSwitches &&
+      leaver.customer->attachment.circuits().size() <= Broadcasts::kFewCircuits)
     return false;
   const auto ethernet = wire::parse_ethernet(frame);
   return ethernet && ethernet->destination.is_multicast();

@@ -229,12 +229,16 @@ def test_a_resumed_patch_runs_no_command_beside_the_earlier_one(perch_for, contr
         assert "in vain for the earlier command for io-0" in said and not any("/commands" in path for path in heard)
     finally:
         gate.unlink()
+    to_any_request["incarnation"] = "2"  # the earlier command has restarted it
     assert "exited with 7" in perch(*patch, "--resume", "--run", "exit 7", exits=1).stderr
 
 
-def test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_asked_for(perch_for, controller, tmp_path):
-    node = {"name": "controller-0", "role": "controller", "state": "up", "address": "127.0.0.2", "incarnation": "1", "voting": True}
-    to_any_request = {**node, "nodes": [node | {"name": f"controller-{n}"} for n in range(3)], "customers": [], "deleted": True}
+@pytest.mark.parametrize("role", ["controller", "io"])
+def test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_asked_for(perch_for, controller, tmp_path, role):
+    node = {"name": f"{role}-0", "role": role, "state": "up", "address": "127.0.0.2", "incarnation": "1", "voting": True}
+    node |= {"drain": {"state": "done"}} if role == "io" else {}
+    to_any_request = {**node, "nodes": [node | {"name": f"{role}-{n}"} for n in range(3)], "customers": [], "deleted": True,
+                      "drains": [{"node": f"{role}-0", "state": "done"}]}
     heard = []
     perch = perch_for(controller((200, to_any_request), heard=heard))
     patch, gate = ["patch", "--log", tmp_path / "log"], tmp_path / "gate"
@@ -248,8 +252,11 @@ def test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_a
     assert "in vain" in perch(*patch, "--resume", "--run", "exit 7", "--timeout", "1s", exits=1).stderr
     assert not any("/commands" in path for path in heard)
 
+    to_any_request["state"] = "silent"  # which is no restart
+    assert "after its earlier command" in perch(*patch, "--resume", "--run", "exit 7", "--timeout", "1s", exits=1).stderr
+
     for each in [to_any_request, *to_any_request["nodes"]]:
-        each["incarnation"] = "2"
+        each |= {"incarnation": "2", "state": "up"}
     for _ in range(2):  # one that was seen to fail is repeated at once
         assert "exited with 7" in perch(*patch, "--resume", "--run", "exit 7", exits=1).stderr
 

@@ -296,6 +296,24 @@ TEST(Neighbours, ANewCircuitAddressOrSwitchIsAnnounced) {
   EXPECT_EQ(announcements(), 6);
 }
 
+TEST(Neighbours, ANewCircuitIsAnnouncedAloneUnlessAllAreDue) {
+  for (const bool has_new_gate : {false, true}) {
+    config::Router config = edge_config();
+    const config::Circuit east = config.customer.circuits[1];
+    config.customer.circuits.pop_back();
+    Edge edge(config);
+    edge.run_for(10s);
+    edge.unanswered.clear();
+    if (has_new_gate) edge.links.announce(edge.now);
+    config.customer.circuits.push_back(east);
+    edge.configure(config);
+    edge.run_for(10s);
+    const auto sent = lines(edge, edge.unanswered);
+    EXPECT_EQ(std::ranges::count(sent, "east to all: arp 1 198.51.100.1 > 198.51.100.1"), 6);
+    EXPECT_EQ(std::ranges::count(sent, "west to all: arp 1 192.0.2.1 > 192.0.2.1"), has_new_gate ? 6 : 0);
+  }
+}
+
 config::Router with_switches(uint32_t count) {
   config::Router config = edge_config();
   for (config::Circuit& circuit : config.customer.circuits) {

@@ -106,5 +106,38 @@ TEST_P(Announcements, ThatWaitedAtAPausedGateDoNotLeaveOnceExpired) {
 
 INSTANTIATE_TEST_SUITE_P(Customers, Announcements, testing::Values(1u, 24u));
 
+class NarrowAnnouncements : public SeatsTest {
+ protected:
+  NarrowAnnouncements() : SeatsTest({.name = "c", .count = 24}, {.io_nodes = 2, .hosts = 4}) {}
+};
+
+TEST_F(NarrowAnnouncements, OfAllCustomersCostANewGateNoMoreAtOnceThanOneCustomersMay) {
+  start_customers();
+  for (uint32_t index = 0; index < 24; ++index) {
+    Json config = lab::customer_config(plan, outside.addresses(), index, 0, false);
+    for (uint32_t i = 0; i < 200; ++i) {
+      config["circuits"].push_back(
+          {{"name", fmt::format("narrow-{}", i)},
+           {"vni", 900'000 + index * 1000 + i},
+           {"switches", {"198.51.100.1", "198.51.100.2", "198.51.100.3", "198.51.100.4"}},
+           {"addresses", {fmt::format("10.250.{}.1/24", i)}}});
+    }
+    apply(config);
+  }
+  timeline.run_for(5s);
+
+  std::map<int64_t, uint32_t> copies_by_period;
+  const Time start = timeline.now();
+  holder_of("standby").set_tap(
+      [&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+        if (is_copy(socket, sent, datagram)) ++copies_by_period[(timeline.now() - start) / 20ms];
+      });
+  holder_of("gate").power_off();
+  timeline.run_for(1s);
+  for (Machine* gate : site.io_nodes()) gate->set_tap({});
+  ASSERT_FALSE(copies_by_period.empty());
+  for (const auto& [period, copies] : copies_by_period) ASSERT_LE(copies, 3 * 2048u);
+}
+
 }  // namespace
 }  // namespace perch::sim

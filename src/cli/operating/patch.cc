@@ -127,6 +127,15 @@ class SitePatch {
               "the command may yet restart {0}; do not leave {0} out, or restart it yourself first", skipped);
   }
 
+  // A node that is unheard may only have stalled. One that is skipped matters only if it is a controller, and
+  // if it is down, only to the other controllers.
+  bool is_past_its_restart(const std::string& name, bool is_skipped) {
+    const Json node = client_.get(node_path(name));
+    if (is_skipped && node.at("role") != "controller") return true;
+    if (is_up(node)) return node.at("incarnation") != entry(name).incarnation;
+    return is_skipped && waiting("controller", true).empty() && waiting("controller", false).empty();
+  }
+
   // One that went on beside its repetition would restart its node after that has been called patched. A host
   // or an I/O node that is left out stays drained, and so may restart at any time.
   void wait_for_earlier_commands() {
@@ -142,11 +151,15 @@ class SitePatch {
                  [&] { return !process_of_command(command); });
     }
     for (const std::string& name : names) {
-      // Nobody saw how its command ended, so that may have succeeded.
-      if (entry(name).stage != Stage::taken || entry(name).incarnation.empty()) continue;
+      // Nobody saw how its command ended, so that may have succeeded; or nobody else will wait for it.
+      const bool is_skipped = has(site_.left_out, name);
+      const bool may_restart = entry(name).stage == Stage::taken
+                                   ? !entry(name).incarnation.empty()
+                                   : is_skipped && entry(name).stage == Stage::command_succeeded;
+      if (!may_restart) continue;
       has_earlier_command_ = true;
       wait_until(name + " to restart after its earlier command (if that has failed, restart it yourself)",
-                 [&] { return !is_controller_yet_to_restart(name); });
+                 [&] { return is_past_its_restart(name, is_skipped); });
     }
     has_earlier_command_ = false;
   }

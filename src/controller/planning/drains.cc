@@ -366,11 +366,13 @@ DrainProgress Drains::progress(const Node& node) const {
 }
 
 DrainProgress Drains::progress_of_moves(const Node& node) const {
-  std::set<CustomerId> remaining = node.customers;
+  std::set<CustomerId> of_solos;
   for (const auto& [name, solo] : cell_.fleet.nodes()) {
     if (solo.is_solo() && ownership::host_of(name) == node.name())
-      remaining.insert(solo.customers.begin(), solo.customers.end());
+      of_solos.insert(solo.customers.begin(), solo.customers.end());
   }
+  std::set<CustomerId> remaining = node.customers;
+  remaining.insert(of_solos.begin(), of_solos.end());
   DrainProgress progress;
   if (const auto found = drains_.find(node.name()); found != drains_.end()) {
     progress.total = found->second.total;
@@ -417,7 +419,7 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
     } else if (customer.moves.empty() && !customer.pending() &&
                leaves_on_one_machine(node, hosts_of(customer), cell_.fleet)) {
       progress.blocked.push_back({customer.name(), kOnOneMachine});
-    } else if (link && customer.moves.empty() && !customer.pending() &&
+    } else if ((link || of_solos.contains(id)) && customer.moves.empty() && !customer.pending() &&
                !customer.in_any_term(node.process()) && has_stopped_reporting(node, cell_)) {
       progress.blocked.push_back({customer.name(), kDoesNotReport});
     }

@@ -1,0 +1,15 @@
+# The drain of a silent host that ran a quarantined customer did not say why it waited
+
+Bug Z74. Fixed.
+
+**Found by** a tester.
+
+**How it showed.** It stayed `draining`, with nothing blocked, until its timeout.
+
+**Cause.** Z73's fix looked only at customers of the host's own process, and not at those of its solos.
+
+**Fix.** It looks at both.
+
+**Test.** `tests/controller/lost_solos_test.cc`: `TheDrainOfTheirSilentHostSaysWhyItWaits`.
+
+**Cost.** None.
