@@ -10,6 +10,6 @@ Bug Z74. Fixed.
 
 **Fix.** It looks at both.
 
-**Test.** `tests/controller/lost_solos_test.cc`: `TheDrainOfTheirSilentHostSaysWhyItWaits`.
+**Test.** None in `tests/`: with scripted nodes the customer leaves the solo's list, and a test passed without the fix. The case was played again on real processes, and passed.
 
 **Cost.** None.

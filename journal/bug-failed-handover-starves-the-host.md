@@ -8,7 +8,7 @@ Bug L10. Fixed.
 
 **Cause.** A follower that is sent a marker goes first until it has no work left. If the handover is called off, and the host is too slow to catch up with the journal, that is never. Nor is it if the customer, which now is served there, always has routes to read. And among those that go first, the latest went before the rest.
 
-**Fix.** A follower goes first only until it has reached its marker, and takes turns with the others that do. They go first until they have had 400 ms more than those who wait, which is the longest that a handover may take. From then on they get half the time. The scenario and the lab are unchanged.
+**Fix.** A follower goes first only until it has reached its marker, and takes turns with the others that do. They go first until they have had 400 ms more than those who wait, which is the longest that a handover may take. From then on they get half the time. The scenario and the lab are unchanged. With all four fixes it passed 112 runs of 112, sixteen at once on 25 busy cores. The longest that a session went unread was 10.4 s, and in all but three runs under 8 s, so a machine that is slower still can fail it.
 
 **Test.** `tests/sim/slow_host_test.cc`: `GoesOnRoutingBesideHandoversThatItCannotCatchUpWith`. `tests/host/scheduler_test.cc`. That a new owner stayed first was seen only in the scenario, in 2 traced runs of 60; the simulator did not show it.
 

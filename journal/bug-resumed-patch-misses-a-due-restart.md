@@ -10,6 +10,6 @@ Bug C13. Fixed.
 
 **Fix.** The patch waits for a node of any role to be up as a new process. A skipped host or I/O node stays drained, and is not waited for. Nor is a skipped controller that is down, unless other controllers are to be patched.
 
-**Test.** `tests/cli/test_answers.py`: `test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_asked_for`.
+**Test.** `tests/cli/test_answers.py`: `test_a_resumed_patch_waits_for_a_restart_that_the_earlier_command_may_have_asked_for`. Two older tests resumed a patch whose node had not restarted, and now restart it first.
 
 **Cost.** If a command is interrupted or fails unseen, the operator must restart its node before the patch goes on.

@@ -276,7 +276,7 @@ def restarts(fleet, folder):
 
 def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_site(perch, fleet, tmp_path):
     patch = ["patch", "--only", "host", "--skip", "site-1/host-2", "--log", tmp_path / "log"]
-    hang = f"touch {tmp_path}/began; while test -e {tmp_path}/began; do sleep 0.1; done"
+    hang = f"echo {{site}} {{node}} >>{tmp_path}/taken; touch {tmp_path}/began; while test -e {tmp_path}/began; do sleep 0.1; done"
     with subprocess.Popen(perch.command(*patch, "--run", hang), env=perch.environment) as first:
         try:
             eventually((tmp_path / "began").exists)
@@ -288,6 +288,8 @@ def test_a_patch_keeps_a_second_out_is_resumed_after_a_kill_and_covers_every_sit
             (tmp_path / "began").unlink(missing_ok=True)
 
     with restarts(fleet, tmp_path) as (command, restarted):
+        # Nobody saw how the first command ended, so the patch waits for the restart that it may have asked for.
+        (tmp_path / "restart").write_text((tmp_path / "taken").read_text())
         assert "the patch of site-0 is unfinished" in perch("patch", "--only", "host", "--site", "site-2", *patch[-2:], "--run", command, "--resume").stderr
         restarted.clear()  # that patch is over, so the next takes site-2 again
         perch(*patch, "--run", command, "--resume", "--sites-at-once", "3")

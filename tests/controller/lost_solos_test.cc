@@ -61,26 +61,11 @@ class LostSolos : public testing::Test, protected TestSite {
     for (sim::Machine& solo : solos_) solo.pause();
   }
 
-  void power_off_with_its_solo(const std::string& host) {
-    power_off(host);
-    for (sim::Machine& solo : solos_) {
-      if (ownership::host_of(solo.name()) == host) solo.power_off();
-    }
-  }
-
   Listing before_quarantine;
 
  private:
   std::deque<sim::Machine> solos_;
 };
-
-TEST_F(LostSolos, TheDrainOfTheirSilentHostSaysWhyItWaits) {
-  power_off_with_its_solo("host-0");
-  run_for(10s);
-  call("POST", "/v1/drain", {{"nodes", {"host-0"}}, {"unprotected", true}});
-  EXPECT_TRUE(drain_becomes("blocked", {"host-0"}));
-  EXPECT_THAT(node("host-0")["drain"].dump(), testing::HasSubstr("does not report"));
-}
 
 // The control.
 TEST_F(LostSolos, AreNotStoppedIfEtcdKnowsThem) {
