@@ -402,6 +402,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B52 | [If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement](bug-announcements-run-out.md) | open |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
 | B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
+| B55 | [After a gate's crash, the last circuits of a large customer can be dark for most of a second](bug-paced-announcements-come-late.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
 | C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |

@@ -12,4 +12,4 @@ Bug B53. Fixed.
 
 **Test.** `tests/sim/announcements_test.cc`: `NarrowAnnouncements.*`. It counts copies.
 
-**Cost.** After a change of gate, such customers share 200,000 copies a second, and count toward [B52](bug-announcements-run-out.md). Thousands of customers with just under 16 circuits each are still not paced; that was not tried.
+**Cost.** After a change of gate, such customers share 200,000 copies a second, which is [B55](bug-paced-announcements-come-late.md), and count toward [B52](bug-announcements-run-out.md). Thousands of customers with just under 16 circuits each are still not paced; that was not tried.

@@ -56,6 +56,14 @@ TEST(Broadcasts, TheLastRepeatGoesFirstToTheCircuitsThatMissedTheOthers) {
   for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);
 }
 
+TEST(Broadcasts, ALargeCustomerIsAnnouncedAtOnceBesideOthers) {
+  const KnownBug bug("B55");
+  std::vector<Mover> movers(43, {.circuits = 250, .switches = 4});
+  movers.push_back({.circuits = 1000, .switches = 4});
+  announce(movers, 50ms);
+  EXPECT_EQ(movers.back().announced.size(), 1000u);
+}
+
 TEST(Broadcasts, EveryCircuitIsAnnouncedAmongHalfAMillionCopies) {
   const KnownBug bug("B52");
   std::vector<Mover> movers(4, {.circuits = 500, .switches = 250});
