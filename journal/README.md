@@ -451,6 +451,7 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | L11 | [On a slow host, a copy that is outpaced stops its customer's routing](bug-copy-starves-routing.md) | fixed |
 | L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
 | L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
+| L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
 | P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
