@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from datetime import datetime, timedelta
 
 import pytest
 
@@ -14,6 +15,10 @@ pytestmark = pytest.mark.alone  # they are judged in real time, or overload the 
 @pytest.mark.parametrize("name", ["overload-is-not-healthy", "flood-at-slow-gates"])
 def test_every_promise_holds(tmp_path, name):
     assert play(tmp_path, ROOT / f"scenarios/{name}.yaml")["violations"] == []
+
+
+def time_of(log_line):
+    return datetime.fromisoformat(log_line.split()[0].removeprefix("time="))
 
 
 def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
@@ -29,4 +34,8 @@ def test_a_site_that_is_only_short_of_cpu_fails_nothing_over(tmp_path):
     for_other_causes = [line for line in failovers if "loses packets to a switch" not in line]
     assert (len(for_other_causes), log.count("event=repaired")) == (0, 0)
     if failovers:
+        # That cause is named whenever a path is lossy, so it must hide neither gates that meet their hosts, nor a storm.
+        first_placed = next(line for line in log.splitlines() if "event=placed" in line)
+        assert time_of(failovers[0]) - time_of(first_placed) > timedelta(seconds=5)
+        assert len(failovers) < log.count("event=placed")
         pytest.xfail(reason="L14")
