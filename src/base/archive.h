@@ -11,7 +11,8 @@
 // ordered containers are supported, so equal states give equal bytes. Loading trusts nothing it reads.
 //
 // A field that came with a later format is left out of earlier ones, and is then loaded empty. A class says
-// `a.since(kSomeFormat, field_)`. An aggregate has `Format since(const void* field) const`.
+// `a.since(kSomeFormat, field_)`. An aggregate has `Format since(const void* field) const`, which gives
+// `Format{}` for a field that every format has.
 
 #include <array>
 #include <chrono>

@@ -11,14 +11,8 @@ namespace perch {
 
 enum class Format : uint8_t {};
 
-inline constexpr Format kFirstFormat{1};
-inline constexpr Format kMonitoringFormat{2};     // adds BMP, ping and capture
-inline constexpr Format kParkingFormat{3};        // frames may stay at their gate
-inline constexpr Format kFeedFormat{3};           // a large table is fed in the order of its attributes
-inline constexpr Format kCrampedFormat{4};        // a follower says when it has no room for a feed's index
-inline constexpr Format kSuccessorFormat{4};      // a new BGP session ends the connection of the one before
-inline constexpr Format kWholeHeadFormat{4};      // a frame that its host is sent whole stays at the gate too
-inline constexpr Format kSilentGatewayFormat{4};  // a gate tells of a core gateway that does not answer
+// What is stored and came with this format is marked with it; see `since` in base/archive.h.
+inline constexpr Format kTenantFormat{5};
 
 struct Formats {
   Format oldest{};
@@ -32,7 +26,10 @@ struct Formats {
 };
 
 // What this release speaks.
-inline constexpr Formats kFormats{kFirstFormat, kSuccessorFormat};
+inline constexpr Formats kFormats{kTenantFormat, kTenantFormat};
+
+// What its controllers read from etcd: the format of every release.
+inline constexpr Formats kStoredFormats{Format{4}, kFormats.newest};
 
 constexpr Format after(Format format) { return Format(raw(format) + 1); }
 

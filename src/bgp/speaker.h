@@ -149,9 +149,8 @@ class Speaker {
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
-            size_when_host_filled_, silent_pes_, restarted_pes_);
+            size_when_host_filled_, silent_pes_, restarted_pes_, monitor_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
-    archive.since(kMonitoringFormat, monitor_);
   }
 
   PeerContext context_at(Time now) {

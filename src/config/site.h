@@ -40,7 +40,6 @@ struct Site {
   // journal/bmp.md.
   std::optional<Collector> bmp;
 
-  Format since(const void* field) const { return field == &bmp ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const Site&) const = default;
 };
 

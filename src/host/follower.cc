@@ -158,7 +158,6 @@ void Follower::stop_for_room() {
 }
 
 void Follower::report_room(Time now) {
-  if (host_.format < kCrampedFormat) return;
   const bool cramped = !host_.room.has_room_for_feeds(now);
   if (std::exchange(said_cramped_, cramped) != cramped)
     host_.channels.send(stream_, {customer_, Cramped{cramped}});

@@ -46,7 +46,7 @@ struct Batch {
 struct Applied {
   Position position;
 };
-// From kCrampedFormat on, and whenever it changes. A follower builds a feed's index if its owner does.
+// Sent whenever it changes. A follower builds a feed's index if its owner does.
 struct Cramped {
   bool cramped = false;
 };

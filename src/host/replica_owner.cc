@@ -85,7 +85,7 @@ void Replica::apply_config(Time now) {
 
 void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_owner, bool first) {
   if (first) {
-    holding_.sandbox()->pass_on_waiting_packets(now, host_.format);
+    holding_.sandbox()->pass_on_waiting_packets(now);
     write_journal(now, /*with_counters=*/true);
   }
   feed_.pass(marker, next_owner);

@@ -130,7 +130,6 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
 bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   if (customer.steering != Kind::open || !customer.parked.is_welcome(now)) return false;
   const bool whole = !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
-  if (format_ < (whole ? kWholeHeadFormat : kParkingFormat)) return false;
   if (!customer.parked.is_in_use()) [[unlikely]]
     parking_.push_back(&customer);
   const auto head = customer.parked.park(now, lot_, frame);
@@ -174,7 +173,6 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 }
 
 [[gnu::noinline]] void Dispatcher::grant(Customer& customer, node::Link& host, wire::Ticket ticket) {
-  if (format_ < kWholeHeadFormat) return;
   send_grant(customer, host, ticket);
   if (customer.steering == Kind::hold) customer.granted_in_hold.push_back(ticket);
 }

@@ -36,7 +36,6 @@ class Dispatcher {
       : fabric_(fabric), network_(network), drops_(drops) {}
 
   // The site's, which says what heads every host understands.
-  void set_format(Format format) { format_ = format; }
 
   // Of the site, as each of them may be filling its pool at the same host.
   void set_io_nodes(uint32_t count);
@@ -140,7 +139,6 @@ class Dispatcher {
   std::vector<Customer*> drawing_;                           // those that use more than the least window
   absl::flat_hash_map<const node::Link*, Cost> pools_used_;  // by them; the links are only keys
 
-  Format format_ = kFirstFormat;
   ParkingLot lot_;
   std::vector<Customer*> parking_;  // those that have had frames there of late
   Time sweep_at_{};

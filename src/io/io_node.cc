@@ -255,7 +255,6 @@ void IoNode::on_blame(Time now, const node::Link& host, const wire::RecordHeader
 }
 
 void IoNode::on_order(Time now, const proto::FromController& order) {
-  dispatcher_.set_format(format());
   if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
@@ -377,7 +376,7 @@ Time IoNode::watch_gateways(Time now) {
   for (const Ipv4Address gateway : reachability_.gateways().poll(now)) {
     for (const CustomerId id : held_) {
       const Customer& customer = *customers_.at(id);
-      if (customer.steering != Kind::open || format() < kSilentGatewayFormat) continue;
+      if (customer.steering != Kind::open) continue;
       const wire::Port port{customer.attachment.core().vni, gateway};
       fabric().add(*customer.control.link,
                    {wire::RecordKind::silent_gateway, id, customer.control.epoch, port}, 0);

@@ -129,12 +129,12 @@ void Member::on_lead(Time now, const proto::Lead& lead) {
   }
   if (departure_) departure_->on_lead(now, lead.drain());
   const Format format =
-      std::clamp(format_or(lead.format(), kFirstFormat), settings_.formats.oldest, settings_.formats.newest);
+      std::clamp(format_or(lead.format(), Format{}), settings_.formats.oldest, settings_.formats.newest);
   if (std::exchange(format_, format) != format) report_wanted_ = true;
 }
 
 std::optional<config::Router> Member::config_in(const proto::Assign& order) const {
-  const Format format = format_or(order.config_format(), kFirstFormat);
+  const Format format = format_or(order.config_format(), Format{});
   if (!settings_.formats.has(format)) return std::nullopt;
   return load<config::Router>(bytes_of(order.config()), format);
 }

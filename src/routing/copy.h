@@ -2,7 +2,6 @@
 
 // Copies a table that keeps changing.
 
-#include "base/format.h"
 #include "base/result.h"
 #include "routing/table.h"
 
@@ -16,9 +15,6 @@ class TableSender {
 
   // Appends a chunk of about `size` bytes. True if it was the last: the copy is then exact as of this call.
   bool next(size_t size, Buffer& out);
-
-  // The oldest that can hold what it has sent so far.
-  [[nodiscard]] Format format() const;
 
   // A copy ends only if it is sent faster than the table changes. While this is true, chunks should go before
   // the work that changes it.

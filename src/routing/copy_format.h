@@ -38,7 +38,7 @@ enum class Record : uint8_t {
   policy,       // its terms, and the digests of the lists that they name
   ledger,       // the Ledger, and three sums to check the rest by
 
-  // From kFeedFormat on, and only if there are feeds.
+  // Only if there are feeds.
   select_early,  // a peer
   gather,        // add a slice of your routes to your FeedOrder
   feeds,         // FeedsRecord; the ledger follows

@@ -55,8 +55,6 @@ class TableSender::Stream {
   [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
   [[nodiscard]] bool is_spoiled() const { return progress_.is_spoiled(); }
 
-  [[nodiscard]] Format format() const { return format_; }
-
   bool next(size_t size, Buffer& out) {
     progress_.pay(size);
     out_ = &out;
@@ -106,7 +104,6 @@ class TableSender::Stream {
   static uint64_t head_of(Record record) { return uint64_t{raw(record)} << 1; }
 
   void put(Record record, const auto&... values) {
-    if (record > Record::ledger) format_ = kFeedFormat;
     scratch_.clear();
     Saver{scratch_}(head_of(record), values...);
     put_bytes(scratch_);
@@ -344,7 +341,6 @@ class TableSender::Stream {
   uint64_t log_begin_ = 0;  // as the receiver has it
   uint64_t log_end_ = 0;
   size_t gathered_ = 0;
-  Format format_ = kFirstFormat;
 
   Buffer* out_ = nullptr;
   size_t written_ = 0;
@@ -359,8 +355,6 @@ class TableSender::Stream {
 
 TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}
 TableSender::~TableSender() = default;
-
-Format TableSender::format() const { return stream_->format(); }
 
 bool TableSender::is_outpaced() const { return stream_->is_outpaced(); }
 

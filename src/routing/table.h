@@ -96,7 +96,7 @@ class Table {
   void refresh(PeerId peer, Family family);  // sends everything again (RFC 2918)
   void stop_export(PeerId peer);             // the session is down, so the peer holds nothing of ours
 
-  // Earlier formats know only of feeds in the order of prefixes. This is not copied.
+  // If not, feeds go in the order of prefixes, which needs no index. This is not copied.
   void set_feeds_by_attributes(bool allowed);
 
   // Gives `sink` the next batches, up to `limit`, which the peer is then taken to have. It looks

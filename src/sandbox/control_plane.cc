@@ -24,7 +24,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(input::Work work) {
     plane_.table_.set_feeds_by_attributes(work.feeds_by_attributes);
     speaker_.set_memory_in_use(uint64_t{work.memory_kb} << 10);
-    if (work.drops_old_connections) speaker_.drop_old_connections();
+    speaker_.drop_old_connections();
     backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this);
   }
 

@@ -64,7 +64,6 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   Chunk chunk{Buffer(kHeaderBytes)};
   if (state.table) {
     const bool ended = state.table->next(size, chunk.bytes);
-    format = std::max(format, state.table->format());
     if (ended) state.take_snapshot(now, format);
   }
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);

@@ -20,18 +20,10 @@ namespace input {
 
 struct Poll {};
 
-// It also carries each change of behaviour that came with a later format, so that an owner and its followers
-// switch together, whatever their releases.
 struct Work {
   uint32_t backbone_allowance = 0;
   uint32_t memory_kb = 0;  // allocated, which differs from copy to copy, so the owner's figure counts for all
   bool feeds_by_attributes = false;
-  bool drops_old_connections = false;
-
-  Format since(const void* field) const {
-    if (field == &feeds_by_attributes) return kFeedFormat;
-    return field == &drops_old_connections ? kSuccessorFormat : kFirstFormat;
-  }
 };
 
 // A data packet needs a neighbour that nobody has asked for.
@@ -87,8 +79,6 @@ struct DoubtGateway {
 
 // The owner has stopped for a handover, and these packets still wait for their neighbours.
 struct PassOn {
-  static constexpr Format kFormat{4};  // the first that has this input
-
   std::vector<forwarding::WaitingPacket> packets;
 };
 

@@ -98,8 +98,7 @@ Time Sandbox::next_deadline() const {
   return std::max(deadline, state_->control.progress().time) - state_->clock_offset;
 }
 
-uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format format,
-                       bool room_for_feeds) {
+uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds) {
   if (!has_work(backbone_allowance > 0)) return 0;
   // What we allocate for our own ends is the host's to bear, and must not cost the customer a session.
   const Summary used = summary();
@@ -109,8 +108,7 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, Format
                     uint64_t{config().outline().customer.limits.memory_mb} << 20;
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
-                         .feeds_by_attributes = format >= kFeedFormat && room_for_feeds,
-                         .drops_old_connections = format >= kSuccessorFormat};
+                         .feeds_by_attributes = room_for_feeds};
   return state_->journal_and_apply(now, work, out);
 }
 
@@ -127,8 +125,8 @@ void Sandbox::begin_hold(Time now, Duration longest) {
   state_->forwarder.expect_late_frames(state_->clock(now), longest);
 }
 
-void Sandbox::pass_on_waiting_packets(Time now, Format format) {
-  if (format < input::PassOn::kFormat || state_->forwarder.waiting().empty()) return;
+void Sandbox::pass_on_waiting_packets(Time now) {
+  if (state_->forwarder.waiting().empty()) return;
   const Time time = state_->clock(now);
   const Input input = input::PassOn{state_->forwarder.waiting()};
   state_->journal.add(state_->control.progress(), time, input);

@@ -73,10 +73,8 @@ class Sandbox {
 
   // One slice of long work, of a few hundred microseconds as a rule and a few milliseconds at worst. While
   // the sandbox is recovering it sends the reflectors about `backbone_allowance` prefixes at most; it returns
-  // how many it sent them. It behaves as every release that speaks `format` does. Without `room_for_feeds` it
-  // builds no index for a feed.
-  uint32_t work(Time now, uint32_t backbone_allowance, Output out, Format format = kFormats.newest,
-                bool room_for_feeds = true);
+  // how many it sent them. Without `room_for_feeds` it builds no index for a feed.
+  uint32_t work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds = true);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
 
   // Takes over from an owner that failed, with TCP intact: retransmits at once, puts off the hold timers,
@@ -95,7 +93,7 @@ class Sandbox {
 
   // The last input before a handover. It gives followers the packets that wait for a neighbour, and only the
   // copy that goes on with end_hold() sends them.
-  void pass_on_waiting_packets(Time now, Format format = kFormats.newest);
+  void pass_on_waiting_packets(Time now);
 
   // See io/parking.h. This is no input, as waiting packets are no part of the state.
   void on_granted(wire::Original original);

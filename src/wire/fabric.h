@@ -60,7 +60,7 @@ enum class RecordKind : uint8_t {
   lone_segment,  // the same, from an owner that has not waited for its shadow
   relayed,       // a frame that reached a gate after it had left
   signal,        // see ownership/signals.h
-  // From kParkingFormat on; see wire/head.h.
+  // For parked frames; see wire/head.h.
   head,
   splice,
   refusal,   // host to gate: the Ticket of a frame that it needs whole

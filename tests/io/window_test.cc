@@ -17,8 +17,6 @@ class Window : public testing::Test {
   static constexpr Vni kCircuit{2};
   static constexpr Ipv4Address kSwitch{9};
 
-  Window() { dispatcher.set_format(kFormats.newest); }
-
   Customer& add_customer(size_t rules) {
     config::Router router;
     router.customer.identity.mac = mac(1);
@@ -199,7 +197,6 @@ TEST_F(Window, AFloodLeavesRoomForAHandover) {
 }
 
 TEST_F(Window, FramesThatAreNotParkedCountAgainstTheLink) {
-  dispatcher.set_format(kFirstFormat);
   offer(add_customer(1000), 1000);
   EXPECT_TRUE(host->is_congested());
 }

@@ -40,7 +40,7 @@ void add_collector(sandbox::Sandbox& sandbox, Time now) {
 Buffer make_copy(Format format) {
   const auto vpn = converged_vpn();
   sandbox::Sandbox& owner = vpn->west.owner();
-  if (format >= kMonitoringFormat) add_collector(owner, vpn->now);
+  add_collector(owner, vpn->now);
   std::ignore = owner.take_journal(vpn->now, false);
   const auto sender = owner.start_copy();
   auto chunk = sender->next(vpn->now, kWhole, format);
@@ -75,7 +75,6 @@ Buffer make_batch(Format format, const config::Router& config) {
     batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
   }
   EXPECT_EQ(batch.inputs.size(), std::variant_size_v<sandbox::Input>) << kAdvice;
-  if (format < input::PassOn::kFormat) batch.inputs.pop_back();
   return write_batch(batch, format);
 }
 
@@ -95,7 +94,7 @@ Buffer parking_records() {
   return records;
 }
 
-Buffer make_bundle(Format format) {
+Buffer make_bundle() {
   const Buffer signals = one_of_each(ownership::Signal{});
   Buffer bundle(wire::FabricHeader::kBytes + 2 * wire::RecordHeader::kBytes + wire::Provenance::kBytes +
                 signals.size());
@@ -105,7 +104,7 @@ Buffer make_bundle(Format format) {
                              wire::Provenance::kBytes));
   wire::write(segment, wire::Provenance{{Epoch{11}, 12}, Revision{13}});
   std::ranges::copy(signals, wire::write(out, {wire::RecordKind::signal}, signals.size()).begin());
-  if (format >= kParkingFormat) append(bundle, parking_records());
+  append(bundle, parking_records());
   return bundle;
 }
 
@@ -132,7 +131,7 @@ class Golden : public testing::TestWithParam<int> {
 TEST_P(Golden, ACopyIsReadAndWrittenBack) {
   ASSERT_TRUE(copy && *copy) << kAdvice;
   EXPECT_EQ((*copy)->summary().established, 5u);
-  EXPECT_EQ((*copy)->config().outline().site.bmp.has_value(), format >= kMonitoringFormat);
+  EXPECT_TRUE((*copy)->config().outline().site.bmp);
   const Buffer again = (*copy)->start_copy()->next(kNow, kWhole, format).bytes;
   EXPECT_TRUE(after_table(again) == after_table(chunk)) << kAdvice;
 }
@@ -147,26 +146,24 @@ TEST_P(Golden, ABatchWithEveryInputIsWrittenAndRead) {
 }
 
 TEST_P(Golden, BundlesAndMessagesBetweenHostsAreWritten) {
-  expect_as_filed("bundle", make_bundle(format));
+  expect_as_filed("bundle", make_bundle());
   using Body = decltype(host::Message::body);
-  expect_as_filed("messages", format >= kCrampedFormat
-                                  ? one_of_each(Body{})
-                                  : one_of_each(boost::mp11::mp_remove<Body, host::Cramped>{}));
+  expect_as_filed("messages", one_of_each(Body{}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Format, Golden, testing::Range<int>(raw(kFormats.oldest), raw(kFormats.newest) + 1));
 
-TEST(Formats, WhatAnOlderFormatCannotHoldIsRefusedRatherThanLeftOut) {
-  constexpr Formats kOld{kFirstFormat, kFirstFormat};
+TEST(Formats, ACopyOrBatchInAFormatThatIsNotSpokenIsRefused) {
+  constexpr Formats kOld{Format{1}, Format{4}};
   const auto vpn = converged_vpn();
   sandbox::Sandbox& owner = vpn->west.owner();
   add_collector(owner, vpn->now);
-  const Buffer batch = owner.take_journal(vpn->now, false, kFirstFormat);
-  const Buffer chunk = owner.start_copy()->next(vpn->now, kWhole, kFirstFormat).bytes;
+  const Buffer batch = owner.take_journal(vpn->now, false);
+  const Buffer chunk = owner.start_copy()->next(vpn->now, kWhole).bytes;
   EXPECT_TRUE(sandbox::read_batch(batch));
-  EXPECT_THAT(sandbox::read_batch(batch, kOld).error().message, HasSubstr("format 2, and we speak 1-1"));
+  EXPECT_THAT(sandbox::read_batch(batch, kOld).error().message, HasSubstr("format 5, and we speak 1-4"));
   EXPECT_THAT(sandbox::CopyReceiver().add(kNow, chunk, kOld).error().message,
-              HasSubstr("format 2, and we speak 1-1"));
+              HasSubstr("format 5, and we speak 1-4"));
 }
 
 }  // namespace

@@ -11,8 +11,8 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-constexpr Formats kOld{kFirstFormat, kFirstFormat};
-constexpr Formats kOnlyNew{kMonitoringFormat, kMonitoringFormat};
+constexpr Formats kOld{Format{1}, Format{4}};
+constexpr Formats kOnlyNew{after(kFormats.newest), after(kFormats.newest)};
 
 class MixedSite : public SiteTest {
  protected:

@@ -106,10 +106,8 @@ TEST_F(Sandbox, ResumesAfterACrashWithNoReset) {
   EXPECT_EQ(connections_opened, 0u);
 }
 
-// How often the west sends the FIN of an old session again, after the branch has come back with a new one.
-size_t late_goodbyes(Format format) {
+TEST(NewSession, EndsTheRetransmissionOfTheOldOnesFin) {
   Vpn vpn({.every_feature = false});
-  vpn.west.format = format;
   vpn.west.start_shadow(4096);
   EXPECT_TRUE(vpn.run_until([&] { return vpn.converged(); }));
   const auto all_are_up = [&] {
@@ -130,11 +128,7 @@ size_t late_goodbyes(Format format) {
     if (segment && segment->header.has(tcp::kFin)) ++goodbyes;
   };
   vpn.run_for(10s);
-  return goodbyes;
-}
-
-TEST(Behaviour, ChangesWithTheSitesFormatAndForTheShadowToo) {
-  EXPECT_GT(late_goodbyes(kFeedFormat), 0u);
+  EXPECT_EQ(goodbyes, 0u);
   EXPECT_EQ(late_goodbyes(kSuccessorFormat), 0u);
 }
 

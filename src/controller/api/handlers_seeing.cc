@@ -3,7 +3,6 @@
 #include "config/text.h"
 #include "controller/api/handlers.h"
 #include "controller/api/views.h"
-#include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {
@@ -57,8 +56,6 @@ void show(const Call& call, Reply reply) {
 void ping(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
-  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
-    return reply(conflict("ping " + usable.error().message));
   const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
   if (!body) return reply(body.error());
   call.leader.queries.ask(call.request, *customer, "ping", to_text(*body), std::move(reply));
@@ -67,8 +64,6 @@ void ping(const Call& call, Reply reply) {
 void capture(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
-  if (const auto usable = check_format(call.cell().fleet, kMonitoringFormat); !usable)
-    return reply(conflict("capture " + usable.error().message));
   const auto body = object_in(call.request, {"gate", "from"});
   if (!body) return reply(body.error());
   const Json gate = body->value("gate", Json());

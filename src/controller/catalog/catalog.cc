@@ -3,7 +3,6 @@
 #include "config/secrets.h"
 #include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
-#include "controller/site/site_format.h"
 #include "controller/site/usage.h"
 
 namespace perch::controller {
@@ -177,8 +176,6 @@ CustomerId Catalog::last_id_before(const config::Document& document) const {
 }
 
 std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) const {
-  if (const auto usable = check_format(cell_.fleet, kMonitoringFormat); plan.site->bmp && !usable)
-    return Problem{"site.bmp", usable.error().message};
   if (!plan.changes_site || !cell_.site) return std::nullopt;
   // With a new core VNI, a gate that had not heard would put the backbone's frames on one that a customer
   // could then be given.

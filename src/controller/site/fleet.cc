@@ -267,7 +267,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .role = hello.role() == proto::ROLE_IO ? Role::io : Role::host,
                  .rack = hello.rack(),
                  .memory_bytes = hello.memory_bytes(),
-                 .oldest_format = format_or(hello.oldest_format(), kFirstFormat),
+                 .oldest_format = format_or(hello.oldest_format(), Format{}),
                  .drain = node.record.drain,
                  .solo_for = CustomerId{hello.solo_for()},
                  .refill = node.record.refill,
@@ -300,7 +300,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.silent_since = listening_time(now);
   refused_.erase(node.process().incarnation);
   proven_gone_.erase(node.process().incarnation);
-  node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), kFirstFormat));
+  node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), Format{}));
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   if (!report.lacks_figures()) node.figures_after = node.reported_after;
   node.report_sent_at_ns = report.sent_at_ns();

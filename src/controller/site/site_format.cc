@@ -37,16 +37,4 @@ SiteFormat choose_format(const Cell& cell) {
   return site;
 }
 
-Result<> check_format(const Fleet& fleet, Format needed) {
-  const Format format = fleet.site_format().format;
-  if (format >= needed) return Ok{};
-  std::string example;
-  for (const auto& [name, node] : fleet.nodes()) {
-    if (example.empty() && node.formats().newest < needed && !fleet.gone(node.process()))
-      example = fmt::format(", as {} speaks formats {}", name, to_string(node.formats()));
-  }
-  return fail("needs format {}, but the site is at {}{}; see `perch nodes`", raw(needed), raw(format),
-              example);
-}
-
 }  // namespace perch::controller

@@ -12,7 +12,4 @@ namespace perch::controller {
 // those, the newest.
 SiteFormat choose_format(const Cell& cell);
 
-// Why something that came with `needed` cannot be used yet, if it cannot.
-Result<> check_format(const Fleet& fleet, Format needed);
-
 }  // namespace perch::controller

@@ -90,7 +90,7 @@ std::string pack(Bytes archive) {
 std::optional<Unpacked> unpack(std::string_view value) {
   if (value.empty()) return std::nullopt;
   const auto format = Format(value[0] & ~kCompressed);
-  if (!kFormats.has(format)) return std::nullopt;
+  if (!kStoredFormats.has(format)) return std::nullopt;
   const Bytes rest = bytes_of(value.substr(1));
   if ((value[0] & kCompressed) == 0) return Unpacked{format, copy_of(rest)};
   const auto size = ZSTD_getFrameContentSize(rest.data(), rest.size());  // its errors are huge

@@ -86,10 +86,9 @@ struct NodeRecord {
   bool refill = false;           // a host is to be given its share; see refills.h
   uint64_t gate_failovers = 0;   // times that a standby took over unasked
   uint64_t copies_diverged = 0;  // of this process, and already in the totals
-  Format newest_format{};        // unset by a release that spoke only one
-  bool is_outdated = false;      // by a new era: the node may have restarted in the writes that were lost
+  Format newest_format{};
+  bool is_outdated = false;  // by a new era: the node may have restarted in the writes that were lost
 
-  Format since(const void* field) const { return field == &newest_format ? kMonitoringFormat : kFirstFormat; }
   bool operator==(const NodeRecord&) const = default;
 };
 

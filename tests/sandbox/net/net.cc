@@ -44,7 +44,7 @@ bool Router::takes(const Sent& frame) const {
 
 std::vector<Sent> Router::run_round(Time now) {
   if (!owner_) return {};
-  if (owner_->has_work(true)) owner_->work(now + skew_, 1000, out(), format);
+  if (owner_->has_work(true)) owner_->work(now + skew_, 1000, out());
   if (owner_->next_deadline() <= now + skew_) owner_->poll(now + skew_, out());
   if (owner_->has_journal()) ship_journal(now, false);
   if (copy_) copy_chunk(now);
@@ -52,7 +52,7 @@ std::vector<Sent> Router::run_round(Time now) {
 }
 
 void Router::ship_journal(Time now, bool with_counters) {
-  Buffer batch = owner_->take_journal(now + skew_, with_counters, format);
+  Buffer batch = owner_->take_journal(now + skew_, with_counters);
   if (divert_journal) {
     divert_journal(std::move(batch));
   } else if (shadow_) {

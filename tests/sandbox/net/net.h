@@ -44,8 +44,6 @@ class Router {
   [[nodiscard]] sandbox::Sandbox& shadow() { return *shadow_; }
   [[nodiscard]] const config::Router& config() const { return config_; }
 
-  Format format = kFormats.newest;  // of its site
-
   // If set, batches go here and not to the shadow.
   std::function<void(Buffer)> divert_journal;
 
