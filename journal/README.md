@@ -1,385 +1,300 @@
 # The journal
 
+<!-- Generated by scripts/index from the journal's entries. Edit those. -->
+
 One entry for each decision: the problem, the options, what was measured and what was only argued, and the wrong
-guesses. An entry tells how things stood when it was written. [docs/](../docs/README.md) tells how they are, and [its
-glossary](../docs/glossary.md) has the words that the entries use.
+guesses. An entry tells how things stood when it was written. [The manual](../docs/README.md) tells how they are.
 
 To read only three, take [terms and gates](terms-and-gates.md), [the journal of inputs](input-journal.md) and
 [graceful restart](graceful-restart.md).
 
 ## Who owns a customer
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
-| [terms-and-gates](terms-and-gates.md) | One I/O node, the customer's gate, decides which host may speak for it. There are no leases, and controllers only propose. |
-| [make-before-break](make-before-break.md) | A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch. |
-| [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
-| [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [copying-tables](copying-tables.md) | A copy sends routes while they change, and the target rebuilds the table. There is no snapshot. |
 | [flooded-unicast](flooded-unicast.md) | Every I/O node notes which switches flood, and a new gate drops second copies from those alone. |
 | [forged-refusals](forged-refusals.md) | A refused connection is only a hint. To count it as proof gave two owners behind a firewall. |
+| [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
+| [make-before-break](make-before-break.md) | A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch. |
 | [standby-gate](standby-gate.md) | A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it. |
+| [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
+| [terms-and-gates](terms-and-gates.md) | One I/O node, the customer's gate, decides which host may speak for it. There are no leases, and controllers only propose. |
 
 ## When things fail
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
-| [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
 | [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
+| [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
+| [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
+| [path-mtu](path-mtu.md) | Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles. |
+| [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
+| [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
 | [second-loss](second-loss.md) | A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
-| [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
 | [testing-paths](testing-paths.md) | Every I/O node probes a few routers behind each switch, and "reached" and "lost" have a gap between them. |
-| [path-mtu](path-mtu.md) | Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles. |
-| [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
-| [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
 
 ## Routes
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
-| [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
-| [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
-| [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
-| [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
+| [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
+| [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
+| [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
+| [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 
 ## Packets and the machine
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
-| [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
-| [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
-| [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
-| [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
-| [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
-| [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |
-| [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
-| [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
+| [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
+| [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
+| [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
+| [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
+| [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
+| [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
+| [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
+| [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 
 ## Controllers
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
-| [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
-| [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
-| [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
-| [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
-| [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
-| [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
-| [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
 | [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
+| [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
+| [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
+| [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
+| [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
+| [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [patching-a-busy-site](patching-a-busy-site.md) | Placement spreads sessions too, a handover gets longer where hops are slow, and a copy leaves a shadow that crawls. |
+| [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
+| [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 
 ## Operating
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
+| [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
+| [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
+| [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
 | [config-as-text](config-as-text.md) | libyaml's events go into a tree of our own, for speed and for a line with each mistake. |
-| [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
+| [late-retries](late-retries.md) | Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time. |
+| [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
+| [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
+| [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
+| [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
+| [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
-| [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
-| [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
-| [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
-| [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
-| [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
-| [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
-| [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
-| [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
-| [late-retries](late-retries.md) | Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time. |
+| [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
 
 ## Security
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
 | [mutual-tls](mutual-tls.md) | Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens. |
-| [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
 | [revocation](revocation.md) | Certificates are revoked by a signed list in a file, which also ends the connections that are already open. |
+| [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
 
 ## Testing
 
-| entry | decided |
+| entry | summary |
 | --- | --- |
+| [a-verdict-that-can-fail](a-verdict-that-can-fail.md) | One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged. |
+| [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
+| [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |
+| [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
 | [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
 | [late-packets-and-churn](late-packets-and-churn.md) | A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet. |
-| [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
-| [a-verdict-that-can-fail](a-verdict-that-can-fail.md) | One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged. |
-| [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
-| [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
-| [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
-| [what-the-audit-missed](what-the-audit-missed.md) | The audit tours named episodes, excuses only a failover of a protected customer, and was proved on the old product. |
-| [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
-| [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
-| [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
+| [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
+| [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
+| [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
+| [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [watching-a-fleet](watching-a-fleet.md) | The lab asks each leader only for the placements that have changed, so that one core can watch 30,000 customers. |
+| [what-the-audit-missed](what-the-audit-missed.md) | The audit tours named episodes, excuses only a failover of a protected customer, and was proved on the old product. |
 
 ## Bugs
 
-One entry for each bug that is known since d166386, worst first. Ids in one row were found separately. A test that is expected to
-fail names its bug by one of them, and so does [the list of promises](../docs/promises.md).
+One entry for each bug, grouped by what an operator would see. Ids in one row were found separately. A test that is
+expected to fail names its bug by one of them. A *limit* cannot be fixed, or is not worth its price:
+[the guarantees](../docs/guarantees.md#limits) state each.
 
-### Lost config, two owners, and whatever stops a site
+### One customer's routes or packets reach another, or two nodes serve one customer
 
 | ids | bug | state |
 | --- | --- | --- |
-| S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
+| A13 | [A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
+| A43 | [`perch check` said that nothing collided when strangers in two sites had one route target](bug-check-passes-strangers.md) | fixed |
+| A44 | [A route target that one site held was given to a stranger in another](bug-held-target-in-another-site.md) | fixed |
+| A53 | [A pool that a trial would bring back was given to another site](bug-pool-on-trial-goes-to-another-site.md) | fixed |
+| A55 | [After a sole-survivor step or a restore, a customer could go back at once to a route target that a stranger has had since](bug-survivor-returns-a-passed-on-target.md) | fixed |
+| A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
+| A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
+| A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
+| G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
+| H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
+| H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
+| H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
+| K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
+| K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
+| M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
+| N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
+| S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
+| U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
+| V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
+| V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
+| Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
+| Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
+
+### Config is lost, or a whole site stops
+
+| ids | bug | state |
+| --- | --- | --- |
+| A23 | [The death of a controller that led neither the site nor etcd could leave a write in doubt](bug-write-through-another-controllers-member.md) | fixed |
+| A30 | [An apply was acknowledged, and then rolled back with the trial that it equalled](bug-acknowledged-on-trial.md) | fixed |
+| A31 | [Repeating `perch rollback`, as its error advised, undid it](bug-repeated-rollback.md) | fixed |
+| A32 | [A rollback that awaited confirmation made an unconfirmed change final](bug-rollback-on-trial.md) | fixed |
+| A33 | [A rollback to a lost revision succeeded, and gave another config](bug-rollback-to-a-lost-revision.md) | fixed |
+| A39 | [A rollback was called safe to repeat, though the repeat deleted a customer that somebody had added meanwhile](bug-repeat-undoes-others.md) | fixed |
+| A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
+| A54 | [A sole survivor that had run alone made a working majority erase its disks](bug-lone-survivor-erases-a-quorum.md) | fixed |
+| A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
+| G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
+| G9 | [A stale file revived a deleted customer once 100 changes had passed](bug-stale-file.md) | fixed |
 | K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
+| N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
+| N3 | [A customer that went on crashing took down its I/O nodes in the end](bug-crash-loop-grows-its-term.md) | fixed |
+| N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |
+| S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
+| S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
 | S3 | [A large site's backup could never be restored](bug-large-backup.md) | fixed |
-| S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
-| S14 | [A restore that was never stored deleted running customers](bug-unstored-restore-deletes-customers.md) | fixed |
+| S6, N2 | [A hung etcd member was shown as voting, so a patch took the quorum away](bug-hung-etcd-member.md) | fixed |
+| S7 | [Reading an old revision deposed the leader, and a rollback to it was impossible](bug-old-revisions.md) | fixed |
 | S8 | [A promotion undid an ACL that was in effect](bug-promotion-undoes-config.md) | fixed |
 | S9, O1, N16a | [A standby with old config took over, and the change was still shown as in effect](bug-standby-with-old-config.md) | fixed |
 | S10 | [After etcd was set back twice, nodes ran config that was not stored](bug-era-begun-twice.md) | fixed |
-| G9 | [A stale file revived a deleted customer once 100 changes had passed](bug-stale-file.md) | fixed |
-| G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
-| K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
-| S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
-| N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
-| K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
-| M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
-| K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
-| R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
-| R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
-| N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
-| S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
+| S14 | [A restore that was never stored deleted running customers](bug-unstored-restore-deletes-customers.md) | fixed |
 | S15 | [At etcd's quota the site had no leader, and nothing said why](bug-etcd-quota.md) | fixed |
-| S7 | [Reading an old revision deposed the leader, and a rollback to it was impossible](bug-old-revisions.md) | fixed |
-| X8 | [One request with a body of many objects froze the leader for 23 s](bug-many-objects.md) | fixed |
-| S6, N2 | [A hung etcd member was shown as voting, so a patch took the quorum away](bug-hung-etcd-member.md) | fixed |
-| N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |
-| A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
-| A41 | [An undrain by hand put customers on a host that a patch was about to restart](bug-undrain-beside-a-patch.md) | fixed |
-| A42 | [A patch that was started again left drained what the last one had drained](bug-patch-started-again-leaves-drains.md) | fixed |
-| A43 | [`perch check` said that nothing collided when strangers in two sites had one route target](bug-check-passes-strangers.md) | fixed |
-| A44 | [A route target that one site held was given to a stranger in another](bug-held-target-in-another-site.md) | fixed |
-| A45 | [A drain of an I/O node was called safe although the standby that replaced it was dead](bug-new-standby-dies-in-a-drain.md) | fixed |
-| A46 | [Customers whose nodes all lost power during a move were shown as serving](bug-serving-in-a-dead-handover.md) | fixed |
-| A47 | [After a gate was moved by hand, a later drain left gate and owner in one rack for ever](bug-chosen-gate-stays-for-ever.md) | fixed |
-| A48 | [With three racks and two I/O nodes, the loss of one rack reset BFD sessions](bug-rack-with-owner-standby-and-leader.md) | fixed |
-| A49 | [`perch replace-controller` asked one site whether another's controller was down](bug-replacement-asks-another-site.md) | fixed |
-| A50 | [A sole survivor could not go on if both other machines needed new addresses](bug-two-machines-at-new-addresses.md) | fixed |
-| A51 | [A site that had lost its disks took another site's backup](bug-blank-site-takes-any-backup.md) | fixed |
-| A52 | [A patch that was finished with `--skip` kept its claim for good](bug-finished-patch-keeps-claim.md) | fixed |
-| A53 | [A pool that a trial would bring back was given to another site](bug-pool-on-trial-goes-to-another-site.md) | fixed |
-| A54 | [A sole survivor that had run alone made a working majority erase its disks](bug-lone-survivor-erases-a-quorum.md) | fixed |
-| A70 | [A sole survivor's disk was of no use at another address](bug-survivor-in-another-machine.md) | fixed |
-| A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
-| A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
-| X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
-| X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
-| X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |
-| G12 | [A copy with a prefix longer than 128 wrote past an array on the receiving host's stack](bug-copy-with-long-prefix.md) | fixed |
-| X2 | [A revoked controller still read and wrote etcd, and could lead](bug-revoked-controller.md) | fixed |
-| X7 | [A revoked admin token came back at the next election, and ended the valid one](bug-revoked-token-at-an-election.md) | fixed |
-| G3, M4 | [A restore or a sole survivor revived revoked tokens](bug-revoked-token-after-lost-writes.md) | fixed |
-| G2, M1 | [The key of any host could fetch any customer's sandbox, with its BGP passwords](bug-bystander-copies-a-sandbox.md) | fixed |
-| X6, M2 | [The key of any host could take down any customer](bug-bystander-is-believed.md) | fixed |
-| G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
-| V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
-| K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
-| F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
-| F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
-| N3 | [A customer that went on crashing took down its I/O nodes in the end](bug-crash-loop-grows-its-term.md) | fixed |
-| L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
+| U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
+| Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
+| Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
+| Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
+| Z45 | [A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial](bug-repeated-confirm.md) | fixed |
+| Z47 | [A leftover force-recovery file can erase a controller's newer etcd data within the hour](bug-fresh-mark-that-is-not-meant.md) | open |
+| Z48 | [A leader that was frozen through a sole-survivor step could write once over its successor](bug-leader-of-a-lost-history-writes.md) | fixed |
+| Z49 | [A disk whose forced start was cut short resumed as a cluster of one](bug-forced-start-cut-short.md) | fixed |
+| Z55 | [The status advised a `perch confirm` that could confirm somebody else's trial](bug-advice-to-confirm-any-trial.md) | fixed |
 
-### False answers to the operator
-
-| ids | bug | state |
-| --- | --- | --- |
-| O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | fixed |
-| N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
-| K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | fixed |
-| O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
-| O7 | [A cut between a gate and its standby was invisible, and a lost uplink was then an outage](bug-gate-cut-from-standby.md) | fixed |
-| N10 | [A shadow in a solo on its owner's own machine counted as protection](bug-shadow-on-owners-machine.md) | fixed |
-| K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | fixed |
-| N9, Q8 | [A drain took every customer's last standby, and said "safe to switch off"](bug-drain-takes-last-standby.md) | fixed |
-| K6, N4 | [A drain moved customers onto a narrow or untested path, and said "safe to switch off"](bug-drain-onto-narrow-path.md) | fixed |
-| K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
-| N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
-| K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | fixed |
-| V1 | [Patching turned a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | fixed |
-| Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
-| R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
-| N17 | [Three alerts could not fire for their faults](bug-alerts-that-cannot-fire.md) | fixed |
-| V8 | [The count of session resets missed the worst ones](bug-resets-not-counted.md) | fixed |
-| V4 | [A router could hide any route from BMP](bug-route-hidden-from-bmp.md) | fixed |
-| V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
-| V9 | [A BMP collector kept a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | fixed |
-| V7 | [`perch capture` said "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | fixed |
-| V10 | [`perch show routes` dropped and repeated paths while the best path changed](bug-listing-drops-paths.md) | fixed |
-| V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
-
-### Wrong routes, needless resets and black holes
-
-| ids | bug | state |
-| --- | --- | --- |
-| R6, M8 | [A router that kept asking for a refresh, or read slowly, kept the old export policy for ever](bug-repeated-refresh.md) | fixed |
-| R7, F7 | [Next hops were not judged again when a circuit's subnets changed](bug-renumbered-circuit.md) | fixed |
-| R8 | [A reflector that restarted late was sent End-of-RIB before any route](bug-early-end-of-rib.md) | fixed |
-| R10 | [One absent neighbour made a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | fixed |
-| O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
-| K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
-| M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
-| F5 | [After a restart from a shadow that was behind, BFD failed the new session and withdrew a live router's routes](bug-bfd-after-restart.md) | fixed |
-| R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
-| R5 | [Limits closed the wrong session, and left the culprit up](bug-limit-blames-wrong-session.md) | fixed |
-| R11 | [A full host closed an old session that had never been quiet for 5 s](bug-old-session-on-full-host.md) | fixed |
-| V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
-| F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
-| F4 | [The gate dropped gratuitous ARP on the core, so a gateway's failover blackholed backbone traffic for 12 s](bug-gratuitous-arp-on-core.md) | fixed |
-| K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
-| K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
-| F8 | [A circuit with link-local addresses was a path MTU black hole for every other site](bug-link-local-too-big.md) | fixed |
-| F10 | [An anycast or proxied IPv6 next hop never recovered from a new MAC](bug-anycast-next-hop.md) | fixed |
-| F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
-| F9 | [With `data_pps`, a flood on one policed circuit took down the customer's other offices](bug-data-limit-across-circuits.md) | fixed |
-| F11 | [One packet from another circuit failed the BFD of a link-local neighbour](bug-link-local-bfd.md) | fixed |
-| F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
-| F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
-
-### Planned moves that cost something, and drains that never end
-
-| ids | bug | state |
-| --- | --- | --- |
-| R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
-| O8, F6 | [A retried move lost up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | fixed |
-| O9, K14 | [A retried move reset BFD](bug-retried-move-resets-bfd.md) | fixed |
-| K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
-| Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
-| O14 | [A partition inside a handover stops a customer whose old nodes and peers are together](bug-partition-inside-handover.md) | open |
-| O15 | [An owner's crash just after a gate's move reset every session](bug-crash-after-gate-move.md) | fixed |
-| O17 | [An old gate duplicated a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | fixed |
-| K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
-| N6 | [Drains and new shadows tried the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | fixed |
-| N18 | [Customers that waited for a fence kept others from a shadow](bug-waiting-customers-hold-lanes.md) | fixed |
-| N14 | [A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever](bug-preferred-host-traps-customer.md) | fixed |
-| M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
-| L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
-
-### Customers left down though the site could serve them
-
-| ids | bug | state |
-| --- | --- | --- |
-| K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
-| Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
-| O4, Q3 | [A link that lost packets or flapped was never given up, and the site was "healthy"](bug-lossy-link-kept.md) | fixed |
-| S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
-| N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | fixed |
-| O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | fixed |
-| O5 | [A term that was provably dead was never replaced](bug-dead-term-never-replaced.md) | fixed |
-| O6 | [A working gate handed over to a standby that reached no host, or no switch](bug-handover-to-unfit-standby.md) | fixed |
-| O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | fixed |
-| O12 | [Brief cuts with no controller left a customer with no owner](bug-no-owner-after-brief-cuts.md) | fixed |
-| K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
-| G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
-| M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
-| M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | open |
-| L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
-| Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | open |
-| Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
-
-### Overload
-
-| ids | bug | state |
-| --- | --- | --- |
-| L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
-| L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
-| O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
-| L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
-| L8 | [A fleet that is short of CPU may not settle](bug-busy-site-does-not-settle.md) | open |
-
-### Recovery that does not work, and the other security holes
-
-| ids | bug | state |
-| --- | --- | --- |
-| S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
-| N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
-| S12 | [A large apply that was not confirmed was never rolled back](bug-large-trial.md) | fixed |
-| S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
-| S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
-| S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
-| M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
-| M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
-| X11 | [With no key, a "gone" could be forged wherever a solo runs](bug-reflected-gone.md) | fixed |
-| X9 | [An operator's token made a controller take 2.2 GB](bug-config-parsed-for-an-operator.md) | fixed |
-| X10 | [An operator's token could shut the admins out, even after it was revoked](bug-operator-shuts-admins-out.md) | fixed |
-| X12, V3 | [A capture could be read with no entry in the audit log](bug-capture-not-audited.md) | fixed |
-| G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
-| G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
-| G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
-| G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
-| G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
-
-### Found while fixing those
+### A key or token can do more than it should
 
 | ids | bug | state |
 | --- | --- | --- |
 | A11 | [A revoked token that the controllers' files still name came back if its revocation was lost](bug-revoked-token-in-the-node-file.md) | fixed |
-| A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
-| A13 | [A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
 | A14 | [A revoked token that the controllers' files still name comes back if no disk and no running node knows of that](bug-revoked-token-with-nothing-left-running.md) | open |
 | A15 | [With no key, a machine at a dead controller's address cost the site its leader](bug-impostor-at-a-controllers-address.md) | fixed |
 | A16 | [Members of etcd went on talking to a revoked key that answered at a member's address](bug-revoked-key-that-is-dialled.md) | fixed |
 | A17, A18 | [A host's key could report as another host's ended process, and ping as a running one](bug-host-that-takes-anothers-name.md) | fixed |
 | A19, A20, A21 | [A host's key could take most of any node's memory, streams or processor with little effort](bug-one-key-takes-a-whole-node.md) | fixed |
 | A22 | [A customer's token could read the name of another customer](bug-customer-told-of-another.md) | fixed |
-| A23 | [The death of a controller that led neither the site nor etcd could leave a write in doubt](bug-write-through-another-controllers-member.md) | fixed |
 | A24 | [A host's key could speak as a process whose link was on trial, and have it taken for gone](bug-impostor-of-a-process-on-trial.md) | fixed |
-| A30 | [An apply was acknowledged, and then rolled back with the trial that it equalled](bug-acknowledged-on-trial.md) | fixed |
-| A31 | [Repeating `perch rollback`, as its error advised, undid it](bug-repeated-rollback.md) | fixed |
-| A32 | [A rollback that awaited confirmation made an unconfirmed change final](bug-rollback-on-trial.md) | fixed |
-| A33 | [A rollback to a lost revision succeeded, and gave another config](bug-rollback-to-a-lost-revision.md) | fixed |
-| A34 | [`perch rollback` failed until a new era had its first change](bug-rollback-in-a-new-era.md) | fixed |
-| A35 | [A trial could not be rolled back for 120 s after a partner had left the route target](bug-own-target-not-taken-back.md) | fixed |
-| A36 | [`--check` passed what a trial would refuse, so an apply to several sites stopped half way](bug-check-passes-during-a-trial.md) | fixed |
-| A37 | [With a fleet file, the commands that `perch` advised for one site failed as printed](bug-advice-lacks-its-site.md) | fixed |
-| A38 | [`perch delete` said that a running controller or customer did not exist](bug-running-things-said-not-to-exist.md) | fixed |
-| A39 | [A rollback was called safe to repeat, though the repeat deleted a customer that somebody had added meanwhile](bug-repeat-undoes-others.md) | fixed |
-| A55 | [After a sole-survivor step or a restore, a customer could go back at once to a route target that a stranger has had since](bug-survivor-returns-a-passed-on-target.md) | fixed |
-| A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
-| A57 | [A follower that ran through a sole-survivor step could overlook the new leader's pulse](bug-pulse-of-a-lost-history.md) | fixed |
-| A58 | [A resumed patch skipped a controller that was about to restart, and took the next](bug-skipped-controller-yet-to-restart.md) | fixed |
-| A59 | [A sole survivor counted a replaced machine toward its majority](bug-survivor-counts-a-replaced-machine.md) | fixed |
-| A60 | [A controller that had missed a second replacement never asked at the new address](bug-second-replacement-is-missed.md) | fixed |
+| C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
+| C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
+| E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
+| E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
+| E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
+| G2, M1 | [The key of any host could fetch any customer's sandbox, with its BGP passwords](bug-bystander-copies-a-sandbox.md) | fixed |
+| G3, M4 | [A restore or a sole survivor revived revoked tokens](bug-revoked-token-after-lost-writes.md) | fixed |
+| G12 | [A copy with a prefix longer than 128 wrote past an array on the receiving host's stack](bug-copy-with-long-prefix.md) | fixed |
+| S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
+| V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
+| X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
+| X2 | [A revoked controller still read and wrote etcd, and could lead](bug-revoked-controller.md) | fixed |
+| X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
+| X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |
+| X6, M2 | [The key of any host could take down any customer](bug-bystander-is-believed.md) | fixed |
+| X7 | [A revoked admin token came back at the next election, and ended the valid one](bug-revoked-token-at-an-election.md) | fixed |
+| X8 | [One request with a body of many objects froze the leader for 23 s](bug-many-objects.md) | fixed |
+| X9 | [An operator's token made a controller take 2.2 GB](bug-config-parsed-for-an-operator.md) | fixed |
+| X10 | [An operator's token could shut the admins out, even after it was revoked](bug-operator-shuts-admins-out.md) | fixed |
+| X11 | [With no key, a "gone" could be forged wherever a solo runs](bug-reflected-gone.md) | fixed |
+| X12, V3 | [A capture could be read with no entry in the audit log](bug-capture-not-audited.md) | fixed |
+| Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
+| Z2 | [A host's key could keep its gate deriving keys for busy notices](bug-notices-for-many-incarnations.md) | fixed |
+| Z56 | [A revoked token kept its claim on the site if a new token took its name](bug-claim-outlives-a-rotated-token.md) | fixed |
+| Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |
+
+### A customer stays down or unprotected after a failure
+
+| ids | bug | state |
+| --- | --- | --- |
 | A61 | [A customer with a thousand switches could not fail over while one of them was off](bug-hub-cannot-change-its-gate.md) | fixed |
-| A62 | [After a restore, customers that had been partners were held back or made anew](bug-former-partners-are-held-back.md) | fixed |
-| A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | open |
-| A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
-| A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
-| A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
-| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
-| A74 | [A rollback that was stored already was called in effect at once](bug-repeated-rollback-does-not-wait.md) | fixed |
-| A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
-| A80 | [Routes were withdrawn after the loss of both hosts under a new leader, although the gate could date the fault](bug-promoted-shadow-hides-the-date.md) | fixed |
-| B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
-| B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
 | B11 | [With two links cut, a shadow or a standby was put back again and again on a node that could not serve](bug-cut-links-are-forgotten.md) | fixed |
-| B12 | [A planned move took a customer onto a lossy link once the node at its end had restarted](bug-restart-forgets-lossy-link.md) | fixed |
-| B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
-| B14 | [A customer that was deleted just after its gate or owner had failed told no peer](bug-deletion-inside-failover.md) | fixed |
 | B15 | [A gate's move to a standby that had just failed with the owner kept the shadow from taking over](bug-move-to-a-lost-standby.md) | fixed |
 | B16 | [A partition that began one way left neither side able to serve](bug-one-way-cut-catches-a-pledge.md) | fixed |
-| B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | fixed |
-| B18 | [After a flood began, a light customer could be diverted with the flooder for a second](bug-light-sender-is-diverted.md) | fixed |
-| B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B20 | [A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back](bug-return-after-a-stalled-move.md) | fixed |
-| B21 | [A light customer can lose half its packets for seconds at the gate of one that floods](bug-light-customer-loses-beside-a-flood.md) | open |
-| B30 | [A customer that came to an overloaded gate could stay diverted with a stranger that floods](bug-stranger-stays-diverted.md) | fixed |
+| C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | limit |
+| C4 | [A partition that forms in steps can lose a promotion vote, and then neither side serves](bug-partition-swallows-a-pledge.md) | limit |
+| C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
+| C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
+| G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
+| H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
+| H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
+| H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
+| H26 | [An owner that resumed in a new term waited afresh for a shadow that had long been out of reach](bug-new-term-waits-afresh-for-a-silent-shadow.md) | fixed |
+| J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
+| J2 | [An owner that reached no controller kept its customer on old config, though the shadow took orders](bug-owner-without-controllers.md) | fixed |
+| J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
+| K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
+| K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
+| L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
+| M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | limit |
+| M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
+| N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | fixed |
+| O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | fixed |
+| O4, Q3 | [A link that lost packets or flapped was never given up, and the site was "healthy"](bug-lossy-link-kept.md) | fixed |
+| O5 | [A term that was provably dead was never replaced](bug-dead-term-never-replaced.md) | fixed |
+| O6 | [A working gate handed over to a standby that reached no host, or no switch](bug-handover-to-unfit-standby.md) | fixed |
+| O11 | [With a gate fenced, a usable I/O node is never used](bug-usable-gate-never-used.md) | fixed |
+| O12 | [Brief cuts with no controller left a customer with no owner](bug-no-owner-after-brief-cuts.md) | fixed |
+| P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
+| P7 | [The leader kept replacing shadows when it was the owner's link that was slow](bug-slow-owner-link.md) | fixed |
+| P8 | [A shadow that fell behind every few seconds was never replaced](bug-relapsing-shadow.md) | fixed |
+| P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | limit |
+| P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
+| P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
+| P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
+| Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | limit |
+| Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
+| Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
+| S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
+| W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
+| Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
+| Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
+| Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
+| Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
+
+### Sessions reset, routes are wrong, or packets are lost
+
+| ids | bug | state |
+| --- | --- | --- |
+| A48 | [With three racks and two I/O nodes, the loss of one rack reset BFD sessions](bug-rack-with-owner-standby-and-leader.md) | fixed |
+| A80 | [Routes were withdrawn after the loss of both hosts under a new leader, although the gate could date the fault](bug-promoted-shadow-hides-the-date.md) | fixed |
+| B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
+| B14 | [A customer that was deleted just after its gate or owner had failed told no peer](bug-deletion-inside-failover.md) | fixed |
 | B31 | [A stall or crash of the owner lost every packet to a host that was not yet resolved](bug-stand-in-drops-first-packets.md) | fixed |
-| B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B33 | [One office's scan or flood cost another its first packets and its ICMP errors](bug-scan-blocks-other-offices.md) | fixed |
 | B34 | [A flood of pings at a circuit's address reset that circuit's sessions](bug-pings-use-up-control.md) | fixed |
 | B35 | [After a restart from a copy, an absent router's path hid the fresh path of another](bug-withheld-path-hides-a-fresh-one.md) | fixed |
@@ -390,8 +305,6 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B40 | [A flood of TCP at a closed port of a circuit's address reset that circuit's sessions](bug-tcp-flood-uses-up-control.md) | fixed |
 | B41 | [A packet to a new host could leave twice if the network between nodes reordered datagrams](bug-recalled-packet-leaves-twice.md) | fixed |
 | B42 | [A stranger's flood at the port of BGP or BFD reset that circuit's sessions](bug-syn-flood-at-bgp-port.md) | fixed |
-| B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
-| B44 | [`perch show circuits` lacks the packets that a stand-in has handled](bug-stand-in-is-not-counted.md) | open |
 | B45 | [The announcements of a customer with many switches stalled its new gate, and reset other customers' sessions](bug-announcements-stall-the-gate.md) | fixed |
 | B46 | [At a promotion the policers charged again for the packets that had waited, and dropped live ones](bug-promotion-polices-twice.md) | fixed |
 | B47 | [The announcements of many customers with many switches stall their new gate, and reset other customers' sessions](bug-many-announcements-stall-the-gate.md) | fixed |
@@ -400,173 +313,272 @@ fail names its bug by one of them, and so does [the list of promises](../docs/pr
 | B50 | [A BGP session went on sending frames over a circuit's lowered MTU, and stalled](bug-session-ignores-a-lower-mtu.md) | fixed |
 | B51 | [Beside customers with many switches, a customer's later circuits never heard of its new gate](bug-late-circuits-are-not-announced.md) | fixed |
 | B52 | [If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement](bug-announcements-run-out.md) | open |
-| B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
-| B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
 | B55 | [After a gate's crash, the last circuits of a large customer can be dark for most of a second](bug-paced-announcements-come-late.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
-| C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
-| C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
-| C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
-| C4 | [A partition that forms in steps can swallow a pledge, and then neither side serves](bug-partition-swallows-a-pledge.md) | open |
-| C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
-| C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
-| C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
-| C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
-| C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
-| C11 | [A patch stopped at a host that was alone on one of two machines](bug-patch-rehearses-a-plain-drain.md) | fixed |
-| C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
-| C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
-| C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
-| D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
-| E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
-| E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
-| E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
-| H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
-| H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
-| H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
-| H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
-| H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
-| H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
-| H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
+| F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
+| F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
+| F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
+| F4 | [The gate dropped gratuitous ARP on the core, so a gateway's failover blackholed backbone traffic for 12 s](bug-gratuitous-arp-on-core.md) | fixed |
+| F5 | [After a restart from a shadow that was behind, BFD failed the new session and withdrew a live router's routes](bug-bfd-after-restart.md) | fixed |
+| F8 | [A circuit with link-local addresses was a path MTU black hole for every other site](bug-link-local-too-big.md) | fixed |
+| F9 | [With `data_pps`, a flood on one policed circuit took down the customer's other offices](bug-data-limit-across-circuits.md) | fixed |
+| F10 | [An anycast or proxied IPv6 next hop never recovered from a new MAC](bug-anycast-next-hop.md) | fixed |
+| F11 | [One packet from another circuit failed the BFD of a link-local neighbour](bug-link-local-bfd.md) | fixed |
+| F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
+| F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
+| F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
-| H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | open |
+| H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
 | H21 | [A router that had negotiated a short hold time dropped live routes while the leader waited for dead hosts](bug-negotiated-hold-time.md) | fixed |
-| H22 | [A sound link to a restarted I/O node was called lossy for good](bug-gone-counts-as-loss.md) | fixed |
-| H23 | [A path whose routers were all far away was never `up`](bug-far-routers.md) | fixed |
-| H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
 | H25 | [With a long `linger_us`, a gate that dies after a false alarm resets fast BFD](bug-linger-stretches-a-false-alarm.md) | fixed |
-| H26 | [An owner that resumed in a new term waited afresh for a shadow that had long been out of reach](bug-new-term-waits-afresh-for-a-silent-shadow.md) | fixed |
-| I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
-| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
-| I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
-| I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | I5 | [A quarantined customer's crash loop freezes its neighbours on the core](bug-crashed-solo-spins-its-deputy.md) | fixed |
-| J1 | [A customer whose only possible standby cannot reach one of its hosts stays unprotected](bug-standby-cut-from-a-host.md) | fixed |
-| J2 | [An owner that reached no controller kept its customer on old config, though the shadow took orders](bug-owner-without-controllers.md) | fixed |
-| J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
-| L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
-| L10 | [A handover that cannot catch up takes every turn of its host](bug-failed-handover-starves-the-host.md) | fixed |
-| L11 | [On a slow host, a copy that is outpaced stops its customer's routing](bug-copy-starves-routing.md) | fixed |
-| L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
-| L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
-| L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
-| P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
-| P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
-| P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
-| P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
-| P5 | [An I/O node is called drained though its customers' new gate has lost a switch that it reaches](bug-drained-though-new-gate-lost-a-switch.md) | fixed |
-| P6 | [An election made a site "healthy" whose routers had not returned after a start from config](bug-election-forgets-fallen-routers.md) | fixed |
-| P7 | [The leader kept replacing shadows when it was the owner's link that was slow](bug-slow-owner-link.md) | fixed |
-| P8 | [A shadow that fell behind every few seconds was never replaced](bug-relapsing-shadow.md) | fixed |
-| P9 | [A drain that BFD allowed no handover did not say so within two minutes](bug-bfd-blocks-a-drain-unsaid.md) | fixed |
-| P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | open |
-| P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
-| P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
-| P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
-| P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
+| K7 | [An empty list in a policy's condition accepted every route](bug-empty-condition.md) | fixed |
+| K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
+| K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
+| K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
+| M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
+| O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
+| R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
+| R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
+| R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
+| R5 | [Limits closed the wrong session, and left the culprit up](bug-limit-blames-wrong-session.md) | fixed |
+| R6, M8 | [A router that kept asking for a refresh, or read slowly, kept the old export policy for ever](bug-repeated-refresh.md) | fixed |
+| R7, F7 | [Next hops were not judged again when a circuit's subnets changed](bug-renumbered-circuit.md) | fixed |
+| R8 | [A reflector that restarted late was sent End-of-RIB before any route](bug-early-end-of-rib.md) | fixed |
+| R10 | [One absent neighbour made a second crash drop live routes](bug-absent-neighbour-dates-crash.md) | fixed |
+| R11 | [A full host closed an old session that had never been quiet for 5 s](bug-old-session-on-full-host.md) | fixed |
 | R20 | [The router on a circuit that was removed was not told, and kept the routes for 105 s](bug-removed-circuit-says-nothing.md) | fixed |
 | R21 | [A family whose only address on the circuit was link-local was silently left out of the session](bug-link-local-family-left-out.md) | fixed |
 | R22 | [A neighbour that had broken a `max_prefix` with no retry came back with its config unchanged](bug-no-retry-is-retried.md) | fixed |
-| R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
-| R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R25 | [A circuit that was removed within a second of another had only the rest of that second for its Cease](bug-second-removed-circuit.md) | fixed |
 | R26 | [Brief faults that recur keep a dead router's routes for ever](bug-brief-faults-keep-a-dead-router.md) | fixed |
 | R27 | [With GoBGP as reflector, a customer that leaves a VPN stays in its former partner's table](bug-gobgp-keeps-a-route-that-lost-its-target.md) | fixed |
 | R28 | [A partition from BIRD reflectors stops forwarding between sandboxes](bug-partition-from-bird-stops-forwarding.md) | fixed |
 | R29 | [A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN](bug-restarted-reflector-waits-too-long.md) | fixed |
-| R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
 | R31 | [GoBGP sends every VPN's withdrawals to every sandbox](bug-gobgp-floods-withdrawals.md) | open |
+| R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | R40 | [A router with a minimum hold time refused every replacement for 80 s](bug-minimum-hold-time-refuses-a-replacement.md) | fixed |
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
-| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
+| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | limit |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdraws live VPN routes for seconds as it heals](bug-short-offer-outlasts-its-recovery.md) | open |
-| R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
-| R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
 | T11 | [A sandbox that had never heard a PE of another site did not find out that it was dead](bug-pe-never-heard.md) | fixed |
-| T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
-| T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | open |
 | T14 | [With no copy left, not even a reserve, packets are dropped while the replacement rebuilds](bug-no-reserve-drops-packets.md) | open |
-| T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | T16 | [With owner and shadow lost together, nothing forwards until the leader has named a replacement](bug-gap-before-the-replacement.md) | open |
-| U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
-| U10 | [A customer whose word nobody can check can hold up its gate's drain](bug-lone-customer-blocks-drain.md) | open |
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
-| U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
-| U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
-| U14 | [A patch that is resumed in one site deletes the log of another](bug-resumed-patch-deletes-another-sites-log.md) | fixed |
-| U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
-| U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
-| U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
-| U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
-| U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
-| V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
-| V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
-| V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
-| V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
-| V24 | [A packet from the backbone still paid for every path and next hop of its prefix](bug-packets-search-all-paths.md) | fixed |
+| V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
-| W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
-| W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](bug-backlog-starved-in-a-feed.md) | fixed |
-| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
-| Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
-| Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
-| Y3 | [A solo that a host's key registered while an era gathered was kept, and could later be given its customer](bug-unordered-solo-is-kept.md) | fixed |
-| Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](bug-starved-gate-meets-its-hosts.md) | fixed |
-| Z2 | [A host's key could keep its gate deriving keys for busy notices](bug-notices-for-many-incarnations.md) | fixed |
-| Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](bug-no-notice-after-many-restarts.md) | fixed |
+| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | limit |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
-| Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
-| Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
-| Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
-| Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
-| Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
-| Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
-| Z27 | [A customer can be shown as protected for up to 0.9 s after its owner has gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | open |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
 | Z31 | [A stand-in sent no ICMP errors](bug-stand-in-sends-no-errors.md) | fixed |
-| Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
-| Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
-| Z34 | [An I/O node that is missing from a switch's flood list passes the test of paths](bug-node-missing-from-a-flood-list.md) | open |
-| Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
-| Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z37 | [A router that was removed together with its switch was not told](bug-removed-switch-says-nothing.md) | fixed |
-| Z38 | [A deletion could not be undone just after a partner had left](bug-deletion-that-cannot-be-undone.md) | fixed |
-| Z40 | [A controller that ran through a sole-survivor step ignored the new leader, and then deposed it](bug-follower-of-a-lost-history.md) | fixed |
-| Z41 | [A sole survivor asked for the successors at addresses of earlier replacements](bug-survivor-asks-at-former-addresses.md) | fixed |
-| Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
-| Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
-| Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
-| Z45 | [A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial](bug-repeated-confirm.md) | fixed |
+| Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
+
+### The status, a counter or a command's answer is wrong
+
+| ids | bug | state |
+| --- | --- | --- |
+| A12 | [`perch` gave up after one try if it had itself been stopped meanwhile](bug-cli-gives-up-after-its-own-stall.md) | fixed |
+| A36 | [`--check` passed what a trial would refuse, so an apply to several sites stopped half way](bug-check-passes-during-a-trial.md) | fixed |
+| A37 | [With a fleet file, the commands that `perch` advised for one site failed as printed](bug-advice-lacks-its-site.md) | fixed |
+| A38 | [`perch delete` said that a running controller or customer did not exist](bug-running-things-said-not-to-exist.md) | fixed |
+| A45 | [A drain of an I/O node was called safe although the standby that replaced it was dead](bug-new-standby-dies-in-a-drain.md) | fixed |
+| A46 | [Customers whose nodes all lost power during a move were shown as serving](bug-serving-in-a-dead-handover.md) | fixed |
+| A49 | [`perch replace-controller` asked one site whether another's controller was down](bug-replacement-asks-another-site.md) | fixed |
+| A74 | [A rollback that was stored already was called in effect at once](bug-repeated-rollback-does-not-wait.md) | fixed |
+| B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | fixed |
+| B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
+| B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
+| B44 | [`perch show circuits` lacks the packets that a stand-in has handled](bug-stand-in-is-not-counted.md) | open |
+| D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
+| H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
+| H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
+| H22 | [A sound link to a restarted I/O node was called lossy for good](bug-gone-counts-as-loss.md) | fixed |
+| H23 | [A path whose routers were all far away was never `up`](bug-far-routers.md) | fixed |
+| K6, N4 | [A drain moved customers onto a narrow or untested path, and said "safe to switch off"](bug-drain-onto-narrow-path.md) | fixed |
+| K12 | [The status hides that one rack's loss would leave customers down](bug-shared-rack-hidden.md) | fixed |
+| K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | fixed |
+| K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | fixed |
+| K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
+| L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
+| N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
+| N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
+| N9, Q8 | [A drain took every customer's last standby, and said "safe to switch off"](bug-drain-takes-last-standby.md) | fixed |
+| N10 | [A shadow in a solo on its owner's own machine counted as protection](bug-shadow-on-owners-machine.md) | fixed |
+| N17 | [Three alerts could not fire for their faults](bug-alerts-that-cannot-fire.md) | fixed |
+| O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | fixed |
+| O7 | [A cut between a gate and its standby was invisible, and a lost uplink was then an outage](bug-gate-cut-from-standby.md) | fixed |
+| O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
+| P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
+| P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
+| P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
+| P5 | [An I/O node is called drained though its customers' new gate has lost a switch that it reaches](bug-drained-though-new-gate-lost-a-switch.md) | fixed |
+| P6 | [An election made a site "healthy" whose routers had not returned after a start from config](bug-election-forgets-fallen-routers.md) | fixed |
+| P9 | [A drain that BFD allowed no handover did not say so within two minutes](bug-bfd-blocks-a-drain-unsaid.md) | fixed |
+| P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
+| Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
+| R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
+| R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
+| T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
+| U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
+| U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
+| V1 | [Patching turned a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | fixed |
+| V4 | [A router could hide any route from BMP](bug-route-hidden-from-bmp.md) | fixed |
+| V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
+| V7 | [`perch capture` said "0 missed" after missing nearly all](bug-capture-misses-uncounted.md) | fixed |
+| V8 | [The count of session resets missed the worst ones](bug-resets-not-counted.md) | fixed |
+| V9 | [A BMP collector kept a deleted customer's table](bug-bmp-keeps-deleted-customer.md) | fixed |
+| V10 | [`perch show routes` dropped and repeated paths while the best path changed](bug-listing-drops-paths.md) | fixed |
+| V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
+| V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
+| V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
+| Z27 | [A customer can be shown as protected for up to 0.9 s after its owner has gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | open |
+| Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
+| Z34 | [An I/O node that is missing from a switch's flood list passes the test of paths](bug-node-missing-from-a-flood-list.md) | open |
 | Z46 | [A drain was done the moment that the lost standby restarted](bug-drain-done-as-standby-returns.md) | fixed |
-| Z47 | [A sole survivor's mark that is given up but not deleted can erase a later disk within the hour](bug-fresh-mark-that-is-not-meant.md) | open |
-| Z48 | [A leader that was frozen through a sole-survivor step could write once over its successor](bug-leader-of-a-lost-history-writes.md) | fixed |
-| Z49 | [A disk whose forced start was cut short resumed as a cluster of one](bug-forced-start-cut-short.md) | fixed |
 | Z50 | [A site whose core gateways were all dead was called healthy](bug-healthy-without-gateways.md) | fixed |
 | Z51 | [Owner and shadow on two hosts of one machine were called protected](bug-both-copies-on-one-machine.md) | fixed |
 | Z52 | [A drain of a host was called safe although the host that replaced it was dead](bug-drain-done-without-the-new-shadow.md) | fixed |
 | Z53 | [A site whose host had closed a session for want of memory was called healthy](bug-healthy-with-a-table-that-does-not-fit.md) | fixed |
-| Z55 | [The status advised a `perch confirm` that could confirm somebody else's trial](bug-advice-to-confirm-any-trial.md) | fixed |
-| Z56 | [A revoked token kept its claim on the site if a new token took its name](bug-claim-outlives-a-rotated-token.md) | fixed |
-| Z57 | [Two `perch revoke` or `perch renew` at once lost each other's work](bug-two-commands-in-one-folder.md) | fixed |
 | Z58 | [Just after an election, `perch replace-controller` took a running controller for down](bug-running-controller-replaced-after-election.md) | fixed |
-| Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
 | Z60 | [A drain that leaves hosts on only one machine is called safe](bug-drain-puts-both-copies-on-one-machine.md) | fixed |
 | Z61 | [Held-back customers that were down waited for a fence that the status did not advise](bug-hold-waits-for-an-unadvised-fence.md) | fixed |
-| Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | open |
-| Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
 | Z70 | [After an election in a site with no standbys, a drain was called safe although its successor was dead](bug-drain-forgets-shadows-at-an-election.md) | fixed |
-| Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
-| Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
 | Z73 | [The drain of a silent node stayed `draining` for ever, and never said why](bug-drain-of-a-silent-node-never-says-why.md) | fixed |
 | Z74 | [The drain of a silent host that ran a quarantined customer did not say why it waited](bug-drain-of-a-silent-solo-host.md) | fixed |
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
 | Z92 | [Just after an undrain, a dry run can refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | open |
+
+### A drain or patch does not finish, or disturbs a customer
+
+| ids | bug | state |
+| --- | --- | --- |
+| A41 | [An undrain by hand put customers on a host that a patch was about to restart](bug-undrain-beside-a-patch.md) | fixed |
+| A42 | [A patch that was started again left drained what the last one had drained](bug-patch-started-again-leaves-drains.md) | fixed |
+| A47 | [After a gate was moved by hand, a later drain left gate and owner in one rack for ever](bug-chosen-gate-stays-for-ever.md) | fixed |
+| A52 | [A patch that was finished with `--skip` kept its claim for good](bug-finished-patch-keeps-claim.md) | fixed |
+| A58 | [A resumed patch skipped a controller that was about to restart, and took the next](bug-skipped-controller-yet-to-restart.md) | fixed |
+| B10 | [`perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths](bug-patch-gives-up-at-once.md) | fixed |
+| B12 | [A planned move took a customer onto a lossy link once the node at its end had restarted](bug-restart-forgets-lossy-link.md) | fixed |
+| C11 | [A patch stopped at a host that was alone on one of two machines](bug-patch-rehearses-a-plain-drain.md) | fixed |
+| C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
+| C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
+| I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
+| I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
+| K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
+| K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
+| L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
+| M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
+| M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
+| M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
+| N6 | [Drains and new shadows tried the same unreachable nodes for ever](bug-unreachable-targets-retried.md) | fixed |
+| N14 | [A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever](bug-preferred-host-traps-customer.md) | fixed |
+| N18 | [Customers that waited for a fence kept others from a shadow](bug-waiting-customers-hold-lanes.md) | fixed |
+| O8, F6 | [A retried move lost up to 350 ms of a policed customer's packets](bug-retried-move-and-policers.md) | fixed |
+| O9, K14 | [A retried move reset BFD](bug-retried-move-resets-bfd.md) | fixed |
+| O14 | [A partition inside a handover stops a customer whose old nodes and peers are together](bug-partition-inside-handover.md) | limit |
+| O15 | [An owner's crash just after a gate's move reset every session](bug-crash-after-gate-move.md) | fixed |
+| O17 | [An old gate duplicated a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | fixed |
+| Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
+| R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
+| T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
+| U10 | [A switch that is probed through only one customer can hold up the drain of that customer's gate](bug-lone-customer-blocks-drain.md) | open |
+| U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
+| U14 | [A patch that is resumed in one site deletes the log of another](bug-resumed-patch-deletes-another-sites-log.md) | fixed |
+| U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
+| U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
+
+### A restore, rollback or recovery does not work by itself
+
+| ids | bug | state |
+| --- | --- | --- |
+| A34 | [`perch rollback` failed until a new era had its first change](bug-rollback-in-a-new-era.md) | fixed |
+| A35 | [A trial could not be rolled back for 120 s after a partner had left the route target](bug-own-target-not-taken-back.md) | fixed |
+| A50 | [A sole survivor could not go on if both other machines needed new addresses](bug-two-machines-at-new-addresses.md) | fixed |
+| A51 | [A site that had lost its disks took another site's backup](bug-blank-site-takes-any-backup.md) | fixed |
+| A57 | [A follower that ran through a sole-survivor step could overlook the new leader's pulse](bug-pulse-of-a-lost-history.md) | fixed |
+| A59 | [A sole survivor counted a replaced machine toward its majority](bug-survivor-counts-a-replaced-machine.md) | fixed |
+| A60 | [A controller that had missed a second replacement never asked at the new address](bug-second-replacement-is-missed.md) | fixed |
+| A62 | [After a restore, customers that had been partners were held back or made anew](bug-former-partners-are-held-back.md) | fixed |
+| A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | open |
+| A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
+| A70 | [A sole survivor's disk was of no use at another address](bug-survivor-in-another-machine.md) | fixed |
+| A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
+| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
+| A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
+| G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
+| G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
+| G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
+| G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
+| N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
+| S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
+| S12 | [A large apply that was not confirmed was never rolled back](bug-large-trial.md) | fixed |
+| S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
+| S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
+| S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
+| Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
+| Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
+| Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
+| Z38 | [A deletion could not be undone just after a partner had left](bug-deletion-that-cannot-be-undone.md) | fixed |
+| Z40 | [A controller that ran through a sole-survivor step ignored the new leader, and then deposed it](bug-follower-of-a-lost-history.md) | fixed |
+| Z41 | [A sole survivor asked for the successors at addresses of earlier replacements](bug-survivor-asks-at-former-addresses.md) | fixed |
+| Z71 | [A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored](bug-pool-that-is-not-unicast.md) | fixed |
+
+### Trouble on nodes that are short of CPU or memory
+
+| ids | bug | state |
+| --- | --- | --- |
+| B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
+| B18 | [After a flood began, a light customer could be diverted with the flooder for a second](bug-light-sender-is-diverted.md) | fixed |
+| B21 | [A light customer can lose half its packets for seconds at the gate of one that floods](bug-light-customer-loses-beside-a-flood.md) | limit |
+| B30 | [A customer that came to an overloaded gate could stay diverted with a stranger that floods](bug-stranger-stays-diverted.md) | fixed |
+| B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
+| B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
+| B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
+| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
+| I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
+| K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
+| L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
+| L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
+| L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
+| L8 | [A site that is short of CPU may keep moving customers](bug-busy-site-does-not-settle.md) | open |
+| L10 | [A handover that cannot catch up takes every turn of its host](bug-failed-handover-starves-the-host.md) | fixed |
+| L11 | [On a slow host, a copy that is outpaced stops its customer's routing](bug-copy-starves-routing.md) | fixed |
+| L12 | [On a slow host, recovery takes two slices for each that all the other customers get](bug-recovery-crowds-out-routing.md) | fixed |
+| L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
+| L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
+| O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
+| R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
+| T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
+| U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
+| V24 | [A packet from the backbone still paid for every path and next hop of its prefix](bug-packets-search-all-paths.md) | fixed |
+| W4 | [During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time](bug-backlog-starved-in-a-feed.md) | fixed |
+| Z1 | [A gate that was short of CPU was taken for dead as it first met its hosts](bug-starved-gate-meets-its-hosts.md) | fixed |
+| Z3 | [A node sent no busy notice in its first round to a peer that had restarted 64 times](bug-no-notice-after-many-restarts.md) | fixed |
+| Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
+| Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
+| Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
+| Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
+| Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
+
+### The lab or the audit judges wrongly
+
+| ids | bug | state |
+| --- | --- | --- |
+| C8 | [The audit convicted correct behaviour in a blackout that had missed two nodes](bug-audit-convicts-a-partial-blackout.md) | fixed |
+| C9 | [The audit convicted a drain that would not use an I/O node whose links were still graded lossy](bug-audit-convicts-a-drain-after-a-loss.md) | fixed |
+| C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
+| C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
+| G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
+| L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
+| R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
+| R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

@@ -1,5 +1,7 @@
 # A site that made itself busier
 
+Topic: controllers. Six reactions to a silent node each added to the load that had silenced it. Each now backs off.
+
 ## The problem
 
 A quarter of a site passed on 25 one-core VMs. The whole site, on 84, never converged, so its scenario could not begin.

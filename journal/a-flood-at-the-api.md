@@ -1,5 +1,7 @@
 # A flood at the API
 
+Topic: operating. Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked.
+
 [Bounded queries](bounded-queries.md) left a collapse: on a busy machine a customer's flood of queries was followed by
 hundreds of resets. In the logs, the I/O nodes fall silent first, to their hosts as well as to the leader, and the
 repairs come after the failovers. So the controllers' threads had taken the cores that all the nodes shared.

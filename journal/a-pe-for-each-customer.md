@@ -1,5 +1,7 @@
 # Each sandbox is a PE of its own
 
+Topic: routes. Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each.
+
 This entry was written afterwards. Only the chosen design was built, and it was there from the first commits. The case
 against the others is an argument, and no trial stands behind it.
 

@@ -1,5 +1,7 @@
 # A verdict that can fail
 
+Topic: testing. One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged.
+
 **Problem.** Nine faults were planted in Perch, and the lab's verdict, with no `expect`, caught four. It passed 5% steady
 loss, a reset at every failover, an acknowledgement before the commit, and a journal that lost inputs. Each had its own
 cause, and none was a missing measurement: the figures showed the loss and the resets all along.

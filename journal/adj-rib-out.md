@@ -1,5 +1,7 @@
 # Knowing what each peer was sent
 
+Topic: routes. What each peer was sent is derived from a log of changes, not stored.
+
 ## The problem
 
 A customer has up to 30 peers. Storing what each was sent, at even 12 bytes a route, would be 336 bytes a route for 28

@@ -1,5 +1,7 @@
 # Auditing from outside
 
+Topic: testing. A checker that shares no code judges a capture and the clients' records.
+
 **Problem.** The lab shares Perch's TCP and its authors' assumptions. [The audit](../docs/audit.md) had to share
 neither.
 

@@ -1,5 +1,7 @@
 # What goes to the reflectors, and what is kept from them
 
+Topic: routes. Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded.
+
 ## The problem
 
 A sandbox passed on whatever RFC 4271 lets it, but for five attributes on a deny list. All customers share the

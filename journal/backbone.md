@@ -1,5 +1,7 @@
 # A backbone that can be cut
 
+Topic: testing. Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone.
+
 **The problem.** This entry is about the lab, and how it plays a VPN that has a sandbox in each of several sites: its
 *members*. They were all played by one of the lab's threads, a *shard*, so that one clock timed a packet from a router
 in one site to a router in another. The far reflector read the near one's table through a pointer. No partition could

@@ -1,5 +1,7 @@
 # The baseline
 
+Topic: packets. The commit against which later speed is measured, and its figures.
+
 All later speed is measured against commit **35a06df** (`35a06dfdf6bb9b267aaefad4132d8acdc0ecd1c5`), the first on which
 `first-drain.yaml` and `drain-150.yaml` were both run and passed with three seeds. It already has standing shadows.
 

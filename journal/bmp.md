@@ -1,5 +1,7 @@
 # BMP
 
+Topic: operating. Each sandbox has its own connection to the collector, with a bounded queue.
+
 ## The problem
 
 A collector's view must stay right across a move and a failover, and no collector may hold up BGP. A sandbox without one

@@ -1,5 +1,7 @@
 # Bounded queries
 
+Topic: operating. Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes.
+
 A customer's read-only token could kill every host of a site. Eleven routers announced 500 prefixes with 950 communities
 each, and `perch show routes` asked for a page of 500 rows. The page passed 64 MiB, which the stream to the leader
 asserts against. The customer failed over, the CLI tried again, and the next host died. With smaller pages, 300 clients

@@ -1,5 +1,7 @@
 # Bounding what one customer costs
 
+Topic: packets. Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds.
+
 ## The problem
 
 Slices counted prefixes, and memory was prefixes times a constant. But the customer chooses everything else: how long

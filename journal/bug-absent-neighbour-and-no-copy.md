@@ -1,6 +1,6 @@
 # With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again
 
-Bug T10. Fixed.
+Bug T10. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

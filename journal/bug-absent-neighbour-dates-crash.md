@@ -1,6 +1,6 @@
 # One absent neighbour made a second crash drop live routes
 
-Bug R10. Fixed.
+Bug R10. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # An apply was acknowledged, and then rolled back with the trial that it equalled
 
-Bug A30. Fixed.
+Bug A30. Fixed. Effect: config.
 
 **Found by** a tester.
 

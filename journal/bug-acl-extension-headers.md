@@ -1,6 +1,6 @@
 # ACL rules for IPv6's extension headers were accepted, but matched nothing
 
-Bug F12. Fixed.
+Bug F12. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

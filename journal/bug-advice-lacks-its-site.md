@@ -1,6 +1,6 @@
 # With a fleet file, the commands that `perch` advised for one site failed as printed
 
-Bug A37. Fixed.
+Bug A37. Fixed. Effect: status.
 
 **Found by** a tester.
 

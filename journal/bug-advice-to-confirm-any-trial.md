@@ -1,6 +1,6 @@
 # The status advised a `perch confirm` that could confirm somebody else's trial
 
-Bug Z55. Fixed.
+Bug Z55. Fixed. Effect: config.
 
 **Found by** a tester.
 

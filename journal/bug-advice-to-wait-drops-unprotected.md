@@ -1,6 +1,6 @@
 # The advice to wait for a drain again drops `--unprotected`
 
-Bug U15. Fixed.
+Bug U15. Fixed. Effect: status.
 
 **Found by** a tester.
 

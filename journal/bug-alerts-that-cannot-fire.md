@@ -1,6 +1,6 @@
 # Three alerts could not fire for their faults
 
-Bug N17. Fixed.
+Bug N17. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

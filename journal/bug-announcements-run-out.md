@@ -1,6 +1,6 @@
 # If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement
 
-Bug B52. Open.
+Bug B52. Open. Effect: routing.
 
 **Found by** a tester.
 

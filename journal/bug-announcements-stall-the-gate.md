@@ -1,6 +1,6 @@
 # The announcements of a customer with many switches stalled its new gate, and reset other customers' sessions
 
-Bug B45. Fixed.
+Bug B45. Fixed. Effect: routing.
 
 **Found by** a tester.
 

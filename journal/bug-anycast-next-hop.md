@@ -1,6 +1,6 @@
 # An anycast or proxied IPv6 next hop never recovered from a new MAC
 
-Bug F10. Fixed.
+Bug F10. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

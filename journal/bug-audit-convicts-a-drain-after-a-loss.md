@@ -1,6 +1,6 @@
 # The audit convicted a drain that would not use an I/O node whose links were still graded lossy
 
-Bug C9. Fixed.
+Bug C9. Fixed. Effect: tests.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # The audit convicted correct behaviour in a blackout that had missed two nodes
 
-Bug C8. Fixed.
+Bug C8. Fixed. Effect: tests.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # The audit convicts the withdrawal of a router's routes, though the router stays away
 
-Bug R30. Fixed.
+Bug R30. Fixed. Effect: tests.
 
 **Found by** the audit.
 

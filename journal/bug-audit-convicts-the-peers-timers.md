@@ -1,6 +1,6 @@
 # The audit took the routes that must go, when every host is dead, for false withdrawals
 
-Bug R24. Fixed.
+Bug R24. Fixed. Effect: tests.
 
 **Found by** a tester.
 

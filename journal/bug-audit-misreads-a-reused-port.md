@@ -1,6 +1,6 @@
 # The audit took a session for ended when a replacement drew its predecessor's port
 
-Bug C10. Fixed.
+Bug C10. Fixed. Effect: tests.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # The audit played only a part of a blackout
 
-Bug C16. Fixed.
+Bug C16. Fixed. Effect: tests.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A gate that was behind with its socket took its paths for lost
 
-Bug U12. Fixed.
+Bug U12. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

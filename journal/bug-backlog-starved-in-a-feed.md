@@ -1,6 +1,6 @@
 # During a storm, a peer that was being fed or swept was sent its backlog one prefix at a time
 
-Bug W4. Fixed.
+Bug W4. Fixed. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # A backup that held a non-transitive route target could not be restored
 
-Bug A75. Fixed.
+Bug A75. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # Packets from the backbone for a prefix with many paths saturated a host
 
-Bug R44. Fixed.
+Bug R44. Fixed. Effect: overload.
 
 **Found by** a tester.
 

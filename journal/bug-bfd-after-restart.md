@@ -1,6 +1,6 @@
 # After a restart from a shadow that was behind, BFD failed the new session and withdrew a live router's routes
 
-Bug F5. Fixed.
+Bug F5. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

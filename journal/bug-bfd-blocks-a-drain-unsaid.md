@@ -1,6 +1,6 @@
 # A drain that BFD allowed no handover did not say so within two minutes
 
-Bug P9. Fixed.
+Bug P9. Fixed. Effect: status.
 
 **Found by** a developer, with random seeds of the simulator.
 

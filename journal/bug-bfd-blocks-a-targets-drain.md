@@ -1,6 +1,6 @@
 # The drain of a move's target did not name BFD as what blocked it
 
-Bug P14. Fixed.
+Bug P14. Fixed. Effect: status.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # The docs said that taking BFD off a neighbour resets nothing
 
-Bug V22. Fixed.
+Bug V22. Fixed. Effect: status.
 
 **Found by** a tester.
 

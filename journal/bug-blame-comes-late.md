@@ -1,6 +1,6 @@
 # A customer that crashes its hosts kills two more if they are slow to come back
 
-Bug W1. Fixed.
+Bug W1. Fixed. Effect: outage.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # A cluster that was founded while no disk was mounted erased each good disk that came back
 
-Bug A72. Fixed.
+Bug A72. Fixed. Effect: config.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A site that had lost its disks took another site's backup
 
-Bug A51. Fixed.
+Bug A51. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

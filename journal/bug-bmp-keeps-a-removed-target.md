@@ -1,6 +1,6 @@
 # BMP kept the routes of an import target that had been removed
 
-Bug B43. Fixed.
+Bug B43. Fixed. Effect: status.
 
 **Found by** a tester.
 

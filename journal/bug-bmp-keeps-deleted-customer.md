@@ -1,6 +1,6 @@
 # A BMP collector kept a deleted customer's table
 
-Bug V9. Fixed.
+Bug V9. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

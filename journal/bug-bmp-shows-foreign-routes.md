@@ -1,6 +1,6 @@
 # BMP showed routes of another VPN under a customer's name
 
-Bug V21. Fixed.
+Bug V21. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

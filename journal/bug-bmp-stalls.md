@@ -1,6 +1,6 @@
 # BMP stalled for good on a narrow core, and a dead collector was "in step"
 
-Bug V5. Fixed.
+Bug V5. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

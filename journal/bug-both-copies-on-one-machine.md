@@ -1,6 +1,6 @@
 # Owner and shadow on two hosts of one machine were called protected
 
-Bug Z51. Fixed.
+Bug Z51. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # Brief faults that recur keep a dead router's routes for ever
 
-Bug R26. Fixed.
+Bug R26. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
-# A fleet that is short of CPU may not settle
+# A site that is short of CPU may keep moving customers
 
-Bug L8. Open.
+Bug L8. Open. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # The key of any host could fetch any customer's sandbox, with its BGP passwords
 
-Bug G2, M1. Fixed.
+Bug G2, M1. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # The key of any host could take down any customer
 
-Bug X6, M2. Fixed.
+Bug X6, M2. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

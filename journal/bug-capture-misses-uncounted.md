@@ -1,6 +1,6 @@
 # `perch capture` said "0 missed" after missing nearly all
 
-Bug V7. Fixed.
+Bug V7. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A capture could be read with no entry in the audit log
 
-Bug X12, V3. Fixed.
+Bug X12, V3. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Certificates expired unseen, until an election cut off every node
 
-Bug G10. Fixed.
+Bug G10. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

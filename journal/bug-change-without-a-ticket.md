@@ -1,6 +1,6 @@
 # A request without a ticket, long given up, undid a later acknowledged change
 
-Bug K3, Q6. Fixed.
+Bug K3, Q6. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

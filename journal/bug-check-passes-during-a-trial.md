@@ -1,6 +1,6 @@
 # `--check` passed what a trial would refuse, so an apply to several sites stopped half way
 
-Bug A36. Fixed.
+Bug A36. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch check` said that nothing collided when strangers in two sites had one route target
 
-Bug A43. Fixed.
+Bug A43. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # After a gate was moved by hand, a later drain left gate and owner in one rack for ever
 
-Bug A47. Fixed.
+Bug A47. Fixed. Effect: drain.
 
 **Found by** a tester.
 

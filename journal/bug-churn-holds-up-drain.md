@@ -1,6 +1,6 @@
 # One customer's churn, or a source that slows, held up a drain for ever
 
-Bug K9, M14. Fixed.
+Bug K9, M14. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A revoked token kept its claim on the site if a new token took its name
 
-Bug Z56. Fixed.
+Bug Z56. Fixed. Effect: security.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch` gave up after one try if it had itself been stopped meanwhile
 
-Bug A12. Fixed.
+Bug A12. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

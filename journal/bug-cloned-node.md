@@ -1,6 +1,6 @@
 # A clone of a node, run for 3 s, leaves the leader making terms without end
 
-Bug G4. Fixed.
+Bug G4. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

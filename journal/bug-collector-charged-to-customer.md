@@ -1,6 +1,6 @@
 # A stalled BMP collector reset a customer's BGP session
 
-Bug V6. Fixed.
+Bug V6. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

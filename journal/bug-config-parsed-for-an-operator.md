@@ -1,6 +1,6 @@
 # An operator's token made a controller take 2.2 GB
 
-Bug X9. Fixed.
+Bug X9. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

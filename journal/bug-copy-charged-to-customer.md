@@ -1,6 +1,6 @@
 # A drain reset the sessions of customers that were near their memory limit
 
-Bug R3. Fixed.
+Bug R3. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

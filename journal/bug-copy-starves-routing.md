@@ -1,6 +1,6 @@
 # On a slow host, a copy that is outpaced stops its customer's routing
 
-Bug L11. Fixed.
+Bug L11. Fixed. Effect: overload.
 
 **Found by** the project's own tests.
 

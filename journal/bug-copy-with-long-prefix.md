@@ -1,6 +1,6 @@
 # A copy with a prefix longer than 128 wrote past an array on the receiving host's stack
 
-Bug G12. Fixed.
+Bug G12. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # If the backbone drops probes, a living sandbox is taken for dead for 112 s
 
-Bug W5. Open.
+Bug W5. Limit. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -19,4 +19,4 @@ This one needs a backbone that does not meet [the requirements](../docs/sandbox.
 **Test.** Expected to fail: `tests/forwarding/pe_watch_test.cc`: `UnheardPe.IsNotSilentIfTheCoreDropsAllProbes`; `tests/bgp/dead_reflector_test.cc`:
 `SeldomHeardReflector.KeepsTheRouteOfALivingSandboxIfTheCoreDropsAllProbes`. The attempt failed its neighbour, `DoesNotProlongTheRouteOfAPeThatWasNeverHeard`.
 
-**Until it is fixed.** Let the backbone pass ICMP types 42 and 43 between sandboxes. If it cannot, keep `hold_s` toward the reflectors under 15.
+**What to do.** Let the backbone pass ICMP types 42 and 43 between sandboxes. If it cannot, keep `hold_s` toward the reflectors under 15.

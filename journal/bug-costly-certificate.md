@@ -1,6 +1,6 @@
 # With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API
 
-Bug X1. Fixed.
+Bug X1. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer could stall its host with ARP, within the default limits
 
-Bug F2. Fixed.
+Bug F2. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # With no key, a few handshakes a second at etcd's ports could cost the site its leader
 
-Bug E1. Fixed.
+Bug E1. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

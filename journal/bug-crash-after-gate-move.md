@@ -1,6 +1,6 @@
 # An owner's crash just after a gate's move reset every session
 
-Bug O15. Fixed.
+Bug O15. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer that went on crashing took down its I/O nodes in the end
 
-Bug N3. Fixed.
+Bug N3. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

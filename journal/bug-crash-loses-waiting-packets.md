@@ -1,6 +1,6 @@
 # Packets that wait for a neighbour's answer are lost if their owner fails with its standby, or just after a move or a promotion
 
-Bug B39. Open.
+Bug B39. Open. Effect: routing.
 
 **Found by** a tester.
 

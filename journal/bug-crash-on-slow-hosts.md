@@ -1,6 +1,6 @@
 # On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected
 
-Bug I2. Open.
+Bug I2. Open. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # A quarantined customer's crash loop freezes its neighbours on the core
 
-Bug I5. Fixed.
+Bug I5. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A customer that crashes two hosts resets innocent ones
 
-Bug M9. Open.
+Bug M9. Limit. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 
@@ -36,4 +36,4 @@ bundle. A third member would change every rule of ownership. [A reserve](bug-no-
 **Cost.** A customer that is blamed for a crash or a hang, rightly or not, loses its packets for up to 3 s. A peer that has negotiated a hold time under 5 s, where the config says more, resets.
 A busy notice may now hold a record, and a gate's report has a new field.
 
-**Until it is fixed.** Keep room for new shadows. Sessions that are lost all the same restart gracefully.
+**What to do.** Keep room for new shadows. Sessions that are lost all the same restart gracefully.

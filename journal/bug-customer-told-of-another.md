@@ -1,6 +1,6 @@
 # A customer's token could read the name of another customer
 
-Bug A22. Fixed.
+Bug A22. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

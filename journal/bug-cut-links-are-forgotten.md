@@ -1,6 +1,6 @@
 # With two links cut, a shadow or a standby was put back again and again on a node that could not serve
 
-Bug B11. Fixed.
+Bug B11. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # With `data_pps`, a flood on one policed circuit took down the customer's other offices
 
-Bug F9. Fixed.
+Bug F9. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A dead core gateway blackholed its flows for 12 s beside a live one
 
-Bug K11. Fixed.
+Bug K11. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

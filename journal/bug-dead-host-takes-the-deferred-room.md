@@ -1,6 +1,6 @@
 # During a stall of the owner, a stream to a dead host cost other offices their first packets
 
-Bug B37. Fixed.
+Bug B37. Fixed. Effect: routing.
 
 **Found by** a tester.
 

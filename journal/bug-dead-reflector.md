@@ -1,6 +1,6 @@
 # A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s
 
-Bug R2. Fixed.
+Bug R2. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

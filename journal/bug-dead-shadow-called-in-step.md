@@ -1,6 +1,6 @@
 # A shadow that has been dead for minutes is called in step, and is never replaced
 
-Bug N5. Fixed.
+Bug N5. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A term that was provably dead was never replaced
 
-Bug O5. Fixed.
+Bug O5. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

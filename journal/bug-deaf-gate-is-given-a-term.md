@@ -1,6 +1,6 @@
 # A gate that cannot hear the leader is given a term that stops both sides of a partition
 
-Bug C6. Fixed.
+Bug C6. Fixed. Effect: outage.
 
 **Found by** the project's own tests.
 

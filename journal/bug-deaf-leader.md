@@ -1,6 +1,6 @@
 # A leader that reaches no node leads for ever
 
-Bug S5. Fixed.
+Bug S5. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

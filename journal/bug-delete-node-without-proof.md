@@ -1,6 +1,6 @@
 # `perch delete node` took a refused connection for proof, and one VNI served two customers
 
-Bug N15. Fixed.
+Bug N15. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

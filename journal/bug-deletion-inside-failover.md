@@ -1,6 +1,6 @@
 # A customer that was deleted just after its gate or owner had failed told no peer
 
-Bug B14. Fixed.
+Bug B14. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A customer that was deleted inside its gate's handover told no peer
 
-Bug B13. Fixed.
+Bug B13. Fixed. Effect: routing.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # A deleted customer goes on forwarding, and neither `--wait` nor the status says so
 
-Bug Q12, N16b. Fixed.
+Bug Q12, N16b. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

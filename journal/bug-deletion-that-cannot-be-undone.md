@@ -1,6 +1,6 @@
 # A deletion could not be undone just after a partner had left
 
-Bug Z38. Fixed.
+Bug Z38. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch diff` hid that BFD was turned on or off
 
-Bug V11. Fixed.
+Bug V11. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

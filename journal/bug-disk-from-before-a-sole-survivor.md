@@ -1,6 +1,6 @@
 # A disk from before a sole survivor made good disks count as old
 
-Bug Z35. Fixed.
+Bug Z35. Fixed. Effect: config.
 
 **Found by** a tester.
 

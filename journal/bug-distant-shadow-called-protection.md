@@ -1,6 +1,6 @@
 # A shadow that answers just in time is called protection, though a change of gate would wait for it too long
 
-Bug P2. Fixed.
+Bug P2. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A drain was blocked for room that did not exist, and only drains made room
 
-Bug L5, M20. Fixed.
+Bug L5, M20. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

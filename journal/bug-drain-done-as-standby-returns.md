@@ -1,6 +1,6 @@
 # A drain was done the moment that the lost standby restarted
 
-Bug Z46. Fixed.
+Bug Z46. Fixed. Effect: status.
 
 **Found by** a tester.
 

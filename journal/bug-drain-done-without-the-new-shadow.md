@@ -1,6 +1,6 @@
 # A drain of a host was called safe although the host that replaced it was dead
 
-Bug Z52. Fixed.
+Bug Z52. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # After an election in a site with no standbys, a drain was called safe although its successor was dead
 
-Bug Z70. Fixed.
+Bug Z70. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A drain that should have been blocked was called safe after a restart, an election or an easier drain
 
-Bug Z90. Fixed.
+Bug Z90. Fixed. Effect: status.
 
 **Found by** a tester.
 

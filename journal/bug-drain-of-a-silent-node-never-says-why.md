@@ -1,6 +1,6 @@
 # The drain of a silent node stayed `draining` for ever, and never said why
 
-Bug Z73. Fixed.
+Bug Z73. Fixed. Effect: status.
 
 **Found by** a tester.
 

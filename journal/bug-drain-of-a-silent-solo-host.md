@@ -1,6 +1,6 @@
 # The drain of a silent host that ran a quarantined customer did not say why it waited
 
-Bug Z74. Fixed.
+Bug Z74. Fixed. Effect: status.
 
 **Found by** a tester.
 

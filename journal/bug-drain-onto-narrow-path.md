@@ -1,6 +1,6 @@
 # A drain moved customers onto a narrow or untested path, and said "safe to switch off"
 
-Bug K6, N4. Fixed.
+Bug K6, N4. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

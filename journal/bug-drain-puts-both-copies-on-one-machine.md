@@ -1,6 +1,6 @@
 # A drain that leaves hosts on only one machine is called safe
 
-Bug Z60. Fixed.
+Bug Z60. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A drain is "done" though it has moved a customer to where its standby cannot reach it
 
-Bug P1. Fixed.
+Bug P1. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

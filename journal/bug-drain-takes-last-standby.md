@@ -1,6 +1,6 @@
 # A drain took every customer's last standby, and said "safe to switch off"
 
-Bug N9, Q8. Fixed.
+Bug N9, Q8. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

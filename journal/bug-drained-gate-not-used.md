@@ -1,6 +1,6 @@
 # Customers stay on a gate that has lost their switch, though a drained I/O node reaches it
 
-Bug H4. Fixed.
+Bug H4. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

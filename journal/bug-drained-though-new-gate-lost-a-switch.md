@@ -1,6 +1,6 @@
 # An I/O node is called drained though its customers' new gate has lost a switch that it reaches
 
-Bug P5. Fixed.
+Bug P5. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

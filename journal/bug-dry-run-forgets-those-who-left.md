@@ -1,6 +1,6 @@
 # The dry run of a drain that was blocked said that the host could be drained
 
-Bug Z91. Fixed.
+Bug Z91. Fixed. Effect: status.
 
 **Found by** a tester.
 

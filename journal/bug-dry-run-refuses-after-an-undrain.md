@@ -1,6 +1,6 @@
 # Just after an undrain, a dry run can refuse a drain that would finish
 
-Bug Z92. Open.
+Bug Z92. Open. Effect: status.
 
 **Found by** a developer.
 

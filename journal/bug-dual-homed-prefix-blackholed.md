@@ -1,6 +1,6 @@
 # A dual-homed prefix was blackholed for 109 s beside a live backup
 
-Bug K10. Fixed.
+Bug K10. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

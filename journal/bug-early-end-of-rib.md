@@ -1,6 +1,6 @@
 # A reflector that restarted late was sent End-of-RIB before any route
 
-Bug R8. Fixed.
+Bug R8. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

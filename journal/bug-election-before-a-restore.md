@@ -1,6 +1,6 @@
 # An election before a restore gave two owners, or reset every customer
 
-Bug S4. Fixed.
+Bug S4. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # An election made a site "healthy" whose routers had not returned after a start from config
 
-Bug P6. Fixed.
+Bug P6. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # An election turned a drain's lost sessions into "safe to switch off"
 
-Bug K18. Fixed.
+Bug K18. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

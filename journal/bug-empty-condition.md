@@ -1,6 +1,6 @@
 # An empty list in a policy's condition accepted every route
 
-Bug K7. Fixed.
+Bug K7. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # After etcd was set back twice, nodes ran config that was not stored
 
-Bug S10. Fixed.
+Bug S10. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

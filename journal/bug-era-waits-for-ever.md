@@ -1,6 +1,6 @@
 # A new era waited for ever for an I/O node that had come back at another address
 
-Bug N19, M17. Fixed.
+Bug N19, M17. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

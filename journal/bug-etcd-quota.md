@@ -1,6 +1,6 @@
 # At etcd's quota the site had no leader, and nothing said why
 
-Bug S15. Fixed.
+Bug S15. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts
 
-Bug A63. Open.
+Bug A63. Open. Effect: recovery.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # A handover that cannot catch up takes every turn of its host
 
-Bug L10. Fixed.
+Bug L10. Fixed. Effect: overload.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # In a site that is very short of CPU, a switch that falters for both gates can move customers between them
 
-Bug L14. Open.
+Bug L14. Open. Effect: overload.
 
 **Found by** the project's own tests.
 

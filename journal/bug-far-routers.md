@@ -1,6 +1,6 @@
 # A path whose routers were all far away was never `up`
 
-Bug H23. Fixed.
+Bug H23. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A customer at 42% of its memory limit lost a session when a router connected
 
-Bug R4. Fixed.
+Bug R4. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

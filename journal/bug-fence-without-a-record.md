@@ -1,6 +1,6 @@
 # After a restore, nodes that had died with the controllers could not be fenced
 
-Bug S11. Fixed.
+Bug S11. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

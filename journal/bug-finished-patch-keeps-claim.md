@@ -1,6 +1,6 @@
 # A patch that was finished with `--skip` kept its claim for good
 
-Bug A52. Fixed.
+Bug A52. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A firewall that rejects ended the hold on a running customer's route target
 
-Bug A64. Fixed.
+Bug A64. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # Packets were not sent on to another PE during the first flush after a config
 
-Bug V25. Fixed.
+Bug V25. Fixed. Effect: routing.
 
 **Found by** a tester.
 

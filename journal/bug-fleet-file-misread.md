@@ -1,6 +1,6 @@
 # The web page sent one site's token to another, and left that site out
 
-Bug V2. Fixed.
+Bug V2. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # As a flood began at a slow gate, other customers' packets grew stale behind it
 
-Bug Z22. Fixed.
+Bug Z22. Fixed. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions
 
-Bug B60. Open.
+Bug B60. Open. Effect: routing.
 
 **Found by** the audit.
 

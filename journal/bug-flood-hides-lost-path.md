@@ -1,6 +1,6 @@
 # A flood of data made a gate slow to find a lost path
 
-Bug Z21. Fixed.
+Bug Z21. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

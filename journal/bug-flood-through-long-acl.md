@@ -1,6 +1,6 @@
 # A flood through one customer's long ACL reset other customers' sessions
 
-Bug F1. Fixed.
+Bug F1. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

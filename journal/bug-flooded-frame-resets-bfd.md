@@ -1,6 +1,6 @@
 # One flooded frame makes a later move of the gate reset BFD
 
-Bug K13. Fixed.
+Bug K13. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Floods through long ACLs added up at one host, 8 ms for each gate
 
-Bug Z25. Fixed.
+Bug Z25. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

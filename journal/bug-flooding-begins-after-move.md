@@ -1,6 +1,6 @@
 # A switch that begins to flood just after a gate's move has frames pass twice
 
-Bug T13. Open.
+Bug T13. Limit. Effect: drain.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -26,4 +26,4 @@ Less evidence would shorten that, and would more often take a switch that learns
 
 **Cost.** None known.
 
-**Until it is fixed.** Do not turn a switch's learning off while gates move. If you do, packets arrive twice for under a second, and none is lost.
+**What to do.** Do not turn a switch's learning off while gates move. If you do, packets arrive twice for under a second, and none is lost.

@@ -1,6 +1,6 @@
 # A controller that ran through a sole-survivor step ignored the new leader, and then deposed it
 
-Bug Z40. Fixed.
+Bug Z40. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

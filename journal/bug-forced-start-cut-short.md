@@ -1,6 +1,6 @@
 # A disk whose forced start was cut short resumed as a cluster of one
 
-Bug Z49. Fixed.
+Bug Z49. Fixed. Effect: config.
 
 **Found by** a tester.
 

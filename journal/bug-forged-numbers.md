@@ -1,6 +1,6 @@
 # One report with a host's key used up the customer ids or the eras, or freed a VNI
 
-Bug S13, X5. Fixed.
+Bug S13, X5. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # After a restore, customers that had been partners were held back or made anew
 
-Bug A62. Fixed.
+Bug A62. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
-# A sole survivor's mark that is given up but not deleted can erase a later disk within the hour
+# A leftover force-recovery file can erase a controller's newer etcd data within the hour
 
-Bug Z47. Open.
+Bug Z47. Open. Effect: config.
 
 **Found by** a tester.
 

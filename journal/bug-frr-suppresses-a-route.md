@@ -1,6 +1,6 @@
 # FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back
 
-Bug W2. Fixed.
+Bug W2. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # `scripts/fuzz` did not build
 
-Bug G11. Fixed.
+Bug G11. Fixed. Effect: tests.
 
 **Found by** a review from outside, at d166386.
 

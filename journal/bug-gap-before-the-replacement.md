@@ -1,6 +1,6 @@
 # With owner and shadow lost together, nothing forwards until the leader has named a replacement
 
-Bug T16. Open.
+Bug T16. Open. Effect: routing.
 
 **Found by** the audit.
 

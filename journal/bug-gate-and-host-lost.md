@@ -1,6 +1,6 @@
 # A gate and its owner crash together, and the customer is down until somebody fences them
 
-Bug Q2. Open.
+Bug Q2. Limit. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 
@@ -34,5 +34,5 @@ That cannot be avoided: if gate and shadow could go on alone, owner and standby 
 usual time and keeps the sessions, but does not stand in before. [Without one](bug-owner-standby-and-controllers-lost.md), the customer is down. A
 stand-in begins a round trip later. Gates and standbys exchange heartbeats. There are two new signals, a field in `LeaveAck` three in reports and one in `Assign`.
 
-**Until it is fixed.** With I/O nodes in only two racks, or no leader, this also holds for a gate and its shadow. Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
+**What to do.** With I/O nodes in only two racks, or no leader, this also holds for a gate and its shadow. Have the service manager restart `perchd`, which gives the proof after a crash. For machines that fail, configure the
 power-status hook, or run the `perch fence` that the status gives.

@@ -1,6 +1,6 @@
 # A cut between a gate and its standby was invisible, and a lost uplink was then an outage
 
-Bug O7. Fixed.
+Bug O7. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer waits for a fence that another I/O node would not need
 
-Bug J3. Fixed.
+Bug J3. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

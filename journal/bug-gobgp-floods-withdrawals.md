@@ -1,6 +1,6 @@
 # GoBGP sends every VPN's withdrawals to every sandbox
 
-Bug R31. Open.
+Bug R31. Open. Effect: routing.
 
 **Found by** a tester.
 

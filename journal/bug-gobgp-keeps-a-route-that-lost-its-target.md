@@ -1,6 +1,6 @@
 # With GoBGP as reflector, a customer that leaves a VPN stays in its former partner's table
 
-Bug R27. Fixed.
+Bug R27. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A sound link to a restarted I/O node was called lossy for good
 
-Bug H22. Fixed.
+Bug H22. Fixed. Effect: status.
 
 **Found by** a tester.
 

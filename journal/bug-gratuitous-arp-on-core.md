@@ -1,6 +1,6 @@
 # The gate dropped gratuitous ARP on the core, so a gateway's failover blackholed backbone traffic for 12 s
 
-Bug F4. Fixed.
+Bug F4. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # One customer, within its own limits, took host after host past its memory
 
-Bug K1. Fixed.
+Bug K1. Fixed. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

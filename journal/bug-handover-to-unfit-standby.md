@@ -1,6 +1,6 @@
 # A working gate handed over to a standby that reached no host, or no switch
 
-Bug O6. Fixed.
+Bug O6. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

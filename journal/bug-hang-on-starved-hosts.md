@@ -1,6 +1,6 @@
 # A customer that hangs hosts which are very short of CPU could end more than two
 
-Bug Z63. Fixed.
+Bug Z63. Fixed. Effect: outage.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # A site whose host had closed a session for want of memory was called healthy
 
-Bug Z53. Fixed.
+Bug Z53. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A site whose core gateways were all dead was called healthy
 
-Bug Z50. Fixed.
+Bug Z50. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # The site is "healthy" with every session to the backbone down
 
-Bug K17, N11, Q14. Fixed.
+Bug K17, N11, Q14. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

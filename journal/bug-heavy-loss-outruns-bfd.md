@@ -1,6 +1,6 @@
 # BFD could fall before a link that lost most of its packets was given up
 
-Bug U11. Fixed.
+Bug U11. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # One customer's packets reached the heir of another's address and label
 
-Bug G1. Fixed.
+Bug G1. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A held-back customer that was deleted and brought back started on a stranger's route target
 
-Bug Z43. Fixed.
+Bug Z43. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

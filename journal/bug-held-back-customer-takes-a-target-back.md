@@ -1,6 +1,6 @@
 # A customer that was held back from a stranger's route target got it by a change and its rollback
 
-Bug A56. Fixed.
+Bug A56. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A route target that one site held was given to a stranger in another
 
-Bug A44. Fixed.
+Bug A44. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

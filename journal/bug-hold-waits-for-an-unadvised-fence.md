@@ -1,6 +1,6 @@
 # Held-back customers that were down waited for a fence that the status did not advise
 
-Bug Z61. Fixed.
+Bug Z61. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A lost customer's label and route targets were not held if its I/O nodes had restarted too
 
-Bug H3. Fixed.
+Bug H3. Fixed. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

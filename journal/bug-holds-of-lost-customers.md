@@ -1,6 +1,6 @@
 # The label and route targets of a customer that only etcd's lost writes knew were not held
 
-Bug H2. Fixed.
+Bug H2. Fixed. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

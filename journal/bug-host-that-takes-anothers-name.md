@@ -1,6 +1,6 @@
 # A host's key could report as another host's ended process, and ping as a running one
 
-Bug A17, A18. Fixed.
+Bug A17, A18. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

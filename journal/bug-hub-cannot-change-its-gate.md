@@ -1,6 +1,6 @@
 # A customer with a thousand switches could not fail over while one of them was off
 
-Bug A61. Fixed.
+Bug A61. Fixed. Effect: outage.
 
 **Found by** a tester.
 

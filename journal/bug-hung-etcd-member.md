@@ -1,6 +1,6 @@
 # A hung etcd member was shown as voting, so a patch took the quorum away
 
-Bug S6, N2. Fixed.
+Bug S6, N2. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby
 
-Bug C5. Fixed.
+Bug C5. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # With no key, a machine at a dead controller's address cost the site its leader
 
-Bug A15. Fixed.
+Bug A15. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

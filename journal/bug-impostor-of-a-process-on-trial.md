@@ -1,6 +1,6 @@
 # A host's key could speak as a process whose link was on trial, and have it taken for gone
 
-Bug A24. Fixed.
+Bug A24. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

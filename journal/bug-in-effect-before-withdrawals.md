@@ -1,6 +1,6 @@
 # A revision was reported in effect before its withdrawals had been sent
 
-Bug R9. Fixed.
+Bug R9. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

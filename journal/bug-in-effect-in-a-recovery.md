@@ -1,6 +1,6 @@
 # In a recovery a change was called in effect while the peers kept the old routes for 72 s more
 
-Bug R23. Fixed.
+Bug R23. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A patch said that all nodes were patched, and ran no command
 
-Bug U17. Fixed.
+Bug U17. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # The lab convicts a slow host of a route change that was last seen unread
 
-Bug L9. Fixed.
+Bug L9. Fixed. Effect: tests.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # Handing out labels to many new customers took a time that grew with the square of their number
 
-Bug B1. Fixed.
+Bug B1. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A shadow that is far behind is called in step
 
-Bug O3. Fixed.
+Bug O3. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

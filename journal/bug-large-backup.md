@@ -1,6 +1,6 @@
 # A large site's backup could never be restored
 
-Bug S3. Fixed.
+Bug S3. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow
 
-Bug L3. Fixed.
+Bug L3. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

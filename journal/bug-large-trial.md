@@ -1,6 +1,6 @@
 # A large apply that was not confirmed was never rolled back
 
-Bug S12. Fixed.
+Bug S12. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer whose gate has died waits for a fence if no other I/O node reaches its owner
 
-Bug P12. Open.
+Bug P12. Open. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

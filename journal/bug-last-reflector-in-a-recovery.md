@@ -1,6 +1,6 @@
 # A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering
 
-Bug W3. Fixed.
+Bug W3. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

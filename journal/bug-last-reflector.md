@@ -1,6 +1,6 @@
 # A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale
 
-Bug T1. Fixed.
+Bug T1. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

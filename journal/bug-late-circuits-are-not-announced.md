@@ -1,6 +1,6 @@
 # Beside customers with many switches, a customer's later circuits never heard of its new gate
 
-Bug B51. Fixed.
+Bug B51. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A switch that began to flood just after a move kept the old gate relaying for ever
 
-Bug U13. Fixed.
+Bug U13. Fixed. Effect: drain.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A patch's claim lapsed while its command could still restart a node
 
-Bug M18. Fixed.
+Bug M18. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

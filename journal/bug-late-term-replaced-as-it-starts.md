@@ -1,6 +1,6 @@
 # A term that starts late is replaced by an identical one as it starts
 
-Bug H7. Fixed.
+Bug H7. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # A leader that was frozen through a sole-survivor step could write once over its successor
 
-Bug Z48. Fixed.
+Bug Z48. Fixed. Effect: config.
 
 **Found by** a developer.
 

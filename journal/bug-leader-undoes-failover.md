@@ -1,6 +1,6 @@
 # The leader sent customers back to a gate that they had just failed over from
 
-Bug Z26. Fixed.
+Bug Z26. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # After a restore, a host with a leftover copy could never be drained
 
-Bug S18. Fixed.
+Bug S18. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # After a flood began, a light customer could be diverted with the flooder for a second
 
-Bug B18. Fixed.
+Bug B18. Fixed. Effect: overload.
 
 **Found by** the audit.
 

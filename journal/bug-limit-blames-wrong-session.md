@@ -1,6 +1,6 @@
 # Limits closed the wrong session, and left the culprit up
 
-Bug R5. Fixed.
+Bug R5. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

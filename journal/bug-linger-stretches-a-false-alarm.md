@@ -1,6 +1,6 @@
 # With a long `linger_us`, a gate that dies after a false alarm resets fast BFD
 
-Bug H25. Fixed.
+Bug H25. Fixed. Effect: routing.
 
 **Found by** a tester.
 

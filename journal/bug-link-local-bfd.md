@@ -1,6 +1,6 @@
 # One packet from another circuit failed the BFD of a link-local neighbour
 
-Bug F11. Fixed.
+Bug F11. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

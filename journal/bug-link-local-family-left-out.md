@@ -1,6 +1,6 @@
 # A family whose only address on the circuit was link-local was silently left out of the session
 
-Bug R21. Fixed.
+Bug R21. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A circuit with link-local addresses was a path MTU black hole for every other site
 
-Bug F8. Fixed.
+Bug F8. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

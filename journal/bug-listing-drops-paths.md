@@ -1,6 +1,6 @@
 # `perch show routes` dropped and repeated paths while the best path changed
 
-Bug V10. Fixed.
+Bug V10. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

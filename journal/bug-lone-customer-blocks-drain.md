@@ -1,6 +1,6 @@
-# A customer whose word nobody can check can hold up its gate's drain
+# A switch that is probed through only one customer can hold up the drain of that customer's gate
 
-Bug U10. Open.
+Bug U10. Open. Effect: drain.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # With one undrained I/O node, customers were called protected though that node's loss would reset them
 
-Bug P3. Fixed.
+Bug P3. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A gate or an owner that alone is short of CPU is replaced, if its customer has BFD
 
-Bug Z62. Open.
+Bug Z62. Limit. Effect: overload.
 
 **Found by** a review.
 
@@ -14,4 +14,4 @@ Bug Z62. Open.
 
 **Cost.** None.
 
-**Until it is fixed.** Give each node a core of its own. Customers without BFD are not affected, and slower BFD waits longer.
+**What to do.** Give each node a core of its own. Customers without BFD are not affected, and slower BFD waits longer.

@@ -1,6 +1,6 @@
 # A sole survivor that had run alone made a working majority erase its disks
 
-Bug A54. Fixed.
+Bug A54. Fixed. Effect: config.
 
 **Found by** a tester.
 

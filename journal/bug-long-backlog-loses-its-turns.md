@@ -1,6 +1,6 @@
 # At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets
 
-Bug B32. Fixed.
+Bug B32. Fixed. Effect: overload.
 
 **Found by** the audit.
 

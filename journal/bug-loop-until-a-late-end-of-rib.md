@@ -1,6 +1,6 @@
 # After a restart from a copy, packets can loop between two PEs until a late reflector's End-of-RIB
 
-Bug B48. Fixed.
+Bug B48. Fixed. Effect: routing.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # A link that lost packets or flapped was never given up, and the site was "healthy"
 
-Bug O4, Q3. Fixed.
+Bug O4, Q3. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

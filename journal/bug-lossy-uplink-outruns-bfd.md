@@ -1,6 +1,6 @@
 # BFD can fall before a lossy path to a switch is given up
 
-Bug H9. Open.
+Bug H9. Limit. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -26,4 +26,4 @@ Expected to fail: the first of those under `LossyLinkUnderFastBfd`.
 
 **Cost.** A gate's question is 8 bytes longer. An older release ignores them, and vouches only if it is clean. A standby that is not clean also probes five times as often while it is asked and loses nothing.
 
-**Until it is fixed.** Use BFD at 3 x 1,000 ms or slower where uplinks are known to degrade rather than fail.
+**What to do.** Use BFD at 3 x 1,000 ms or slower where uplinks are known to degrade rather than fail.

@@ -1,6 +1,6 @@
 # One lost datagram made a later crash withdraw the customer's routes
 
-Bug O16. Fixed.
+Bug O16. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A leader whose etcd had lost writes stopped both solos of a quarantined customer
 
-Bug Y1. Fixed.
+Bug Y1. Fixed. Effect: recovery.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

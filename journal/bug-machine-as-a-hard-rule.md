@@ -1,6 +1,6 @@
 # Keeping copies off one machine moved customers for ever, and left others with no shadow
 
-Bug Z59. Fixed.
+Bug Z59. Fixed. Effect: outage.
 
 **Found by** a tester.
 

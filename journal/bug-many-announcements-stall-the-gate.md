@@ -1,6 +1,6 @@
 # The announcements of many customers with many switches stall their new gate, and reset other customers' sessions
 
-Bug B47. Fixed.
+Bug B47. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # One request with a body of many objects froze the leader for 23 s
 
-Bug X8. Fixed.
+Bug X8. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A sole survivor's mark that was deleted or forgotten still forced a cluster
 
-Bug Z42. Fixed.
+Bug Z42. Fixed. Effect: config.
 
 **Found by** a tester.
 

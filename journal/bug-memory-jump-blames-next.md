@@ -1,6 +1,6 @@
 # Memory that jumped past the limit got the next session that grew closed
 
-Bug T12. Fixed.
+Bug T12. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds
 
-Bug R42. Open.
+Bug R42. Limit. Effect: routing.
 
 **Found by** a developer.
 
@@ -16,4 +16,4 @@ but a router may want more, and that session would drop its routes at the next r
 
 **Cost.** None.
 
-**Until it is fixed.** Let the router accept a hold time of 15 s.
+**What to do.** Let the router accept a hold time of 15 s.

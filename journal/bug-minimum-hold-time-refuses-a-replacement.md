@@ -1,6 +1,6 @@
 # A router with a minimum hold time refused every replacement for 80 s
 
-Bug R40. Fixed.
+Bug R40. Fixed. Effect: routing.
 
 **Found by** a tester.
 

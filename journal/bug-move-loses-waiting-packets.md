@@ -1,6 +1,6 @@
 # Packets that waited for a neighbour's answer were lost in a move
 
-Bug I4. Fixed.
+Bug I4. Fixed. Effect: drain.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

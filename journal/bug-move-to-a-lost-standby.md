@@ -1,6 +1,6 @@
 # A gate's move to a standby that had just failed with the owner kept the shadow from taking over
 
-Bug B15. Fixed.
+Bug B15. Fixed. Effect: outage.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # The event of a move often lacked its pause
 
-Bug D11. Fixed.
+Bug D11. Fixed. Effect: status.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # The announcements of many thousands of circuits with few switches can stall their new gate
 
-Bug B53. Fixed.
+Bug B53. Fixed. Effect: overload.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A router that had negotiated a short hold time dropped live routes while the leader waited for dead hosts
 
-Bug H21. Fixed.
+Bug H21. Fixed. Effect: routing.
 
 **Found by** a tester.
 

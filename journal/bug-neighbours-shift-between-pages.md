@@ -1,6 +1,6 @@
 # Pages of `perch show neighbours` missed and repeated hosts that were there all along
 
-Bug V20. Fixed.
+Bug V20. Fixed. Effect: status.
 
 **Found by** a tester.
 

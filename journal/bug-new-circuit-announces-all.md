@@ -1,6 +1,6 @@
 # One new circuit had all of a customer's circuits announced, and stalled the gates
 
-Bug B54. Fixed.
+Bug B54. Fixed. Effect: overload.
 
 **Found by** a tester.
 

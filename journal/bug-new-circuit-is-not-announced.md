@@ -1,6 +1,6 @@
 # A circuit that was added to a running customer was never announced
 
-Bug B49. Fixed.
+Bug B49. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A move could give a customer an owner that could not reach its shadow
 
-Bug I1. Fixed.
+Bug I1. Fixed. Effect: drain.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # A drain of an I/O node was called safe although the standby that replaced it was dead
 
-Bug A45. Fixed.
+Bug A45. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # With one office off, a gate that failed just after a new term was replaced only after 1.5 s
 
-Bug H24. Fixed.
+Bug H24. Fixed. Effect: outage.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # An owner that resumed in a new term waited afresh for a shadow that had long been out of reach
 
-Bug H26. Fixed.
+Bug H26. Fixed. Effect: outage.
 
 **Found by** a tester.
 

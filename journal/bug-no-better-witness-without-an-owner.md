@@ -1,6 +1,6 @@
 # A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need
 
-Bug P11. Fixed.
+Bug P11. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # With owner and shadow lost together, packets were dropped while the replacement rebuilt
 
-Bug Q5. Fixed.
+Bug Q5. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

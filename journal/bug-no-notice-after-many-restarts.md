@@ -1,6 +1,6 @@
 # A node sent no busy notice in its first round to a peer that had restarted 64 times
 
-Bug Z3. Fixed.
+Bug Z3. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # Brief cuts with no controller left a customer with no owner
 
-Bug O12. Fixed.
+Bug O12. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

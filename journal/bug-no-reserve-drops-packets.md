@@ -1,6 +1,6 @@
 # With no copy left, not even a reserve, packets are dropped while the replacement rebuilds
 
-Bug T14. Open.
+Bug T14. Open. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A neighbour that had broken a `max_prefix` with no retry came back with its config unchanged
 
-Bug R22. Fixed.
+Bug R22. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # An I/O node that is missing from a switch's flood list passes the test of paths
 
-Bug Z34. Open.
+Bug Z34. Open. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A host's key could keep its gate deriving keys for busy notices
 
-Bug Z2. Fixed.
+Bug Z2. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

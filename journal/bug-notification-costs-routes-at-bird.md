@@ -1,6 +1,6 @@
 # After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second
 
-Bug R32. Fixed.
+Bug R32. Fixed. Effect: routing.
 
 **Found by** a tester.
 

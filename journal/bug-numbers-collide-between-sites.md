@@ -1,6 +1,6 @@
 # Customers of two sites can be given one hand-written RD or route target
 
-Bug M5. Open.
+Bug M5. Open. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

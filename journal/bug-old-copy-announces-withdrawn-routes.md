@@ -1,6 +1,6 @@
 # A copy that was out of date announced routes that had been withdrawn
 
-Bug H20. Fixed.
+Bug H20. Fixed. Effect: routing.
 
 **Found by** a tester.
 

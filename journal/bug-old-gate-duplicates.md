@@ -1,6 +1,6 @@
 # An old gate duplicated a second of traffic behind a switch that floods
 
-Bug O17. Fixed.
+Bug O17. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

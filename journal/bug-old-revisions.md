@@ -1,6 +1,6 @@
 # Reading an old revision deposed the leader, and a rollback to it was impossible
 
-Bug S7. Fixed.
+Bug S7. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

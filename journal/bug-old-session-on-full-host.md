@@ -1,6 +1,6 @@
 # A full host closed an old session that had never been quiet for 5 s
 
-Bug R11. Fixed.
+Bug R11. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

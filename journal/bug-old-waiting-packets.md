@@ -1,6 +1,6 @@
 # Packets that waited for a neighbour were sent when their host became the owner again, however much later
 
-Bug F13. Fixed.
+Bug F13. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

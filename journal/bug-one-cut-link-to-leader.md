@@ -1,6 +1,6 @@
 # One cut link to the leader stops config and repairs for that node's customers
 
-Bug N12, Q7. Fixed.
+Bug N12, Q7. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

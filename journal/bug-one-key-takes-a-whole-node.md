@@ -1,6 +1,6 @@
 # A host's key could take most of any node's memory, streams or processor with little effort
 
-Bug A19, A20, A21. Fixed.
+Bug A19, A20, A21. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # On a slow host, a session waits a turn for each other busy session of its customer
 
-Bug L13. Fixed.
+Bug L13. Fixed. Effect: overload.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # After a restore, a customer went back at once to the route target of a stranger that had named it
 
-Bug A65. Fixed.
+Bug A65. Fixed. Effect: isolation.
 
 **Found by** a review.
 

@@ -1,6 +1,6 @@
 # One customer's route target makes `perch reflector-config` refuse the whole site
 
-Bug H6. Fixed.
+Bug H6. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

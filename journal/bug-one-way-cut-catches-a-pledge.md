@@ -1,6 +1,6 @@
 # A partition that began one way left neither side able to serve
 
-Bug B16. Fixed.
+Bug B16. Fixed. Effect: outage.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # `perch reflector-config` printed for a reflector that never withdraws
 
-Bug M11. Fixed.
+Bug M11. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # An operator's token could shut the admins out, even after it was revoked
 
-Bug X10. Fixed.
+Bug X10. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A flood of long pings, or of UDP, at a circuit's address reset that circuit's sessions
 
-Bug B38. Fixed.
+Bug B38. Fixed. Effect: routing.
 
 **Found by** a tester.
 

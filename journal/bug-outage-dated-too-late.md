@@ -1,6 +1,6 @@
 # Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still
 
-Bug K15, M10. Fixed.
+Bug K15, M10. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

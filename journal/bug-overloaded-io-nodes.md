@@ -1,6 +1,6 @@
 # Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"
 
-Bug L1, Q11, M21. Fixed.
+Bug L1, Q11, M21. Fixed. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Replies that had been overtaken lost a sound path for seconds
 
-Bug Z30. Fixed.
+Bug Z30. Fixed. Effect: routing.
 
 **Found by** a developer.
 

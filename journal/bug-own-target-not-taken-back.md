@@ -1,6 +1,6 @@
 # A trial could not be rolled back for 120 s after a partner had left the route target
 
-Bug A35. Fixed.
+Bug A35. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

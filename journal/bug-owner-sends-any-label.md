@@ -1,6 +1,6 @@
 # An owner's stolen key can send packets under another customer's label
 
-Bug C3. Open.
+Bug C3. Open. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # An owner, its standby and most controllers fail at once, and the shadow cannot take over
 
-Bug C1. Open.
+Bug C1. Limit. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -29,4 +29,4 @@ that was otherwise well. This one ends by itself when the controllers return, wh
 **Cost.** While a pledge is held in advance, the loss of the gate and the shadow needs a fence, as it did before rule 8. With two racks, that is the loss of the one that has
 the minority of the controllers. If a rack takes the owner, the standby and only the leader with it, and gate and shadow share the other ([otherwise](bug-rack-with-owner-standby-and-leader.md) the pledge is held), the customer is down for the election, which resets its BFD sessions.
 
-**Until it is fixed.** Bring a majority of the controllers back. With an I/O node in each of three racks, no standby shares its owner's.
+**What to do.** Bring a majority of the controllers back. With an I/O node in each of three racks, no standby shares its owner's.

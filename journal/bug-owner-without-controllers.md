@@ -1,6 +1,6 @@
 # An owner that reached no controller kept its customer on old config, though the shadow took orders
 
-Bug J2. Fixed.
+Bug J2. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # After a gate's crash, the last circuits of a large customer can be dark for most of a second
 
-Bug B55. Open.
+Bug B55. Open. Effect: routing.
 
 **Found by** a tester.
 

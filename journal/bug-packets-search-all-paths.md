@@ -1,6 +1,6 @@
 # A packet from the backbone still paid for every path and next hop of its prefix
 
-Bug V24. Fixed.
+Bug V24. Fixed. Effect: overload.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A partition from BIRD reflectors stops forwarding between sandboxes
 
-Bug R28. Fixed.
+Bug R28. Fixed. Effect: routing.
 
 **Found by** a tester.
 

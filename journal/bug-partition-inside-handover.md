@@ -1,6 +1,6 @@
 # A partition inside a handover stops a customer whose old nodes and peers are together
 
-Bug O14. Open.
+Bug O14. Limit. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 
@@ -23,4 +23,4 @@ loss of one link or one node in the window does no harm. It takes a partition th
 **Test.** `tests/sim/split_handover_test.cc`: `OfAGateStopsNoForwarding` passes. Expected to fail:
 `OfAGateStopsNoForwardingOnceTheNextGateHasAnswered`, `OfAnOwnerStopsNoForwarding`.
 
-**Until it is fixed.** Mend the partition, or switch the old gate and owner off and fence them. Do not drain while the network is unstable.
+**What to do.** Mend the partition, or switch the old gate and owner off and fence them. Do not drain while the network is unstable.

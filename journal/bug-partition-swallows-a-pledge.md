@@ -1,6 +1,6 @@
-# A partition that forms in steps can swallow a pledge, and then neither side serves
+# A partition that forms in steps can lose a promotion vote, and then neither side serves
 
-Bug C4. Open.
+Bug C4. Limit. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -21,4 +21,4 @@ loss of one can do that. This needs three cuts in a set order within a tenth of 
 
 **Cost.** None known.
 
-**Until it is fixed.** Mend the partition, or switch the gate off and fence it.
+**What to do.** Mend the partition, or switch the gate off and fence it.

@@ -1,6 +1,6 @@
 # Patching turned a dead switch into "healthy"
 
-Bug V1. Fixed.
+Bug V1. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

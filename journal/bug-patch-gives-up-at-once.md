@@ -1,6 +1,6 @@
 # `perch patch` stopped with nothing wrong, because the I/O node before had not yet tested its paths
 
-Bug B10. Fixed.
+Bug B10. Fixed. Effect: drain.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # A patch stopped at a host that was alone on one of two machines
 
-Bug C11. Fixed.
+Bug C11. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A patch that was started again left drained what the last one had drained
 
-Bug A42. Fixed.
+Bug A42. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch patch` refilled a host that somebody had just been told was safe to switch off
 
-Bug N7. Fixed.
+Bug N7. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A sandbox that had never heard a PE of another site did not find out that it was dead
 
-Bug T11. Fixed.
+Bug T11. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

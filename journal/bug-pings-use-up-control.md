@@ -1,6 +1,6 @@
 # A flood of pings at a circuit's address reset that circuit's sessions
 
-Bug B34. Fixed.
+Bug B34. Fixed. Effect: routing.
 
 **Found by** a tester.
 

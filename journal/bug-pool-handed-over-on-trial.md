@@ -1,6 +1,6 @@
 # One `perch apply` of two files handed a pool to another site on trial
 
-Bug Z44. Fixed.
+Bug Z44. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

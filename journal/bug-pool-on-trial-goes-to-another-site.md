@@ -1,6 +1,6 @@
 # A pool that a trial would bring back was given to another site
 
-Bug A53. Fixed.
+Bug A53. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

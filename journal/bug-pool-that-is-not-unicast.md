@@ -1,6 +1,6 @@
 # A site whose sandbox addresses were not unicast was accepted, and its backups could not be restored
 
-Bug Z71. Fixed.
+Bug Z71. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # The power hook was asked about a name that is no machine
 
-Bug G6. Fixed.
+Bug G6. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # When the power hook hung for some nodes, others were never asked
 
-Bug G8. Fixed.
+Bug G8. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

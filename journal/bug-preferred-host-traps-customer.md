@@ -1,6 +1,6 @@
 # A `preferred_host` that could not be had kept a customer on a full host, or was tried for ever
 
-Bug N14. Fixed.
+Bug N14. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

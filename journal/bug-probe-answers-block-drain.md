@@ -1,6 +1,6 @@
 # One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound
 
-Bug M6. Fixed.
+Bug M6. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # One customer hid a lost uplink from all, and two took all gates
 
-Bug K5, M7. Fixed.
+Bug K5, M7. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

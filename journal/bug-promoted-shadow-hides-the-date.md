@@ -1,6 +1,6 @@
 # Routes were withdrawn after the loss of both hosts under a new leader, although the gate could date the fault
 
-Bug A80. Fixed.
+Bug A80. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # At a promotion the policers charged again for the packets that had waited, and dropped live ones
 
-Bug B46. Fixed.
+Bug B46. Fixed. Effect: routing.
 
 **Found by** a tester.
 

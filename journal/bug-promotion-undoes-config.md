@@ -1,6 +1,6 @@
 # A promotion undid an ACL that was in effect
 
-Bug S8. Fixed.
+Bug S8. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer can be shown as protected for up to 0.9 s after its owner has gone on alone
 
-Bug Z27. Open.
+Bug Z27. Open. Effect: status.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

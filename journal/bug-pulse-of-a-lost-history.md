@@ -1,6 +1,6 @@
 # A follower that ran through a sole-survivor step could overlook the new leader's pulse
 
-Bug A57. Fixed.
+Bug A57. Fixed. Effect: recovery.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # With three racks and two I/O nodes, the loss of one rack reset BFD sessions
 
-Bug A48. Fixed.
+Bug A48. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A policer that was raised kept its debt from the old rate
 
-Bug F14. Fixed.
+Bug F14. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A state that took over 3 s to read could not be read at all
 
-Bug Z32. Fixed.
+Bug Z32. Fixed. Effect: status.
 
 **Found by** the project's own tests.
 

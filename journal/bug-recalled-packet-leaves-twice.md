@@ -1,6 +1,6 @@
 # A packet to a new host could leave twice if the network between nodes reordered datagrams
 
-Bug B41. Fixed.
+Bug B41. Fixed. Effect: routing.
 
 **Found by** a developer.
 

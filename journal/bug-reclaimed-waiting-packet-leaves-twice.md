@@ -1,6 +1,6 @@
 # A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile
 
-Bug Z4. Fixed.
+Bug Z4. Fixed. Effect: routing.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # A sole survivor never found a controller whose recorded address had passed to another
 
-Bug A66. Fixed.
+Bug A66. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

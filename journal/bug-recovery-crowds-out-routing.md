@@ -1,6 +1,6 @@
 # On a slow host, recovery takes two slices for each that all the other customers get
 
-Bug L12. Fixed.
+Bug L12. Fixed. Effect: overload.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # `perch refill` of a host that could not reach the others crashed one leader after another
 
-Bug N1. Fixed.
+Bug N1. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # With no key, a "gone" could be forged wherever a solo runs
 
-Bug X11. Fixed.
+Bug X11. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A shadow that fell behind every few seconds was never replaced
 
-Bug P8. Fixed.
+Bug P8. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # Releases that behave differently made shadows useless, and a drain did not say so
 
-Bug M15. Fixed.
+Bug M15. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # The router on a circuit that was removed was not told, and kept the routes for 105 s
 
-Bug R20. Fixed.
+Bug R20. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A router that was removed together with its switch was not told
 
-Bug Z37. Fixed.
+Bug Z37. Fixed. Effect: routing.
 
 **Found by** a tester.
 

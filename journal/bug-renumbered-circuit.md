@@ -1,6 +1,6 @@
 # Next hops were not judged again when a circuit's subnets changed
 
-Bug R7, F7. Fixed.
+Bug R7, F7. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A rollback was called safe to repeat, though the repeat deleted a customer that somebody had added meanwhile
 
-Bug A39. Fixed.
+Bug A39. Fixed. Effect: config.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial
 
-Bug Z45. Fixed.
+Bug Z45. Fixed. Effect: config.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A router that kept asking for a refresh, or read slowly, kept the old export policy for ever
 
-Bug R6, M8. Fixed.
+Bug R6, M8. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

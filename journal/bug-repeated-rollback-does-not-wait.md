@@ -1,6 +1,6 @@
 # A rollback that was stored already was called in effect at once
 
-Bug A74. Fixed.
+Bug A74. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # Repeating `perch rollback`, as its error advised, undid it
 
-Bug A31. Fixed.
+Bug A31. Fixed. Effect: config.
 
 **Found by** a tester.
 

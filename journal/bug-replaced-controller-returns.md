@@ -1,6 +1,6 @@
 # On an etcd of one's own, a replaced controller deposed the leader without end
 
-Bug G5. Fixed.
+Bug G5. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

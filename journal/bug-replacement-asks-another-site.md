@@ -1,6 +1,6 @@
 # `perch replace-controller` asked one site whether another's controller was down
 
-Bug A49. Fixed.
+Bug A49. Fixed. Effect: status.
 
 **Found by** a tester.
 

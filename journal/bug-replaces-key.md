@@ -1,6 +1,6 @@
 # `perch replace-controller` left a `replaces` that kept a controller out
 
-Bug S16. Fixed.
+Bug S16. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # After a stall, the gate dropped the owner's ARP request along with a packet that it had reclaimed
 
-Bug B36. Fixed.
+Bug B36. Fixed. Effect: routing.
 
 **Found by** a tester.
 

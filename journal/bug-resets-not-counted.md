@@ -1,6 +1,6 @@
 # The count of session resets missed the worst ones
 
-Bug V8. Fixed.
+Bug V8. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A planned move took a customer onto a lossy link once the node at its end had restarted
 
-Bug B12. Fixed.
+Bug B12. Fixed. Effect: drain.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # A BIRD or GoBGP reflector that restarts while one sandbox is absent blacks out every VPN
 
-Bug R29. Fixed.
+Bug R29. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A restore forgot the labels and route targets that were held for deleted customers
 
-Bug U1. Fixed.
+Bug U1. Fixed. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

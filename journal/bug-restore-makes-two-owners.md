@@ -1,6 +1,6 @@
 # A restore gave two owners to a customer whose nodes were cut off
 
-Bug K2, Q4. Fixed.
+Bug K2, Q4. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

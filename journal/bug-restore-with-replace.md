@@ -1,6 +1,6 @@
 # `perch restore --replace` was refused by a site that had moved on
 
-Bug S17. Fixed.
+Bug S17. Fixed. Effect: recovery.
 
 **Found by** a review from outside, at d166386.
 

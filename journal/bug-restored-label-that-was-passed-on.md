@@ -1,6 +1,6 @@
 # A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too
 
-Bug A13. Open.
+Bug A13. Open. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A resumed patch ran its command beside the earlier one, and two controllers went down together
 
-Bug U18. Fixed.
+Bug U18. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A patch that is resumed in one site deletes the log of another
 
-Bug U14. Fixed.
+Bug U14. Fixed. Effect: drain.
 
 **Found by** a tester.
 

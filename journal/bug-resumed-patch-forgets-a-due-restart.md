@@ -1,6 +1,6 @@
 # A resumed patch did not wait for the restart that an earlier command had asked for
 
-Bug C12. Fixed.
+Bug C12. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `patch --resume --only io` gives up its claim while a controller's restart is due
 
-Bug U16. Fixed.
+Bug U16. Fixed. Effect: drain.
 
 **Found by** a tester.
 

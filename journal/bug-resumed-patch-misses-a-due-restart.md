@@ -1,6 +1,6 @@
 # A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller
 
-Bug C13. Fixed.
+Bug C13. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch patch --resume` rebooted two controllers at once
 
-Bug N8. Fixed.
+Bug N8. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

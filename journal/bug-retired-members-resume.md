@@ -1,6 +1,6 @@
 # Two controllers that were revoked and renewed together could stay out for good
 
-Bug Z33. Fixed.
+Bug Z33. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

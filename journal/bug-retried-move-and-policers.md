@@ -1,6 +1,6 @@
 # A retried move lost up to 350 ms of a policed customer's packets
 
-Bug O8, F6. Fixed.
+Bug O8, F6. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

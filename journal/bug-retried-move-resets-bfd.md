@@ -1,6 +1,6 @@
 # A retried move reset BFD
 
-Bug O9, K14. Fixed.
+Bug O9, K14. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back
 
-Bug B20. Fixed.
+Bug B20. Fixed. Effect: outage.
 
 **Found by** the audit.
 

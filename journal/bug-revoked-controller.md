@@ -1,6 +1,6 @@
 # A revoked controller still read and wrote etcd, and could lead
 
-Bug X2. Fixed.
+Bug X2. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

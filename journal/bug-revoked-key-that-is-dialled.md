@@ -1,6 +1,6 @@
 # Members of etcd went on talking to a revoked key that answered at a member's address
 
-Bug A16. Fixed.
+Bug A16. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A restore or a sole survivor revived revoked tokens
 
-Bug G3, M4. Fixed.
+Bug G3, M4. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A revoked admin token came back at the next election, and ended the valid one
 
-Bug X7. Fixed.
+Bug X7. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

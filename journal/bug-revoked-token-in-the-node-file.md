@@ -1,6 +1,6 @@
 # A revoked token that the controllers' files still name came back if its revocation was lost
 
-Bug A11. Fixed.
+Bug A11. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A revoked token could keep a patch's claim for ever
 
-Bug E3. Fixed.
+Bug E3. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

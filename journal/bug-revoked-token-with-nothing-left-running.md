@@ -1,6 +1,6 @@
 # A revoked token that the controllers' files still name comes back if no disk and no running node knows of that
 
-Bug A14. Open.
+Bug A14. Open. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

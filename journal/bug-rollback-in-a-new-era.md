@@ -1,6 +1,6 @@
 # `perch rollback` failed until a new era had its first change
 
-Bug A34. Fixed.
+Bug A34. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A rollback that awaited confirmation made an unconfirmed change final
 
-Bug A32. Fixed.
+Bug A32. Fixed. Effect: config.
 
 **Found by** a tester.
 

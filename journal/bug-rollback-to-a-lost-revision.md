@@ -1,6 +1,6 @@
 # A rollback to a lost revision succeeded, and gave another config
 
-Bug A33. Fixed.
+Bug A33. Fixed. Effect: config.
 
 **Found by** a tester.
 

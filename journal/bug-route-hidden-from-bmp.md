@@ -1,6 +1,6 @@
 # A router could hide any route from BMP
 
-Bug V4. Fixed.
+Bug V4. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Just after an election, `perch replace-controller` took a running controller for down
 
-Bug Z58. Fixed.
+Bug Z58. Fixed. Effect: status.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch delete` said that a running controller or customer did not exist
 
-Bug A38. Fixed.
+Bug A38. Fixed. Effect: status.
 
 **Found by** a tester.
 

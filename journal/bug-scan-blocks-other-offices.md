@@ -1,6 +1,6 @@
 # One office's scan or flood cost another its first packets and its ICMP errors
 
-Bug B33. Fixed.
+Bug B33. Fixed. Effect: routing.
 
 **Found by** a tester.
 

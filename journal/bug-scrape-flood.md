@@ -1,6 +1,6 @@
 # With no token, requests for metrics starved a node, and false tokens were never limited
 
-Bug X3, M3. Fixed.
+Bug X3, M3. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

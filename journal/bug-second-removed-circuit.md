@@ -1,6 +1,6 @@
 # A circuit that was removed within a second of another had only the rest of that second for its Cease
 
-Bug R25. Fixed.
+Bug R25. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A controller that had missed a second replacement never asked at the new address
 
-Bug A60. Fixed.
+Bug A60. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

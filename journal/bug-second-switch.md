@@ -1,6 +1,6 @@
 # When one of two switches died, sessions were reset although the router was heard through the other
 
-Bug F3. Fixed.
+Bug F3. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

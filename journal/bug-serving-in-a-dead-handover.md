@@ -1,6 +1,6 @@
 # Customers whose nodes all lost power during a move were shown as serving
 
-Bug A46. Fixed.
+Bug A46. Fixed. Effect: status.
 
 **Found by** a tester.
 

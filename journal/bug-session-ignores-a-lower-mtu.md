@@ -1,6 +1,6 @@
 # A BGP session went on sending frames over a circuit's lowered MTU, and stalled
 
-Bug B50. Fixed.
+Bug B50. Fixed. Effect: routing.
 
 **Found by** a tester.
 

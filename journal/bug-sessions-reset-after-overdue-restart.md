@@ -1,6 +1,6 @@
 # After a resumption and then an overdue restart, every new session was reset at once
 
-Bug T2. Fixed.
+Bug T2. Fixed. Effect: routing.
 
 **Found by** a developer, with random seeds of the simulator.
 

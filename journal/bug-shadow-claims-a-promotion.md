@@ -1,6 +1,6 @@
 # A shadow's stolen key can claim a promotion while its gate cannot deny it
 
-Bug C2. Open.
+Bug C2. Open. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

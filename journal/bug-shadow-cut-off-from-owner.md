@@ -1,6 +1,6 @@
 # A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute
 
-Bug K16, N13, Q13. Fixed.
+Bug K16, N13, Q13. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

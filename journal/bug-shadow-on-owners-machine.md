@@ -1,6 +1,6 @@
 # A shadow in a solo on its owner's own machine counted as protection
 
-Bug N10. Fixed.
+Bug N10. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A shadow counted as protection before it had acknowledged anything, so a drain could end too soon
 
-Bug T15. Fixed.
+Bug T15. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A second site with the same etcd prefix took the first one over
 
-Bug G7. Fixed.
+Bug G7. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

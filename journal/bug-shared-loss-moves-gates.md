@@ -1,6 +1,6 @@
 # A customer's own lossy circuit moved its gate, and had other gates refused
 
-Bug H8. Fixed.
+Bug H8. Fixed. Effect: routing.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # The status hides that one rack's loss would leave customers down
 
-Bug K12. Fixed.
+Bug K12. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

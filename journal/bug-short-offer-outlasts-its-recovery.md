@@ -1,6 +1,6 @@
 # After an earlier crash, a partition of over 30 s from every reflector withdraws live VPN routes for seconds as it heals
 
-Bug R43. Open.
+Bug R43. Open. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A resumed patch skipped a controller that was about to restart, and took the next
 
-Bug A58. Fixed.
+Bug A58. Fixed. Effect: drain.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # The lab took a slow host's unread route changes for a second owner
 
-Bug L7. Fixed.
+Bug L7. Fixed. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A slow leader fell behind without limit
 
-Bug L2. Fixed.
+Bug L2. Fixed. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A site whose config took over a second to load never had a leader again
 
-Bug S2. Fixed.
+Bug S2. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

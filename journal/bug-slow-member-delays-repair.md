@@ -1,6 +1,6 @@
 # A repair waited 96 s for a member that was short of CPU, although the other was dead
 
-Bug Z24. Fixed.
+Bug Z24. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # The leader kept replacing shadows when it was the owner's link that was slow
 
-Bug P7. Fixed.
+Bug P7. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A slow shadow holds up routing for 25 s
 
-Bug O13. Fixed.
+Bug O13. Fixed. Effect: overload.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A slow shadow keeps a gate on a lost path until BFD falls
 
-Bug C7. Fixed.
+Bug C7. Fixed. Effect: routing.
 
 **Found by** the simulator.
 

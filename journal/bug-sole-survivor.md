@@ -1,6 +1,6 @@
 # After the sole-survivor step etcd's members held different data, and later changes vanished with one disk
 
-Bug S1, Q1. Fixed.
+Bug S1, Q1. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

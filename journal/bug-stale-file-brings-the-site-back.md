@@ -1,6 +1,6 @@
 # A file from before the site was deleted brought it back
 
-Bug Z72. Fixed.
+Bug Z72. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A stale file revived a deleted customer once 100 changes had passed
 
-Bug G9. Fixed.
+Bug G9. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

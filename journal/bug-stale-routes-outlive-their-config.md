@@ -1,6 +1,6 @@
 # Stale routes stayed after their family was taken off the neighbour, or its AS was changed
 
-Bug R41. Fixed.
+Bug R41. Fixed. Effect: routing.
 
 **Found by** a tester.
 

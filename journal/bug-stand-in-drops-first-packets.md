@@ -1,6 +1,6 @@
 # A stall or crash of the owner lost every packet to a host that was not yet resolved
 
-Bug B31. Fixed.
+Bug B31. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # `perch show circuits` lacks the packets that a stand-in has handled
 
-Bug B44. Open.
+Bug B44. Open. Effect: status.
 
 **Found by** a tester.
 

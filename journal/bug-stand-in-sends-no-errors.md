@@ -1,6 +1,6 @@
 # A stand-in sent no ICMP errors
 
-Bug Z31. Fixed.
+Bug Z31. Fixed. Effect: routing.
 
 **Found by** the project's own tests.
 

@@ -1,6 +1,6 @@
 # A customer whose only possible standby cannot reach one of its hosts stays unprotected
 
-Bug J1. Fixed.
+Bug J1. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

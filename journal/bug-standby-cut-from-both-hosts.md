@@ -1,6 +1,6 @@
 # A customer stayed unprotected if its only possible standby reached neither of its hosts
 
-Bug P13. Fixed.
+Bug P13. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 

@@ -1,6 +1,6 @@
 # After a promotion the standby could not take over
 
-Bug K4. Fixed.
+Bug K4. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A standby with old config took over, and the change was still shown as in effect
 
-Bug S9, O1, N16a. Fixed.
+Bug S9, O1, N16a. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

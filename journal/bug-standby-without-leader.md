@@ -1,6 +1,6 @@
 # A standby that cannot reach the controllers blocks its customers' moves and new shadows
 
-Bug O2. Fixed.
+Bug O2. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

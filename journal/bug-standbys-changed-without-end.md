@@ -1,6 +1,6 @@
 # A gate that reaches no other I/O node has its standby changed every second
 
-Bug P4. Fixed.
+Bug P4. Fixed. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # A gate that was short of CPU was taken for dead as it first met its hosts
 
-Bug Z1. Fixed.
+Bug Z1. Fixed. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

@@ -1,6 +1,6 @@
 # A starved leader that had lost its nodes' streams did not get them back
 
-Bug I3. Fixed.
+Bug I3. Fixed. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

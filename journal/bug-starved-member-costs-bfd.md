@@ -1,6 +1,6 @@
 # One node that was kept from its core cost its customers their BFD sessions
 
-Bug Z20. Fixed.
+Bug Z20. Fixed. Effect: overload.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # The status is refused for a second after the leader is lost
 
-Bug B19. Fixed.
+Bug B19. Fixed. Effect: status.
 
 **Found by** the audit.
 

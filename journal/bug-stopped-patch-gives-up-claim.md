@@ -1,6 +1,6 @@
 # A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away
 
-Bug A40. Fixed.
+Bug A40. Fixed. Effect: config.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A customer that came to an overloaded gate could stay diverted with a stranger that floods
 
-Bug B30. Fixed.
+Bug B30. Fixed. Effect: overload.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets
 
-Bug V23. Fixed.
+Bug V23. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # With no token, 2 MB of requests made any node take 900 MB
 
-Bug X4. Fixed.
+Bug X4. Fixed. Effect: security.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A sole survivor asked for the successors at addresses of earlier replacements
 
-Bug Z41. Fixed.
+Bug Z41. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A sole survivor counted a replaced machine toward its majority
 
-Bug A59. Fixed.
+Bug A59. Fixed. Effect: recovery.
 
 **Found by** a developer.
 

@@ -1,6 +1,6 @@
 # A sole survivor's disk was of no use at another address
 
-Bug A70. Fixed.
+Bug A70. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # After a sole-survivor step or a restore, a customer could go back at once to a route target that a stranger has had since
 
-Bug A55. Fixed.
+Bug A55. Fixed. Effect: isolation.
 
 **Found by** a tester.
 

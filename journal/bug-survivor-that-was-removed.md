@@ -1,6 +1,6 @@
 # A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor
 
-Bug A73. Open.
+Bug A73. Open. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A gate's move blackholed a circuit whose switch had missed the announcements
 
-Bug Q10. Fixed.
+Bug Q10. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A stranger's flood at the port of BGP or BFD reset that circuit's sessions
 
-Bug B42. Fixed.
+Bug B42. Fixed. Effect: routing.
 
 **Found by** a review.
 

@@ -1,6 +1,6 @@
 # A flood of TCP at a closed port of a circuit's address reset that circuit's sessions
 
-Bug B40. Fixed.
+Bug B40. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A revoked controller stayed in etcd if it had changed its member's URLs beforehand
 
-Bug E2. Fixed.
+Bug E2. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

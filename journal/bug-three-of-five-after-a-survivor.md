@@ -1,6 +1,6 @@
 # Three of five controllers took no change after a sole survivor
 
-Bug A71. Fixed.
+Bug A71. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A used ticket answered 200 to another change of the same length
 
-Bug Z36. Fixed.
+Bug Z36. Fixed. Effect: config.
 
 **Found by** a tester.
 

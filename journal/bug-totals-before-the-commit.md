@@ -1,6 +1,6 @@
 # A leader that has just been cut off shows repairs that it never makes
 
-Bug B17. Fixed.
+Bug B17. Fixed. Effect: status.
 
 **Found by** the audit.
 

@@ -1,6 +1,6 @@
 # `perch trace` says "forwarded" of a packet that is too big for the gate's path
 
-Bug H5. Fixed.
+Bug H5. Fixed. Effect: status.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

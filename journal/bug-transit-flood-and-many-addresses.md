@@ -1,6 +1,6 @@
 # A flood in transit took its sender's sessions with it, on a circuit of over four addresses
 
-Bug Z23. Fixed.
+Bug Z23. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

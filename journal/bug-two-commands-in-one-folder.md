@@ -1,6 +1,6 @@
 # Two `perch revoke` or `perch renew` at once lost each other's work
 
-Bug Z57. Fixed.
+Bug Z57. Fixed. Effect: security.
 
 **Found by** a tester.
 

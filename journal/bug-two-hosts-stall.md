@@ -1,6 +1,6 @@
 # Two hosts that stall for 2 s lose all their shared customers' sessions
 
-Bug Q9, L4. Fixed.
+Bug Q9, L4. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A sole survivor could not go on if both other machines needed new addresses
 
-Bug A50. Fixed.
+Bug A50. Fixed. Effect: recovery.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # An undrain by hand put customers on a host that a patch was about to restart
 
-Bug A41. Fixed.
+Bug A41. Fixed. Effect: drain.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # Under the package's systemd unit, a controller was killed as it won an election
 
-Bug U25. Fixed.
+Bug U25. Fixed. Effect: config.
 
 **Found by** a tester.
 

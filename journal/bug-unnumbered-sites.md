@@ -1,6 +1,6 @@
 # Two sites without a number gave different customers the same route target and RD
 
-Bug K8. Fixed.
+Bug K8. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 

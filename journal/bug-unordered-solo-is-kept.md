@@ -1,6 +1,6 @@
 # A solo that a host's key registered while an era gathered was kept, and could later be given its customer
 
-Bug Y3. Fixed.
+Bug Y3. Fixed. Effect: security.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,6 +1,6 @@
 # For 825 ms after a failover a protected customer's shadow could not be promoted
 
-Bug O10. Fixed.
+Bug O10. Fixed. Effect: status.
 
 **Found by** a review from outside, at d166386.
 

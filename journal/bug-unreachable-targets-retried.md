@@ -1,6 +1,6 @@
 # Drains and new shadows tried the same unreachable nodes for ever
 
-Bug N6. Fixed.
+Bug N6. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

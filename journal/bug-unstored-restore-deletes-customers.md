@@ -1,6 +1,6 @@
 # A restore that was never stored deleted running customers
 
-Bug S14. Fixed.
+Bug S14. Fixed. Effect: config.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes
 
-Bug R1. Fixed.
+Bug R1. Fixed. Effect: routing.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # A lost uplink reset BFD timers of which `perch apply` does not warn
 
-Bug M19. Fixed.
+Bug M19. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

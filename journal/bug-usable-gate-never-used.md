@@ -1,6 +1,6 @@
 # With a gate fenced, a usable I/O node is never used
 
-Bug O11. Fixed.
+Bug O11. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

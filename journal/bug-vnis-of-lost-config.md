@@ -1,6 +1,6 @@
 # An era could give away a VNI that a gate still held by the lost config
 
-Bug H1. Fixed.
+Bug H1. Fixed. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

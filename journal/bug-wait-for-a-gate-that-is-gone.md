@@ -1,6 +1,6 @@
 # After a gate and an owner had restarted, the customer waited another 825 ms for nothing
 
-Bug L6. Fixed.
+Bug L6. Fixed. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 

@@ -1,6 +1,6 @@
 # Customers that waited for a fence kept others from a shadow
 
-Bug N18. Fixed.
+Bug N18. Fixed. Effect: drain.
 
 **Found by** a review from outside, at d166386.
 

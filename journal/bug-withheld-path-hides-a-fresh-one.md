@@ -1,6 +1,6 @@
 # After a restart from a copy, an absent router's path hid the fresh path of another
 
-Bug B35. Fixed.
+Bug B35. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # An era did not wait for a new I/O node, because others had been started again
 
-Bug Y2. Fixed.
+Bug Y2. Fixed. Effect: recovery.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

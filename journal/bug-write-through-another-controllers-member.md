@@ -1,6 +1,6 @@
 # The death of a controller that led neither the site nor etcd could leave a write in doubt
 
-Bug A23. Fixed.
+Bug A23. Fixed. Effect: config.
 
 **Found by** a developer or a reviewer; which was not recorded.
 

@@ -1,5 +1,7 @@
 # Many frames to a datagram
 
+Topic: packets. Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN.
+
 This entry was written afterwards. Its figures are from the pages that it links to; no trial was made for it.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Reading config
 
+Topic: operating. libyaml's events go into a tree of our own, for speed and for a line with each mistake.
+
 A site's whole config may come as one document: 2,500 customers of 28 circuits and 28 neighbours are 18 MB of YAML.
 Every mistake in it must be reported with its line.
 

@@ -1,5 +1,7 @@
 # Copying a table that keeps changing
 
+Topic: ownership. A copy sends routes while they change, and the target rebuilds the table. There is no snapshot.
+
 ## The problem
 
 A drain copies ten full tables in a few seconds while their owners keep routing. The copy then replays the owner's

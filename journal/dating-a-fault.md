@@ -1,5 +1,7 @@
 # Dating a fault
 
+Topic: failures. An outage runs from the last evidence of health, which each leader stores for the next.
+
 ## The problem
 
 A replacement sandbox counts its deadlines from the fault, and is told the fault's age by the leader, through its gate.

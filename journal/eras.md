@@ -1,5 +1,7 @@
 # Going on after etcd has lost writes
 
+Topic: controllers. When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates.
+
 **Problem.** Hosts and gates ignore a revision, a term or a leader that is not later than the one they have. That is what
 makes late messages harmless. But after the sole-survivor step etcd counted again from where its one disk had stopped, so
 acknowledged changes were never applied. The status called them in effect, because the owner's revision was "at least" the

@@ -1,5 +1,7 @@
 # Starting an etcd member on a disk that may be old
 
+Topic: controllers. An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain.
+
 **Problem.** Raft assumes that a disk keeps what it acknowledged. Say a write is on A and B while C lags, A dies, and
 B comes back from a snapshot of its disk. B and C elect a leader, and the write is gone. We did exactly that with
 the check below defeated (C's memory of B erased by hand): 3 writes acknowledged and 2 found, in 3 runs of 3, with

@@ -1,5 +1,7 @@
 # The event loop
 
+Topic: packets. Our own loop on epoll, to control the order and size of the work in a round.
+
 **Problem.** A host has one core for packets, journals, copies and timers. A copy must not delay a packet, and a
 host that was itself stalled must not conclude that its peers were silent.
 

@@ -1,5 +1,7 @@
 # Feeding a peer that comes late
 
+Topic: routes. A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that.
+
 ## The problem
 
 A peer that connects when the table is already there must be sent all of it. That was done by a *sweep*, a walk in

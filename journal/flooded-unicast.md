@@ -1,5 +1,7 @@
 # A switch that floods unicast, while the gate moves
 
+Topic: ownership. Every I/O node notes which switches flood, and a new gate drops second copies from those alone.
+
 When a customer moves to another gate, the old gate relays to the new one what still reaches it, for up to 10 s. It
 leaves out broadcasts, as the new gate has its own copy of those. It cannot tell a flooded unicast frame from one that
 was sent to it alone: they are the same datagram.

@@ -1,5 +1,7 @@
 # Following the load
 
+Topic: controllers. A node that stays too busy loses its busier customers, all but the busiest.
+
 ## The problem
 
 A customer is placed before its traffic is known. On 22 one-core VMs, with four I/O nodes at 125,000 packets/s each on

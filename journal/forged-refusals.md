@@ -1,5 +1,7 @@
 # A refused connection that is not true
 
+Topic: ownership. A refused connection is only a hint. To count it as proof gave two owners behind a firewall.
+
 **Problem.** A refused connection counted as proof that a process is gone, at once and for good. TCP's reset cannot be
 signed. Reading the code showed it to be worse than [security.md](../docs/security.md) said. A new link between two
 nodes starts out in doubt, and a connection is tried at once to see whether it is refused. So a forger did not even have

@@ -1,5 +1,7 @@
 # Giving memory back
 
+Topic: packets. jemalloc, so that a drained host shrinks without a stall.
+
 **Problem.** A host that has handed over ten full tables should shrink, and must not stop forwarding while it does.
 Tables grow side by side among small objects that stay, so the freed memory lies in the middle of the heap.
 

@@ -1,5 +1,7 @@
 # Graceful restart with a deadline
 
+Topic: failures. We keep the deadline for stale routes ourselves, as peers will not.
+
 ## The problem
 
 When a sandbox cannot resume TCP, its peers must keep its routes until a replacement has spoken, and must not keep them

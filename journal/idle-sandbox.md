@@ -1,5 +1,7 @@
 # What an idle customer costs
 
+Topic: routes. To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay.
+
 **Problem.** A host grew by 84 kB for each customer with 50 routes and 30 sessions. The goal is 64.
 
 We had first taken the heap of one sandbox, 69 kB in `sandbox_bench`, for the figure. A host really grew by 97:

@@ -1,5 +1,7 @@
 # The journal holds inputs, not changes of state
 
+Topic: ownership. A shadow replays the owner's inputs, not its changes of state.
+
 ## The problem
 
 A shadow must be able to take over a sandbox's TCP connections at any moment, so it needs all that the owner has:

@@ -1,5 +1,7 @@
 # Judging a run
 
+Topic: testing. A fault excuses only the customers that it hit, until they are served again.
+
 **Problem.** A run with faults loses packets and may reset sessions without breaking a promise. The lab has to say which
 losses count. It also has to run on one machine and on a thousand, with faults that it did not make itself.
 

@@ -1,5 +1,7 @@
 # How the lab knows the right answer
 
+Topic: testing. The lab computes every table from a seed, and keeps only a few bits a route.
+
 ## The problem
 
 The lab has to check every packet and every route of a fleet: 900,000 sessions, 300 million routes, 2 million

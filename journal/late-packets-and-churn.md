@@ -1,5 +1,7 @@
 # A misdelivered packet that the lab's model had made up
 
+Topic: testing. A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet.
+
 ## The problem
 
 Twice, on a machine with too few cores, a run failed because exactly one packet came out at the wrong router of the right

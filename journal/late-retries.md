@@ -1,5 +1,7 @@
 # Late retries
 
+Topic: operating. Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time.
+
 **Problem.** Every change is declarative, and we took that to mean that repeating one is safe. The audit showed
 otherwise: a try that a client had given up on arrived after its repeat and after the next change, and undid that. The
 first answer was a `request_id` kept with the revision. It left out drains, moves, fences and deletes, an apply that

@@ -1,5 +1,7 @@
 # Leadership
 
+Topic: controllers. Every write rewrites the leader key. On any doubt the leader forgets all and stands again.
+
 ## The problem
 
 If a rack is cut off with a gate and the leading controller in it, a new leader must replace the gate before any hold

@@ -1,5 +1,7 @@
 # Lost sessions in a drain
 
+Topic: operating. A drain waits 10 s for lost sessions, and then ends and names the customers.
+
 A drain crashed a customer's owner and its shadow, a replacement started from config, and `perch drain` printed "safe to
 switch off". By its own rule it was right: the host held nothing, and the customer was served and protected. Nobody had
 asked about the sessions.

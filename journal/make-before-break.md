@@ -1,5 +1,7 @@
 # Make before break
 
+Topic: ownership. A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch.
+
 This entry was written afterwards. Its figures are from the pages that it links to; no trial was made for it.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Making room for a drain
 
+Topic: controllers. A drain that is short of room is packed as a whole before it begins, and may move other customers aside.
+
 ## The problem
 
 `scenarios/nearly-full.yaml` failed its first drain with some seeds. We printed the leader's picture for seed 3. Four

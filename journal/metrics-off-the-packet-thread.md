@@ -1,5 +1,7 @@
 # Metrics that cannot stall a packet
 
+Topic: operating. The loop copies its figures out, and never waits for a scrape.
+
 A host is one thread on one core, and its counters are plain integers that only this thread touches. A scrape comes on
 another thread, at any time.
 

@@ -1,5 +1,7 @@
 # Ten mixed scenarios, and what they found
 
+Topic: testing. Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found.
+
 **The problem.** Each earlier scenario tried one thing on ordinary customers. Ten new ones mix every key and step
 ([lab.md](../docs/lab.md) lists them). Beside them we played random small files, some with strict expectations, and a
 dozen odd ones by hand. All ran on one shared machine, unpinned, so they show verdicts and not speed.

@@ -1,5 +1,7 @@
 # Mutual TLS, tokens and the API's door
 
+Topic: security. Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens.
+
 **Problem.** Anybody who could reach a port could lead the nodes, write to etcd or apply config. TLS must not stall a
 host, which has one thread, nor blur `refused`, which is proof that a process is gone.
 

@@ -1,5 +1,7 @@
 # One fleet on the command line
 
+Topic: operating. `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers.
+
 **Problem.** `perch` spoke to one site. It must show twelve within 2 s, and not wait for one that is unreachable. Its
 client did the opposite on purpose: it tries one controller after another, 1 s each, and for 5 s in all, to outlast an
 election.

@@ -1,5 +1,7 @@
 # One page for all sites
 
+Topic: operating. The browser asks each site itself; no controller relays.
+
 The page must show twelve sites that share nothing: each has its own authority and its own tokens. It must not wait for
 one that is unreachable.
 

@@ -1,5 +1,7 @@
 # Hosts that are too slow or too full
 
+Topic: failures. Hosts that stall together set off no failover, and a full host takes in no new table.
+
 ## Stalls that set off failovers
 
 Overload must not set off a chain of failovers, and we believed that it could not: a gate promotes only a shadow that it

@@ -1,5 +1,7 @@
 # Packet rates of whole nodes
 
+Topic: packets. Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal.
+
 **Problem.** On an idle 32-core machine a host delivered 1.06 million packets/s against a goal of 2, an I/O node reached
 about half of a bare relay, and `full-site.yaml` failed. This is the first round of work on them;
 [shortcuts](shortcuts.md) and [parking](parking.md) came later. [docs/performance.md](../docs/performance.md) has the

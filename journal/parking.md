@@ -1,5 +1,7 @@
 # Payloads stay at the gate
 
+Topic: packets. A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order.
+
 **Problem.** On one-core VMs an I/O node at 125,000 packets/s of 128 bytes moved 360 Mbit/s each way, and the machine's
 own networking took 85% of the core against Perch's 15%. Bytes were the cost, and half of them only went to a host and
 came back unread. On one large machine a host [just reached](shortcuts.md) 2 million packets/s, with 37% of its time in

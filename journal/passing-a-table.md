@@ -1,5 +1,7 @@
 # Passing a full table
 
+Topic: routes. Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying.
+
 ## The problem
 
 900,000 routes must go in from one peer and out to another in half of BIRD's time, and out to 28 in a quarter of FRR's,

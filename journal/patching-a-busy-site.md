@@ -1,5 +1,7 @@
 # Why the last drains of a night were the slowest
 
+Topic: controllers. Placement spreads sessions too, a handover gets longer where hops are slow, and a copy leaves a shadow that crawls.
+
 ## The problem
 
 On [333 VMs](../docs/scale.md#four-sites) one site's drains began at 3 to 8 s, and went up to 52. And 799 of 20,326 moves failed, most

@@ -1,5 +1,7 @@
 # Patching
 
+Topic: operating. Racks take turns, drains favour patched hosts, and refilling comes last.
+
 ## Needless moves
 
 A drain spreads its customers over all the other hosts, because that is fastest ([placement.md](placement.md)). In a

@@ -1,5 +1,7 @@
 # An MTU that the underlay cannot carry
 
+Topic: failures. Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles.
+
 ## The problem
 
 With the default `core.mtu` of 9000 on an underlay of 1,500 bytes, full-size packets vanished and their senders heard nothing.

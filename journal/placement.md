@@ -1,5 +1,7 @@
 # Placement
 
+Topic: controllers. Greedy, the largest first, by a cost with no weights to tune.
+
 ## The problem
 
 Each customer needs an owner, a shadow and a gate. Tables differ by a factor of 18,000 and traffic by as much, and the

@@ -1,5 +1,7 @@
 # Planted faults
 
+Topic: testing. Faults are kept as patches, and each must be caught for the reason that it names.
+
 ## The problem
 
 At ab2c139, nine faults were planted in the product by hand. The lab's verdict, with no `expect`, caught four. It passed

@@ -1,5 +1,7 @@
 # Quarantine
 
+Topic: failures. A crashed host names the customer at fault, which then gets processes of its own.
+
 ## The problem
 
 Failover carries a customer to its shadow, and the peer then retransmits whatever killed the owner. With a planted

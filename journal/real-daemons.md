@@ -1,5 +1,7 @@
 # What four real daemons taught us
 
+Topic: testing. Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector.
+
 ## The problem
 
 Perch had only spoken to itself and to the lab's speakers, which we wrote from the same RFCs with the same blind spots.

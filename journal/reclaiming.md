@@ -1,5 +1,7 @@
 # A silent host loses no packet
 
+Topic: failures. A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet.
+
 ## The problem
 
 Four sites on 333 VMs [failed](../docs/scale.md#four-sites): at least 60 customers lost everything for 50 to 186 ms, with no

@@ -1,5 +1,7 @@
 # Two releases side by side
 
+Topic: operating. A site has one format, which the leader chooses from what its nodes speak.
+
 **The problem.** There was one format number, and only equal numbers could share a customer. So the drain that patching
 rests on could never cross a release. Worse, nothing tied the number to the layout: BMP had just added a field to the
 site's config and one to BGP's saved state, and the number was still 1. We took the tree before that (75463f0) as

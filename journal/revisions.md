@@ -1,5 +1,7 @@
 # Revisions of the config
 
+Topic: operating. A revision keeps what it replaced, and conflicts are judged customer by customer.
+
 ## What a revision keeps
 
 A site has 2,500 customers, about 5 MB as stored, and most changes touch one. Three ways to go back were weighed, on

@@ -1,5 +1,7 @@
 # Revoking a certificate
 
+Topic: security. Certificates are revoked by a signed list in a file, which also ends the connections that are already open.
+
 **Problem.** A stolen node key was good for five years. The only cure was a new authority, and a restart of the whole
 site.
 

@@ -1,5 +1,7 @@
 # Sealing bundles
 
+Topic: security. Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted.
+
 **Problem.** The gate believed the sender and epoch in a bundle's header, and any node believed a "gone", which
 counts as proof in the ownership rules. One forged datagram could put frames on any circuit or promote a shadow.
 The cure has to fit a host that does 2 Mpps of IMIX on one core: 750 MB/s in and as much out, with 500 ns a packet.

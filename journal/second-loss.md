@@ -1,5 +1,7 @@
 # The 120 s through a second loss, and the other exceptions
 
+Topic: failures. A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart.
+
 [The first design](graceful-restart.md) listed cases in which a peer could keep dead routes for over 120 s. The promise
 has no such cases. This entry goes through them, and ends with two faults of graceful restart as a helper.
 

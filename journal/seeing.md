@@ -1,5 +1,7 @@
 # Looking inside a sandbox
 
+Topic: operating. Traces run the real forwarder, captures are taken at the gate, and pages are made in slices.
+
 Measurements are from a shared machine at a load of 40 to 200 on 32 cores, one run each unless said. All else was
 argued.
 

@@ -1,5 +1,7 @@
 # Sharing a route target
 
+Topic: routes. Customers on one route target name each other for that target, and a target that is given up is held for 120 s.
+
 ## The problem
 
 A route target pasted from another customer of the same site was accepted, and the newcomer's /25 took that customer's

@@ -1,5 +1,7 @@
 # Each circuit's share of the control plane
 
+Topic: operating. Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold.
+
 The gate had one token bucket for all of a customer's control frames, the core's included. A layer-2 loop at one office
 emptied it, and the customer's other offices and its reflectors lost their keepalives. The neighbour table was one pool
 of 4,096 too: solicitations from 4,200 addresses on one circuit left no room for a new host on another. Reading the code

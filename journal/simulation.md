@@ -1,5 +1,7 @@
 # Simulating a site
 
+Topic: testing. A whole site runs in virtual time, with faults that lie in wait for the protocol's signals.
+
 ## The problem
 
 The ownership rules are about moments a few hundred microseconds long: a crash between the marker and its return, a

@@ -1,5 +1,7 @@
 # A site is a cell
 
+Topic: controllers. Each site has its own leader and etcd, and needs no other.
+
 ## The problem
 
 The target is 12 sites, 30,000 customers and 1,000 machines. Something has to hold their config and decide who owns

@@ -1,5 +1,7 @@
 # Small machines
 
+Topic: packets. On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed.
+
 `drain-150-small-machines.yaml` is the drain on one-core VMs, one node to a machine. **Its goals are missed.** This is
 how far we got, and what we learned of the machines.
 

@@ -1,5 +1,7 @@
 # The operator's record is left with the nodes' machines
 
+Topic: testing. The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB.
+
 **Problem.** No machine of a run should leave more than 50 kB. The peers' did not, but on 333 VMs the operator's record
 was 1,142 kB. It tells where each of 10,000 customers was at every moment, from which the verdict learns whom a fault
 hit and who was moving.

@@ -1,5 +1,7 @@
 # Two stalls that were not a host's
 
+Topic: packets. Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's.
+
 **Problem.** The longest route delay in `drain-150.yaml` had gone from about 25 ms to about 70. And in `full-site.yaml`
 some hosts were silent for over 30 ms as a drain began, so that shadows stood in and packets were reordered. Our guess
 for both was a piece of work that does not yield.

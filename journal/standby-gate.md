@@ -1,5 +1,7 @@
 # A standby gate
 
+Topic: ownership. A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it.
+
 **Problem.** A host's death was invisible, but an I/O node's was not. A silent gate cost 909 ms and every session with
 default BFD, and with no majority of controllers its customers were down until the controllers returned. The 909 ms were
 mostly rule 4's wait of 825 ms for the old gate's queued frames to expire. I/O nodes are patched every night too.

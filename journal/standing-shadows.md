@@ -1,5 +1,7 @@
 # Standing shadows, or graceful restart alone
 
+Topic: failures. Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session.
+
 ## The problem
 
 When a host dies, its customers can come back in two ways. A shadow on another host takes over their TCP connections. Or

@@ -1,5 +1,7 @@
 # How routes are stored
 
+Topic: routes. One burst trie is both route index and forwarding table, chosen from four that were built.
+
 ## The problem
 
 A copy of a 900,000-route table may take 48 bytes a route, with its forwarding table and its routes before policy. BIRD

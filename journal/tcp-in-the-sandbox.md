@@ -1,5 +1,7 @@
 # TCP ends in the sandbox
 
+Topic: ownership. TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up.
+
 ## The problem
 
 A BGP session is a TCP connection. If a sandbox is to move, or to outlive its host, without the peer noticing, the

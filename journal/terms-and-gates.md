@@ -1,5 +1,7 @@
 # Terms and gates
 
+Topic: ownership. One I/O node, the customer's gate, decides which host may speak for it. There are no leases, and controllers only propose.
+
 ## The problem
 
 A sandbox moves, and hosts crash, pause and get cut off. At every instant exactly one host may speak for a customer.

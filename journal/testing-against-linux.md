@@ -1,5 +1,7 @@
 # Testing the edge against Linux
 
+Topic: testing. Bad links, sequence wrap and full tables are reached from outside, with no switch in the product.
+
 Unit tests had covered forwarding, TCP and RFC 7606 before any of it met a running site. This is what the tests in
 `tests/interop` had to do to reach the same cases from outside, and what they found.
 

@@ -1,5 +1,7 @@
 # Testing the paths to the switches
 
+Topic: failures. Every I/O node probes a few routers behind each switch, and "reached" and "lost" have a gap between them.
+
 ## The problem
 
 An I/O node that had lost its uplink, but still heard its hosts and the controllers, was never replaced. `perch status`

@@ -1,5 +1,7 @@
 # The leader doubts itself first
 
+Topic: operating. The leader's lateness is no node's silence, and only a term's members can make it overdue.
+
 With only the controllers slowed, a site of 2,500 customers saw 1,711 repairs, and status advised fencing nodes that
 were serving. We looked for each place where the leader's own hearing or clock stood in for a member's word, and wrote
 a test in virtual time for each (`tests/controller/slow_leader_test.cc`).

@@ -1,5 +1,7 @@
 # Watching 30,000 customers from one core
 
+Topic: testing. The lab asks each leader only for the placements that have changed, so that one core can watch 30,000 customers.
+
 **The problem.** The lab's *operator* is the part that plays a scenario through the API, and notes where each customer
 runs. It listed every customer of every site ten times a second, and built all configs as one tree. By arithmetic, not
 trial, that is about 1 MB a listing and 2 GB of configs for `fleet.yaml`. It slowed its polling to a second to spare the

@@ -1,5 +1,7 @@
 # What a site costs
 
+Topic: packets. Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal.
+
 **Problem.** `full-site.yaml` failed on 32 cores. Its hosts spent 7 to 10 µs on a packet that a busy host forwards in
 one, so the cost was in something other than packets. It passes now, but its delay at 99% is 2.7 to 4.4 ms, and **the
 goal of 2 ms is missed**. [docs/performance.md](../docs/performance.md#a-whole-site-on-one-machine) has the results.

@@ -1,17 +1,20 @@
-"""The bugs' entries in the journal, its index, the README's known issues and the marks on tests all agree."""
+"""The bugs' entries in the journal, the pages that are generated from them, and the marks on tests all agree."""
 
 import re
+import subprocess
 from pathlib import Path
 
+import pytest
+
 ROOT = Path(__file__).parents[2]
-MARK = re.compile(r'(?:KnownBug bug\(|xfail\([^()]*reason=|shows\()"([A-Z]\w+)"')
+MARK = re.compile(r'(?:KnownBug bug\(|known_bug\(|xfail\([^()]*reason=|shows\()\s*"([A-Z]\w+)"')
 
 
-def entries():
-    """The file, the ids and the state of each bug."""
-    for file in sorted(ROOT.glob("journal/bug-*.md")):
-        ids, state = re.search(r"^Bug ([\w, ]+)\. (Fixed|Open|Not a bug)", file.read_text(), re.M).groups()
-        yield file.name, set(ids.split(", ")), state.lower()
+def entries(state):
+    """The ids of each bug in that state, by the name of its file."""
+    found = {file.name: re.search(rf"^Bug ([\w, ]+)\. {state}\.", file.read_text(), re.M)
+             for file in ROOT.glob("journal/bug-*.md")}
+    return {name: set(match[1].split(", ")) for name, match in found.items() if match}
 
 
 def marked():
@@ -19,25 +22,58 @@ def marked():
     return {bug for file in tests for bug in MARK.findall(file.read_text())}
 
 
-OPEN = {name: ids for name, ids, state in entries() if state == "open"}
+def index(*arguments):
+    return subprocess.run([ROOT / "scripts/index", *arguments], capture_output=True, text=True)
 
 
-def test_the_index_has_the_state_of_each_bug():
-    rows = re.findall(r"^\| ([\w, ]+) \| \[.*]\((bug-\S+)\) \| ([a-z ]+) \|$", (ROOT / "journal/README.md").read_text(), re.M)
-    assert sorted((name, set(ids.split(", ")), state) for ids, name, state in rows) == list(entries())
+def index_one_entry(root, name, text):
+    for folder in ("journal", "docs"):
+        (root / folder).mkdir(exist_ok=True)
+    (root / "journal" / name).write_text(text)
+    return index("--root", root)
 
 
-def test_the_known_issues_are_the_open_bugs():
-    assert set(re.findall(r"\(journal/(bug-\S+)\)", (ROOT / "README.md").read_text())) == set(OPEN)
+def test_the_generated_pages_are_current():
+    result = index("--check")
+    assert result.returncode == 0, result.stderr
+
+
+def test_a_bug_is_a_known_issue_until_it_is_fixed(tmp_path):
+    entry = "# It hangs\n\nBug X1. Open. Effect: drain.\n\n**Until it is fixed.** See\n[this](../docs/cli.md).\n"
+    page = tmp_path / "docs/known-issues.md"
+    index_one_entry(tmp_path, "bug-hangs.md", entry)
+    assert "/bug-hangs.md).**\n  See [this](cli.md).\n" in page.read_text()
+
+    (tmp_path / "journal" / "bug-hangs.md").write_text(entry.replace("Open", "Fixed"))
+    assert "out of date" in index("--root", tmp_path, "--check").stderr
+    index("--root", tmp_path)
+    assert "It hangs" not in page.read_text()
+    assert "| X1 | [It hangs](bug-hangs.md) | fixed |" in (tmp_path / "journal/README.md").read_text()
+
+
+@pytest.mark.parametrize("name, text, lacking", [
+    ("choice.md", "# A choice\n\nTopic: gardening. We chose.\n", "Topic: ownership|"),
+    ("bug-hangs.md", "# It hangs\n\nBug X1. Fixed.\n", "Effect: isolation|"),
+    ("bug-hangs.md", "# It hangs\n\nBug X1. Open. Effect: drain.\n", "Until it is fixed"),
+])
+def test_an_incomplete_entry_is_refused_by_name(tmp_path, name, text, lacking):
+    result = index_one_entry(tmp_path, name, text)
+    assert result.returncode == 1 and name in result.stderr and lacking in result.stderr
 
 
 def test_each_open_bug_has_a_test_that_is_expected_to_fail():
     bugs = marked()
-    assert [name for name, ids in OPEN.items() if not ids & bugs] == []
+    assert [name for name, ids in entries("Open").items() if not ids & bugs] == []
 
 
-def test_only_open_bugs_excuse_a_test():
-    assert marked() - set().union(*OPEN.values()) == set()
+def test_only_open_bugs_and_limits_excuse_a_test():
+    assert marked() - set().union(*entries("Open").values(), *entries("Limit").values()) == set()
+
+
+def test_the_guarantees_state_each_limit_and_name_its_test():
+    limits = (ROOT / "docs/guarantees.md").read_text().split("\n## Limits\n")[1].split("\n## ")[0]
+    rows = re.findall(r"^\|.*\.(?:cc|py)` \|$", limits, re.M)
+    assert set(re.findall(r"journal/(bug-[\w-]+\.md)", "".join(rows))) == set(entries("Limit"))
 
 
 def test_each_entry_says_who_found_its_bug():
