@@ -1,9 +1,10 @@
-# perch_library(NAME [USES libraries...])
+# perch_library(NAME [HEADERS set] [USES libraries...])
 #
 # Makes the current folder the library NAME. Its headers are reached as "NAME/header.h" through a private
 # include root that holds nothing else, so including a folder that is not in USES fails to compile.
+# HEADERS names a set in precompiled.cmake.
 function(perch_library name)
-  cmake_parse_arguments(arg "" "" "USES" ${ARGN})
+  cmake_parse_arguments(arg "" "HEADERS" "USES" HEADERS plain ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   set(root ${CMAKE_BINARY_DIR}/include/${name})
@@ -11,6 +12,7 @@ function(perch_library name)
   file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR} ${root}/${name} SYMBOLIC)
   if(sources)
     add_library(${name} STATIC ${sources})
+    perch_precompile(${name} ${arg_HEADERS})
     set(scope PUBLIC)
   else()
     add_library(${name} INTERFACE)
@@ -46,6 +48,7 @@ function(perch_tests name)
 
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${arg_USES} GTest::gmock GTest::gtest_main)
+  perch_precompile(${name}_test test)
   if(arg_SHARDS)
     perch_add_shards(${name} ${arg_SHARDS})
   else()

@@ -1,4 +1,4 @@
-perch_library(cli USES ownership config security manual absl::strings PkgConfig::httplib)
+perch_library(cli HEADERS program USES ownership config security manual absl::strings PkgConfig::httplib)
 set_source_files_properties(syntax.cc PROPERTIES COMPILE_DEFINITIONS PERCH_VERSION="${PROJECT_VERSION}")
 
 add_executable(perch main.cc)

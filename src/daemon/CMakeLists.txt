@@ -1,6 +1,6 @@
 include(etcd/protocol.cmake)
 
-perch_library(daemon USES controller host io node runtime security etcd_protocol PkgConfig::httplib yaml-cpp
+perch_library(daemon HEADERS program USES controller host io node runtime security etcd_protocol PkgConfig::httplib yaml-cpp
                           nlohmann_json::nlohmann_json)
 target_compile_definitions(daemon PUBLIC PERCH_VERSION="${PROJECT_VERSION}")
 include(web_files.cmake)

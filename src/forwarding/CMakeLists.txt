@@ -1,2 +1,1 @@
-perch_library(forwarding USES base config wire routing tcp)
-target_compile_options(forwarding PRIVATE ${PERCH_PARSER_OPTIONS})
+perch_library(forwarding HEADERS plain_parser USES base config wire routing tcp)

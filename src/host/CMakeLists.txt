@@ -1,1 +1,1 @@
-perch_library(host USES base config wire tcp ownership sandbox node)
+perch_library(host HEADERS program USES base config wire tcp ownership sandbox node)

@@ -1,2 +1,1 @@
-perch_library(io USES base config wire ownership node absl::strings)
-target_compile_options(io PRIVATE ${PERCH_PARSER_OPTIONS})
+perch_library(io HEADERS program_parser USES base config wire ownership node absl::strings)

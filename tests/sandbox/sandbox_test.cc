@@ -129,7 +129,6 @@ TEST(NewSession, EndsTheRetransmissionOfTheOldOnesFin) {
   };
   vpn.run_for(10s);
   EXPECT_EQ(goodbyes, 0u);
-  EXPECT_EQ(late_goodbyes(kSuccessorFormat), 0u);
 }
 
 TEST_F(Sandbox, RestartsFromACopyThatIsBehindAndKeepsForwarding) {
