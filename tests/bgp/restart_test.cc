@@ -143,7 +143,7 @@ TEST(Helper, DropsTheStaleRoutesThatAChangeOfConfigRulesOut) {
 }
 
 TEST(Helper, KeepsTheRoutesOfASandboxThatIsLaterBackFromAPartition) {
-  const KnownBug bug("R43");
+  const KnownBug bug("R43", "withdrawn");
   Sim sim;
   for (const size_t n : {0, 1}) sim.reflector(n).open.graceful_restart->restart_s = 120;
   start_with_routes(sim);
@@ -253,7 +253,7 @@ TEST(Offer, IsWholeForARouterThatRefusesTheShortHoldTime) {
 }
 
 TEST(Offer, LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes) {
-  const KnownBug bug("R42");
+  const KnownBug bug("R42", "graceful_restart->forwarding");
   Sim sim;
   crash_beside_a_minimum_hold_time(sim, true);
   EXPECT_TRUE(sim.ce(0).established);

@@ -144,7 +144,7 @@ TEST(VerdictOfADryRun, CountsTheCustomersThatHaveLeftAlready) {
 }
 
 TEST(VerdictOfADryRun, IsNoRefusalWhileCopiesPartAfterAnUndrain) {
-  const KnownBug bug("Z92");
+  const KnownBug bug("Z92", "finds_no_host");
   TestSite site({.hosts = 4, .hosts_per_machine = 2});
   site.provision("acme", 6);
   site.post("drain", {"host-0", "host-1"});

@@ -138,7 +138,7 @@ TEST_F(RevokedTokenOfTheNodeFile, MakesNoOtherTokenBeforeTheNodesHaveCalled) {
 }
 
 TEST_F(RevokedTokenOfTheNodeFile, StaysRevokedIfNothingIsLeftRunning) {
-  const KnownBug bug("A14");
+  const KnownBug bug("A14", "who_is");
   for (const std::string& name : site.names("controller")) site.power_off(name);
   restart_nodes();
   site.set_etcd_back_to({});

@@ -377,7 +377,7 @@ TEST_F(HoldsAfterARestore, DelayNothingIfTheRestartIsOlderThanAnyRoute) {
 
 // Between the backup and the loss, the label went from the restored customer to the lost one.
 TEST_F(HoldsAfterARestore, CoverALabelOfTheBackupThatTheLostWritesHadPassedOn) {
-  const KnownBug bug("A13");
+  const KnownBug bug("A13", "has_started");
   add_bank();
   const Json backup = get("/v1/backup");
   remove("bank");
@@ -526,7 +526,7 @@ TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerNamedTheCustomer) {
 }
 
 TEST_F(PassedOnTarget, IsNotReturnedThoughTheIoNodesHaveRestarted) {
-  const KnownBug bug("A13");
+  const KnownBug bug("A13", "has_started");
   store({member("stranger")});
   for (const std::string& name : names("host")) power_off(name);
   restart_io_nodes();
@@ -557,7 +557,7 @@ class ExchangedTargets : public PassedOnTarget {
 };
 
 TEST_F(ExchangedTargets, GoBackByThemselves) {
-  const KnownBug bug("A63");
+  const KnownBug bug("A63", "settles.300s");
   set_etcd_back_to(disk);
   EXPECT_TRUE(settles(300s));
 }

@@ -40,7 +40,7 @@ TEST(UnheardPe, IsSilentOnlyIfItsRoutesSayThatItIsASandbox) {
 }
 
 TEST(UnheardPe, IsNotSilentIfTheCoreDropsAllProbes) {
-  const KnownBug bug("W5");
+  const KnownBug bug("W5", "silent_after");
   const Ipv4Address one = ip("100.64.128.1").v4();
   const Ipv4Address other = ip("100.64.128.2").v4();
   EXPECT_TRUE(silent_after(9s, {{one, kSandbox}, {other, kSandbox}}, {one, other}).empty());

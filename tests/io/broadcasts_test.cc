@@ -57,7 +57,7 @@ TEST(Broadcasts, TheLastRepeatGoesFirstToTheCircuitsThatMissedTheOthers) {
 }
 
 TEST(Broadcasts, ALargeCustomerIsAnnouncedAtOnceBesideOthers) {
-  const KnownBug bug("B55");
+  const KnownBug bug("B55", "announced");
   std::vector<Mover> movers(43, {.circuits = 250, .switches = 4});
   movers.push_back({.circuits = 1000, .switches = 4});
   announce(movers, 50ms);
@@ -65,7 +65,7 @@ TEST(Broadcasts, ALargeCustomerIsAnnouncedAtOnceBesideOthers) {
 }
 
 TEST(Broadcasts, EveryCircuitIsAnnouncedAmongHalfAMillionCopies) {
-  const KnownBug bug("B52");
+  const KnownBug bug("B52", "announced");
   std::vector<Mover> movers(4, {.circuits = 500, .switches = 250});
   announce(movers, 3s);
   for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);

@@ -192,7 +192,7 @@ TEST_F(StandbyToldOfAPromotion, ForWhichItHasPledgedGoesOnWithTheShadow) {
 
 // The gate still lets the owner out.
 TEST_F(StandbyToldOfAPromotion, DoesNotBelieveAShadowThatLiesWhileGateAndOwnerAreCutOff) {
-  const KnownBug bug("C2");
+  const KnownBug bug("C2", "gate.epoch");
   for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::long_down);
   claim();
   EXPECT_EQ(gate.epoch(), Epoch{});

@@ -37,7 +37,7 @@ TEST_F(BetterWitness, BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsSt
 }
 
 TEST_F(BetterWitness, IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoNode) {
-  const KnownBug bug("P12");
+  const KnownBug bug("P12", "waiting");
   start_customers();
   const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
   cut(holder_of("gate"), {&holder_of("standby"), &spare(site.io_nodes())});
@@ -61,7 +61,7 @@ class LastIoNodeCutFromTheOwner : public SeatsTest {
 };
 
 TEST_F(LastIoNodeCutFromTheOwner, TakesOverFromADeadGate) {
-  const KnownBug bug("P12");
+  const KnownBug bug("P12", "waiting");
   EXPECT_EQ(get(customer)["state"], "serving");
 }
 

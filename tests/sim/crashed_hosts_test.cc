@@ -97,7 +97,7 @@ TEST_F(CrashedHosts, ThatFallSilentInAHangAreNotWaitedFor) {
 
 // Its hold time, like most BFD, does not outlive the wait, so its shadow is promoted at once.
 TEST_F(CrashedHosts, OfACustomerThatCannotWaitCostNoOtherCustomerASession) {
-  const KnownBug bug("M9");
+  const KnownBug bug("M9", "session_resets");
   Json config = call("GET", customer)["config"];
   config["neighbours"][0]["hold_s"] = 3;
   call("POST", "apply", {{"customers", {config}}});

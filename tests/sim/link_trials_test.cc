@@ -122,7 +122,7 @@ TEST_F(LinkTrials, MoveAGateThatMissesEveryHostThatCouldBeTheShadow) {
 class LonelyMember : public LinkTrials, public testing::WithParamInterface<std::string> {};
 
 TEST_P(LonelyMember, IsReplacedByNodesThatReachEachOther) {
-  const KnownBug bug("P10");
+  const KnownBug bug("P10", "protected");
   const Machine& member = holder_of(GetParam().c_str());
   Site::Machines others = GetParam() == "gate" ? site.io_nodes() : site.hosts();
   std::erase(others, &member);

@@ -126,13 +126,13 @@ TEST_F(LostHosts, LeaveNoRoutesOfOlderConfig) {
 }
 
 TEST_F(LostHosts, LeaveTheLastRoutesForwardingUntilTheReplacementStarts) {
-  const KnownBug bug("T16");
+  const KnownBug bug("T16", "forwards_after_losing_both_hosts");
   lose_power = true;
   EXPECT_TRUE(forwards_after_losing_both_hosts(500ms));
 }
 
 TEST_F(LostHosts, AndTheirReserveLeaveTheLastRoutesForwarding) {
-  const KnownBug bug("T14");
+  const KnownBug bug("T14", "forwards_after_losing_both_hosts");
   restarted_with_them = other_hosts();
   EXPECT_TRUE(forwards_after_losing_both_hosts());
 }

@@ -57,7 +57,7 @@ INSTANTIATE_TEST_SUITE_P(InAnySeat, StarvedMember, testing::Values("gate", "owne
 using StarvedAlone = StarvedMember;
 
 TEST_P(StarvedAlone, IsNotReplaced) {
-  const KnownBug bug("Z62");
+  const KnownBug bug("Z62", "epoch");
   start_customers();
   const Json epoch = get(customer).at("epoch");
   starve_for(holder_of(GetParam()), 700ms);

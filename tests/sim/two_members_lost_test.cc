@@ -76,7 +76,7 @@ TEST_F(TwoMembersLost, AGateThatHearsNobodyWithdrawsItsRequestForAPledge) {
 }
 
 TEST_F(TwoMembersLost, APartitionThatSwallowsAPledgeStopsNoForwarding) {
-  const KnownBug bug("C4");
+  const KnownBug bug("C4", "sessions_down|resets|packets_lost");
   underlay.set_filter([this](Ipv4Address /*from*/, const Datagram& datagram) {
     if (!has_signal<ownership::Pledged>(datagram)) return false;
     timeline.after({}, [this] { part_from_the_rest({gate, shadow}); });
@@ -216,7 +216,7 @@ TEST_F(TwoMembersLostWithBfd, TheShadowTakesOverFromOwnerAndStandbyIfTheControll
 }
 
 TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreLostWithThem) {
-  const KnownBug bug("C1");
+  const KnownBug bug("C1", "sessions_down|resets|packets_lost");
   switch_off_controllers();
   owner->power_off();
   standby->power_off();

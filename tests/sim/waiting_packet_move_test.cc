@@ -268,7 +268,7 @@ INSTANTIATE_TEST_SUITE_P(By, PolicedPacket, testing::Values("rate_kbps", "data_p
                          [](const auto& test) { return test.param; });
 
 TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
-  const KnownBug bug("B39");
+  const KnownBug bug("B39", "delivered");
   timeline.run_for(3s);
   Machine& owner = holder_of("owner");
   Machine& standby = holder_of("standby");
@@ -283,7 +283,7 @@ TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
 }
 
 TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
-  const KnownBug bug("B39");
+  const KnownBug bug("B39", "delivered");
   timeline.run_for(3s);
   const std::string shadow = holder_of("shadow").name();
   send_packet();
@@ -369,7 +369,7 @@ class StandIn : public WaitingPacket {};
 
 TEST_P(StandIn, HasItsPacketsCounted) {
   const bool stalls = GetParam() == std::string_view("stalled");
-  const KnownBug bug("B44", stalls);
+  const KnownBug bug("B44", "counted", stalls);
   constexpr Ipv4Address kMartian{0x7f000001};
   timeline.run_for(3s);
   Machine& owner = holder_of("owner");
