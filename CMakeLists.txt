@@ -30,4 +30,7 @@ if(PERCH_TESTS)
     get_filename_component(folder ${suite} DIRECTORY)
     add_subdirectory(${folder})
   endforeach()
+  # All that the pytest suites run.
+  add_custom_target(programs DEPENDS perch perchd perch-lab perch-sim poison other_release)
+  include(cmake/threads.cmake)
 endif()

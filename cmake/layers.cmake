@@ -35,12 +35,13 @@ function(perch_add_shards name count)
   endforeach()
 endfunction()
 
-# perch_tests(NAME [SHARDS count] [USES libraries...])
+# perch_tests(NAME [SHARDS count | LABELS labels...] [USES libraries...])
 #
 # Builds the current folder into the GoogleTest program NAME_test. Files named *_fuzz.cc are libFuzzer targets:
-# each is also built without libFuzzer, as a test that replays corpus/<target>/.
+# each is also built without libFuzzer, as a test that replays corpus/<target>/. scripts/test runs a program
+# with the label `realtime` on a quiet machine, and one with `threaded` under the thread sanitizer too.
 function(perch_tests name)
-  cmake_parse_arguments(arg "" "SHARDS" "USES" ${ARGN})
+  cmake_parse_arguments(arg "" "SHARDS" "LABELS;USES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   file(GLOB fuzzers CONFIGURE_DEPENDS *_fuzz.cc)
   list(FILTER sources EXCLUDE REGEX "(_fuzz|/main)\\.cc$")
@@ -53,6 +54,7 @@ function(perch_tests name)
     perch_add_shards(${name} ${arg_SHARDS})
   else()
     add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1 WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})
+    set_tests_properties(${name} PROPERTIES LABELS "${arg_LABELS}")
   endif()
 
   foreach(source ${fuzzers})

@@ -1,3 +1,47 @@
+"""What all the pytest suites share: marks of known bugs, the order of the tests, and their cores."""
+
 import os
+import re
+from pathlib import Path
+
+import pytest
 
 os.environ["PATH"] += ":/usr/sbin:/sbin"  # as scripts/common.sh does
+
+SLOWEST = [line for line in (Path(__file__).parent / "slowest.txt").read_text().splitlines() if line[0] != "#"]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--divide-cores", action="store_true", help="confine each worker to cores of its own")
+
+
+def pytest_configure(config):
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("divide_cores"):
+        cores = sorted(os.sched_getaffinity(0))
+        each = max(len(cores) // worker["workercount"], 1)
+        first = int(worker["workerid"].removeprefix("gw")) * each % len(cores)
+        os.sched_setaffinity(0, cores[first:first + each])
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """The slowest go first, so that all workers end together. Tests that share a site go to one worker."""
+    items.sort(key=lambda item: next((n for n, start in enumerate(SLOWEST) if item.nodeid.startswith(start)),
+                                     len(SLOWEST)))
+    for item in items:
+        if any(kinds[-1].scope == "module" for kinds in item._fixtureinfo.name2fixturedefs.values()):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Excuses a failed assertion only if its text or its message has the symptom that a `known_bug` mark names."""
+    report = (yield).get_result()
+    if call.when != "call" or not report.failed or not call.excinfo.errisinstance(AssertionError):
+        return
+    failure = f"{call.excinfo.traceback[-1].statement}\n{call.excinfo.value}"
+    for mark in item.iter_markers("known_bug"):
+        bug, symptom = mark.args
+        if re.search(symptom, failure):
+            report.outcome, report.wasxfail = "skipped", bug

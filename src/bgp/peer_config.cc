@@ -47,6 +47,7 @@ std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Pac
   for (size_t index = 0; index < circuits.size(); ++index) {
     for (const Prefix& own : circuits[index].addresses) by_subnet.emplace(own.network().address, index);
   }
+  // NOLINTNEXTLINE(bugprone-too-small-loop-variable): a valid config has far fewer neighbours.
   for (; peer.neighbour_ < config.neighbour_count(); ++peer.neighbour_) {
     const config::Neighbour neighbour = config.neighbour(peer.neighbour_);
     // Subnets do not overlap, so only the last that starts at or below the address can hold it.

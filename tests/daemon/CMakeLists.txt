@@ -1,1 +1,1 @@
-perch_tests(daemon USES daemon)
+perch_tests(daemon LABELS realtime threaded USES daemon)

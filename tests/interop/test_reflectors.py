@@ -95,7 +95,7 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     assert backbone.customers[3].peer()["counters"]["updates_received"] == before
 
 
-@pytest.mark.xfail(reason="R31", strict=False)
+@pytest.mark.known_bug("R31", "updates_received")
 def test_gobgp_sends_no_withdrawal_to_another_vpn(world):
     with closing(Backbone(world, Bird, reflector=Gobgp)) as backbone:
         near, far = add_site(backbone, "near", A), add_site(backbone, "far")

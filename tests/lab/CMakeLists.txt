@@ -1,2 +1,2 @@
-perch_tests(lab USES lab sandbox)
+perch_tests(lab LABELS realtime threaded USES lab sandbox)
 target_compile_definitions(lab_test PRIVATE SCENARIO_DIRECTORY="${CMAKE_SOURCE_DIR}/scenarios")

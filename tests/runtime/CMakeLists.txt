@@ -1,1 +1,1 @@
-perch_tests(runtime USES runtime)
+perch_tests(runtime LABELS realtime threaded USES runtime)

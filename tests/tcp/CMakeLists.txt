@@ -1,1 +1,1 @@
-perch_tests(tcp USES tcp)
+perch_tests(tcp LABELS realtime USES tcp)

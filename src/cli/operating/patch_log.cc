@@ -38,7 +38,9 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
       if (json.contains("nonce")) {
         nonce_ = json.at("nonce");
       } else if (json.contains("finished")) {
-        std::erase_if(entries_, [&](const auto& each) { return each.first.first == json.at("finished"); });
+        std::erase_if(entries_, [&](const auto& each) {
+          return each.first.first == json.at("finished").get<std::string>();
+        });
       } else {
         Entry& entry = entries_[{json.at("site"), json.at("node")}] = json.get<Entry>();
         entry.command = json.value("command", "");

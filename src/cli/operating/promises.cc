@@ -42,7 +42,8 @@ void Promises::check_nodes(Doubts& doubts) {
     if (excused_.contains(name) || is_solo(name)) continue;
     if (node.at("state") != "up") {
       doubts[fmt::format("{} is down, and not for patching", name)] = kUnheard;
-    } else if (incarnations_.emplace(name, node.at("incarnation")).first->second != node.at("incarnation")) {
+    } else if (incarnations_.emplace(name, node.at("incarnation")).first->second !=
+               node.at("incarnation").get<std::string>()) {
       give_up(Cause::failed, "{} has restarted, and not for patching", name);
     }
   }
