@@ -28,7 +28,7 @@ def test_a_controller_goes_on_after_its_clock_is_set_back():
     audit("--minutes", "0.05", "--only", "clock_set_back")
 
 
-@pytest.mark.xfail(reason="B21", strict=False)
+@pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}")
 def test_a_flood_at_slow_gates_costs_no_other_customer_a_packet():
     audit("--minutes", "0.05", "--tour", "overload", "--seed", "31021")
 
