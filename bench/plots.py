@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""Draws the plots of docs/performance.md and docs/scale.md from the results beside them. Needs python3-matplotlib."""
+"""Draws the plots of journal/runs from the results beside them. Needs python3-matplotlib."""
 import json
 from pathlib import Path
 
 import matplotlib
 from matplotlib.figure import Figure
 
-FOLDER = Path(__file__).resolve().parents[1] / "docs/performance"
+FOLDER = Path(__file__).resolve().parents[1] / "journal/runs/performance"
 BLUE, GREY = "#1f6fb2", "#9a9a9a"
 matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "perch", "font.family": "sans-serif",
                             "axes.spines.top": False, "axes.spines.right": False})

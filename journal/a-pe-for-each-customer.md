@@ -21,7 +21,7 @@ each reflector, and on to every other PE of those VPNs.
 
 ## What it gave
 
-The drain of 150 customers sends the backbone [no update at all](../docs/performance.md#the-drain), where moving one
+The drain of 150 customers sends the backbone [no update at all](performance-runs.md#the-drain), where moving one
 BIRD with a full table sent 899,000. A crash with a shadow in step sends none either, against [19.6
 million](standing-shadows.md#what-they-buy) without shadows.
 

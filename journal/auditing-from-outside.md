@@ -2,7 +2,7 @@
 
 Topic: testing. A checker that shares no code judges a capture and the clients' records.
 
-**Problem.** The lab shares Perch's TCP and its authors' assumptions. [The audit](../docs/audit.md) had to share
+**Problem.** The lab shares Perch's TCP and its authors' assumptions. [The audit](../tests/audit/README.md) had to share
 neither.
 
 | question | chosen | instead of (argued, not tried, unless it says so) |

@@ -27,7 +27,7 @@ The same commit had been run once before without that priority, on a machine wit
 and reset nothing then either, but the drains took 6.75, 3.46 and 24.64 s, and seed 3 missed the scenario's limit on
 `route_delay_max_ms` with 1,548.
 
-Compare with neither set. [docs/performance.md](../docs/performance.md#against-the-baseline) has this commit and a later
+Compare with neither set. [docs/performance.md](performance-runs.md#against-the-baseline) has this commit and a later
 one in alternating runs on an idle 32-core machine. There this commit's longest stall was 14 to 27 ms, about half of
 that above.
 

@@ -14,7 +14,7 @@ Bug L8. Open. Effect: overload.
 4. Many of the "silent" gates were handovers for a late switch, which the leader names by what it has heard since. For the rest, the thread that says that a node is busy itself waited for a core, or had never been started ([Z1](bug-starved-gate-meets-its-hosts.md)).
 5. A leader's thread that waited a second for a core lost the lead.
 
-**Tried.** All five are mended ([docs/overload.md](../docs/overload.md), [docs/paths.md](../docs/paths.md#whose-fault-it-is)).
+**Tried.** All five are mended ([docs/overload.md](../docs/overload.md), [docs/paths.md](../src/io/README.md#whose-fault-it-is)).
 
 - A deputy thread says that the node is busy, at real-time priority where it may. An I/O node asks for a larger share of its core.
 - A gate asks its standbys, once and not for each customer, about the interval in which its probes went missing. It complains only if one lost nothing then, and stays if its path has mended by the time that the standby asks.

@@ -6,7 +6,7 @@ Bug L14. Open. Effect: overload.
 
 **How it showed.** `slow-site.yaml` plays 37 nodes and the lab's switches on one core. One `scripts/test` at d45d193 had 82 failovers there, all with the cause that a gate "loses packets to a switch". Of 30 more runs, ten each at 12ed523, c02cad9 and 4a87a53, one had 118, at c02cad9. Nothing was repaired in the first; sessions and packets were not examined.
 
-**Cause.** Not established, and perhaps a remainder of [L8](bug-busy-site-does-not-settle.md). Both gates' paths go down again and again, at different moments. Probably the standby's probes all come back for just long enough to count as [evidence](../docs/paths.md#whose-fault-it-is).
+**Cause.** Not established, and perhaps a remainder of [L8](bug-busy-site-does-not-settle.md). Both gates' paths go down again and again, at different moments. Probably the standby's probes all come back for just long enough to count as [evidence](../src/io/README.md#whose-fault-it-is).
 
 **Tried.** Nothing, for lack of time.
 

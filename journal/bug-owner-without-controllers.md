@@ -10,7 +10,7 @@ no standby to relieve it stayed on old config likewise (`7 --ordeal second_fault
 
 **Cause.** An owner and a gate stopped for a handover only with the next term in hand, and an owner gave a copy only to a host that its orders named.
 
-**Fix.** Such a member is [replaced by an ordinary move](../docs/controller.md#reaching-the-nodes), which loses no packet. It does not need the next term
+**Fix.** Such a member is [replaced by an ordinary move](../src/controller/README.md#reaching-the-nodes), which loses no packet. It does not need the next term
 for that, as it is not in it. The gate tells such an owner who may copy it and who is next (`ownership/notices.h`), or that the customer is deleted, and the next gate tells such a gate. Each
 believes that only after 2 s without a leader. A host is replaced only once it has itself told its gate so, so a leader that merely does not hear it sets off no copy.
 The model needed no change: a member there leaves a term whenever it is asked.

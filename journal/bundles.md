@@ -18,7 +18,7 @@ datagram](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it), and only
 | Bundles of many frames | 1.8 to 2.0 million | No switch that we know of speaks it. |
 | AF_XDP or DPDK | not built | They need privileges and a suitable card. `runtime::Port` is where they would go. |
 
-The rates are from [three runs at 2886437](../docs/performance.md#packets), and are for the framing toward the switches.
+The rates are from [three runs at 2886437](performance-runs.md#packets), and are for the framing toward the switches.
 
 **Both of the first two were kept.** Between I/O nodes and hosts, where both ends are ours, everything is bundled.
 Toward a switch a circuit is standard VXLAN unless its config asks for bundles. They stand in for the batches that a
@@ -27,7 +27,7 @@ packet card would hand over, and today only the lab sends them.
 ## What it costs
 
 - **The headline rates need bundles.** With real switches a site needs several times as many I/O nodes: [24 for 2
-  million packets/s](../docs/performance.md#a-whole-site-on-one-machine), by arithmetic.
+  million packets/s](performance-runs.md#a-whole-site-on-one-machine), by arithmetic.
 - **A bundle fills only if frames gather.** So nodes linger, which took the median delay [from 0.38 to
   1.15 ms](packet-rates.md#a-datagram-costs-the-same-whatever-is-in-it). Placement also gives each host [few
   gates](placement.md#trials).

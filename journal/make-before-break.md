@@ -14,11 +14,11 @@ at the pace that a small machine can bear, and it changes all the while.
 
 | option | how it fares | evidence |
 | --- | --- | --- |
-| Start a new router, and let graceful restart bridge the gap. This is what operators do today. | With BIRD and one full table, every session is reset, 899,000 UPDATEs go to the backbone, and packets are lost for about 8 s. | [measured](../docs/performance/tables.md#what-an-operator-does-today) |
+| Start a new router, and let graceful restart bridge the gap. This is what operators do today. | With BIRD and one full table, every session is reset, 899,000 UPDATEs go to the backbone, and packets are lost for about 8 s. | [measured](table-runs.md#what-an-operator-does-today) |
 | The same, with the forwarding table copied first | The gap falls to between 6 and 19 ms. The resets and the UPDATEs remain. | measured, on the same page |
 | Stop the sandbox, copy it, and start it elsewhere | The pause grows with the table, and for a full one is over four times the limit. | arithmetic |
 | Copy while it runs, and drop frames during the switch | TCP's sender backs off. In a prototype whose TCP had no reassembly, 4 of 5 transfers then crawled. | [measured](tcp-in-the-sandbox.md#whose-tcp) |
-| **Copy while it runs, follow its journal, and hold frames at the gate during the switch** | The frames are held for about 0.4 ms, whatever the table. A drain of 150 customers loses no packet, and the backbone hears nothing. | [measured](../docs/performance.md#the-drain) |
+| **Copy while it runs, follow its journal, and hold frames at the gate during the switch** | The frames are held for about 0.4 ms, whatever the table. A drain of 150 customers loses no packet, and the backbone hears nothing. | [measured](performance-runs.md#the-drain) |
 
 The last was chosen. It also needs little that a failover does not: the target of a move is just one more follower of
 [the journal](input-journal.md).

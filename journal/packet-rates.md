@@ -4,7 +4,7 @@ Topic: packets. Nodes let datagrams gather, hand them to the kernel in runs, and
 
 **Problem.** On an idle 32-core machine a host delivered 1.06 million packets/s against a goal of 2, an I/O node reached
 about half of a bare relay, and `full-site.yaml` failed. This is the first round of work on them;
-[shortcuts](shortcuts.md) and [parking](parking.md) came later. [docs/performance.md](../docs/performance.md) has the
+[shortcuts](shortcuts.md) and [parking](parking.md) came later. [docs/performance.md](performance-runs.md) has the
 results.
 
 Rates here are from that machine (AMD EPYC), one run each. Profiles are from a busy Intel one, so they guide but do not

@@ -5,7 +5,7 @@ Topic: routes. Changed prefixes are logged in the form that BGP sends, so that p
 ## The problem
 
 900,000 routes must go in from one peer and out to another in half of BIRD's time, and out to 28 in a quarter of FRR's,
-with a shadow, on one core for each node. [docs/performance.md](../docs/performance.md) has the setting and the last
+with a shadow, on one core for each node. [docs/performance.md](performance-runs.md) has the setting and the last
 results.
 
 We expected the trouble to be in waiting: for the shadow before each ACK, for TCP's windows, for the limit on control

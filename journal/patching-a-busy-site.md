@@ -4,7 +4,7 @@ Topic: controllers. Placement spreads sessions too, a handover gets longer where
 
 ## The problem
 
-On [333 VMs](../docs/scale.md#four-sites) one site's drains began at 3 to 8 s, and went up to 52. And 799 of 20,326 moves failed, most
+On [333 VMs](scale-runs.md#four-sites) one site's drains began at 3 to 8 s, and went up to 52. And 799 of 20,326 moves failed, most
 because their term had not started after 3 s and was replaced. The failures came a hundred at a time, at the start of a drain.
 
 We found three causes. The first showed in that run's report, and the others on 85 VMs with a line of log for each step of a handover.
@@ -65,7 +65,7 @@ In the next such run that happened once, and the longest drain took 14.8 s. A so
 
 ## What it cost
 
-The benchmark's one drain, of two hosts onto six, [became slower](../docs/performance.md#since-then). Shortened runs of `drain-150.yaml` in turn, with the
+The benchmark's one drain, of two hosts onto six, [became slower](performance-runs.md#since-then). Shortened runs of `drain-150.yaml` in turn, with the
 same lab, on a machine that had other work:
 
 | drain, s; seeds 621 to 625 | runs | median |

@@ -4,7 +4,7 @@ Topic: failures. A gate sends a stand-in the frames that a silent owner has not 
 
 ## The problem
 
-Four sites on 333 VMs [failed](../docs/scale.md#four-sites): at least 60 customers lost everything for 50 to 186 ms, with no
+Four sites on 333 VMs [failed](scale-runs.md#four-sites): at least 60 customers lost everything for 50 to 186 ms, with no
 fault anywhere near them. We had put that down to full machines, and left it untraced.
 
 The report lists 60 of the gaps, and they come at five moments. Laid beside the gates' logs, each of those moments is 0.4 s

@@ -7,7 +7,7 @@ code took 68%, the kernel 22% and seals 5%. Prefetch instructions alone were 16%
 
 Figures here are single runs of the `host` scenario of `scripts/bench` on a Xeon that other work kept busy, and the same
 program's rate moved by a tenth and more from one run to the next. They guided the work;
-[docs/performance.md](../docs/performance.md#packets) has the comparison that counts. Authenticating a packet (its seal)
+[docs/performance.md](performance-runs.md#packets) has the comparison that counts. Authenticating a packet (its seal)
 costs the same in every row. So the last column gives our own code's share of the profile as a multiple of the seal's,
 which is steadier than the rate.
 

@@ -145,3 +145,12 @@ showed only when a fast BFD or a bound on loss made a late recovery count as a f
 - A sandbox that restarts from an old copy forwards on older routes, which the lab allows for peers whose sessions
   end. In one seed of 100,000 the restarted host lost its power while its first segments still waited, and the other
   host then resumed the sessions. No peer could know of the restart, so `RestartWatch` now tells the checker of it.
+
+## The last long run before release 0.1.0
+
+At commit 12ed523, 100,000 fresh seeds were each run once.
+
+| seeds | ordeal | failed |
+| --- | --- | --- |
+| 76,000, from 7,500,000 | as drawn | none |
+| 24,000, from 7,400,000 | 2,000 of each that needs `--ordeal`, `claims` included | 7418191, in `cut_drains`: the gate reached no other I/O node, which is [P10](bug-member-that-reaches-none-of-its-kind.md) |

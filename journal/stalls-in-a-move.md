@@ -5,7 +5,7 @@ Topic: packets. A move turned a gate's stall of 450 ms, which loses nothing, int
 ## The problem
 
 In one run of three of `crash-80.yaml --seed 83212`, at ab2c139, a gate's move for load took 897 ms and lost packets over 264 ms.
-[An older run](../docs/scale.md) had lost some over 111 ms. We have the logs of neither. So we looked for every way in which one
+[An older run](scale-runs.md) had lost some over 111 ms. We have the logs of neither. So we looked for every way in which one
 stall can make a move lose packets.
 
 The simulator stalled the old gate, the new gate, the owner or the shadow for 40 to 800 ms, as each signal of the move was sent.

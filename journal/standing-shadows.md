@@ -46,7 +46,7 @@ guide.
 | wrong routes at the end | 0 | 0 |
 
 The forwarding gap meant nothing in those runs, at 5.0 s with shadows and 2.4 s without. On an idle machine the first is
-`crash_gap_ms` in [docs/performance.md](../docs/performance.md); the second was not measured there.
+`crash_gap_ms` in [docs/performance.md](performance-runs.md); the second was not measured there.
 
 ## The choice
 

@@ -4,7 +4,7 @@ Topic: packets. Journal batches that are not urgent share writes, a host's shado
 
 **Problem.** `full-site.yaml` failed on 32 cores. Its hosts spent 7 to 10 µs on a packet that a busy host forwards in
 one, so the cost was in something other than packets. It passes now, but its delay at 99% is 2.7 to 4.4 ms, and **the
-goal of 2 ms is missed**. [docs/performance.md](../docs/performance.md#a-whole-site-on-one-machine) has the results.
+goal of 2 ms is missed**. [docs/performance.md](performance-runs.md#a-whole-site-on-one-machine) has the results.
 
 Counts and profiles are from a shared Intel machine, one run each, with other work beside them. Delays are from an idle
 AMD one, as the shared machine's say nothing.

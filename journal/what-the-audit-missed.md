@@ -2,7 +2,7 @@
 
 Topic: testing. The audit tours named episodes, excuses only a failover of a protected customer, and was proved on the old product.
 
-**Problem.** Two clean hours of [the audit](../docs/audit.md) found none of twelve broken promises. Some needed a fault
+**Problem.** Two clean hours of [the audit](../tests/audit/README.md) found none of twelve broken promises. Some needed a fault
 that it never made. Others it would have excused, or had no check for:
 
 | fault in Perch | why the audit passed it |

@@ -1,1 +1,1 @@
-"""Holds Perch to its documents from outside. Shares no code with Perch, its lab or its other tests; see docs/audit.md."""
+"""Holds Perch to its documents from outside. Shares no code with Perch, its lab or its other tests; see tests/audit/README.md."""

@@ -55,7 +55,7 @@ def parse_arguments():
 
     checking = commands.add_parser("check", help="judge the records of all machines, found anywhere below a folder")
     checking.add_argument("folder", type=Path)
-    checking.add_argument("--faults", type=Path, metavar="FILE", help="those that were made from outside; see docs/audit.md")
+    checking.add_argument("--faults", type=Path, metavar="FILE", help="those that were made from outside; see tests/audit/README.md")
     checking.set_defaults(command=lambda arguments: int(not report(load(arguments.folder, arguments.faults))))
 
     arguments = parser.parse_args()

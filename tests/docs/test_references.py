@@ -8,7 +8,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 FOLDERS = [path for path in ROOT.iterdir() if path.is_dir() and not path.name.startswith((".", "build"))]
-FILES = [ROOT / "README.md", *FOLDERS,
+FILES = [*ROOT.glob("*.md"), *FOLDERS,
          *(path for folder in FOLDERS for path in folder.rglob("*") if "corpus" not in path.parts)]
 PAGES = [path for path in FILES if path.suffix == ".md"]
 
@@ -78,3 +78,10 @@ def test_pages_that_the_code_cites_exist():
 def test_the_index_lists_every_page(folder):
     index = ROOT / folder / "README.md"
     assert set(index.parent.glob("*.md")) - {target for target, _ in links(index)} == {index}
+
+
+def test_the_manual_cites_no_commit_and_no_bug_by_its_id():
+    """History belongs to the journal. The page on releases may name the commit of one."""
+    manual = {ROOT / "README.md", *ROOT.glob("docs/*.md")} - {ROOT / "docs/releases.md"}
+    commit_or_id = r"\b(?=\d*[a-f])(?=[a-f]*\d)[0-9a-f]{7,8}\b|[(\[][A-Z]\d\d?[a-z]?[)\]]"
+    assert not [f"{page.name}: {word}" for page in manual for word in re.findall(commit_or_id, prose(page))]

@@ -1,1 +1,1 @@
-"""Promises that no record shows, each tried once on a site of real processes. See docs/audit.md."""
+"""Promises that no record shows, each tried once on a site of real processes. See tests/audit/README.md."""

@@ -1,4 +1,4 @@
-"""What is promised of documents, revisions and tokens. Each name begins with its rows of docs/promises.md."""
+"""What is promised of documents, revisions and tokens. Each name begins with its rows of tests/audit/promises.md."""
 
 import hashlib
 import json

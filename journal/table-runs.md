@@ -1,6 +1,8 @@
-# Tables and memory
+# Passing a full table, against BIRD and FRR
 
-Three runs on an idle 32-core virtual machine (AMD EPYC), at commit 2886437, by [these commands](../performance.md#repeating-it). No
+Topic: runs. A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart.
+
+Three runs on an idle 32-core virtual machine (AMD EPYC), at commit 2886437, by [these commands](performance-runs.md#repeating-it). No
 figure here uses bundles toward the peers.
 
 | key | goal | median | runs |
@@ -8,7 +10,7 @@ figure here uses bundles toward the peers.
 | `table_vs_bird` | at most 0.5 | **0.43** | 0.49, 0.40, 0.43 |
 | `fanout_vs_frr` | at most 0.25 | **0.18** | 0.18, 0.17, 0.21 |
 | `bytes_per_route_copy` | at most 48 | **43.6** | 43.6, 43.6, 43.9 |
-| `idle_sandbox_kb` | at most 64 | **65.7: missed**, and [63.6 since](../performance.md#since-then) | 64.3, 66.1, 65.7 |
+| `idle_sandbox_kb` | at most 64 | **65.7: missed**, and [63.6 since](performance-runs.md#since-then) | 64.3, 66.1, 65.7 |
 
 | seconds | to 1 peer | to 28 |
 | --- | --- | --- |
@@ -29,14 +31,14 @@ and any cores, and install no kernel routes, while Perch's table forwards. Perch
 
 **`bytes_per_route_copy`** is the growth in resident memory of the owner or the shadow, whichever is more, 4 s after the fan-out.
 With one sink an earlier run had 37. It is not the whole story: `crash-80.yaml`, with its policies and 369 smaller customers, takes 59 a copy,
-and IPv6 routes take [50 to 57](../../journal/table-layout.md).
+and IPv6 routes take [50 to 57](table-layout.md).
 
 **`idle_sandbox_kb`** is what a host's resident memory grows by for each customer with 50 routes and 30 sessions, from 100 of them to
 1,100. These customers have equal policies, whose compiled form is shared; policies of its own cost a customer 10 to 13 kB more. On an overloaded
 machine we have seen 73. Commit 8833b1e just met the goal, with 63.8, 63.3 and 63.7; we have not found why it is higher now.
 
-The journal has what was changed for [passing a table](../../journal/passing-a-table.md), for [peers that connect afterwards](../../journal/first-feed.md)
-and for [idle memory](../../journal/idle-sandbox.md). [Shadows](../../journal/standing-shadows.md) cost twice the memory, half as much CPU again, and a millisecond of route delay.
+The journal has what was changed for [passing a table](passing-a-table.md), for [peers that connect afterwards](first-feed.md)
+and for [idle memory](idle-sandbox.md). [Shadows](standing-shadows.md) cost twice the memory, half as much CPU again, and a millisecond of route delay.
 
 **Memory returns** (`--only memory`, one run at 8833b1e). A host goes from 80 to 34 MB when its full table is withdrawn, and from 101 to 35
 when that moves away. Four hosts have 174 MB before 1,000 moves under churn, and 176 after.

@@ -1,247 +1,8 @@
-# The audit
+# The audit's runs up to release 0.1.0
 
-`scripts/audit` holds Perch to its documents from outside. It was written from these pages, independently of the code,
-and shares no code with Perch, its lab or its other tests. Only [its probes](#probes) use the site of the tests of interop.
+Topic: runs. Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests.
 
-```
-scripts/audit --minutes 60 --seed 7                 # exits 1 on a violation, with the promise, the time and the evidence
-scripts/audit --only pause partition --keep FOLDER  # just these faults, together; keep the record
-scripts/audit --tour brief                          # 10 minutes: each brief kind of fault once
-scripts/audit --tour long --machines 17             # 10 minutes: those that last minutes, with five controllers
-scripts/audit --tour store                          # 5 minutes: sole survivors, restores, a hung etcd member
-scripts/audit --tour lasting                        # 7 minutes: lossy links, long cuts, second faults
-scripts/audit --tour twice                          # 7 minutes: members that take no orders; two members lost
-scripts/audit --tour heavy                          # 3 minutes: overload, and a storm of updates
-scripts/audit --tour around                         # 6 minutes: strangers, reflectors, a narrow path, `perch patch`
-scripts/audit --tour kill_all_hosts reject          # just these episodes, in turn
-scripts/audit check FOLDER                          # judge a kept record again
-```
-
-The seed chooses faults and drains, and their times. Whom a fault hits also depends on where customers are, so a run does not
-repeat exactly.
-
-[What it does](#what-it-does) · [Across machines](#across-machines) · [The promises](#the-promises) ·
-[The figures](#the-figures) · [What it found](#what-it-found) · [Runs](#runs) · [Reviews](#changes-to-tests-reviewed)
-
-## What it does
-
-Fifteen machines, each a set of namespaces: three controllers, three I/O nodes and five hosts with TLS, an *edge*, an operator, and
-two for the lab. The edge is a Linux VXLAN switch for four customers with 50 to 20,000 routes and the same addresses. Each has a
-BIRD and an FRR router; one uses MD5, and one a hold time of 3 s. BIRD and FRR are also their reflectors, on the config that
-`perch` prints. Five more customers have no routers. The lab adds 20 customers and 4,000 packets/s, as load only.
-With 17 machines there are five controllers.
-
-| all the time | |
-| --- | --- |
-| packets | 400 a second for each customer, numbered: IPv4 and IPv6 between Linux hosts, and MPLS in UDP both ways |
-| forbidden packets | from half of the customers: past an ACL, uRPF or a route filter; to another customer's routes; under its label, three ways; from a false switch; garbage |
-| routes | each customer announces and withdraws four prefixes a second, and offers five that its policies must change or stop |
-| config | ten clients read and write through any controller, some with little patience, some with late repeats; one uses `perch apply`, and a tenth of the routed customers' changes use `--wait`. A change replaces a static route and two export policies. |
-| late requests | A change, a token or an undrain arrives after the change that replaced it, every other one without a ticket. None may be taken. |
-| etcd's members | Every 10 s each is asked for its own copy of all keys at one revision. |
-| the API's view | Each customer's seats, state and sessions; the totals of moves and repairs; a copy of the placements that is kept by `since`. |
-| changes on trial | every few seconds one awaits confirmation for 1 s, and is confirmed, rolled back or left to lapse |
-| a guest | a customer with two BIRD routers and BFD at 3 x 300 ms. It is created; one router breaks `max_prefix`, `limits.routes` or `memory_mb`, or its BFD falls silent; it is deleted, and its address is offered to another. A life takes about 7 s. |
-| an intruder | some 40 kinds of request: with tokens that are missing, revoked or too weak; with documents that are wrong or stale; and at etcd and the metrics |
-| drains | a host or I/O node every 2.5 s, unless one is under way. On exit 0 it gets SIGKILL at once. |
-| faults | one or two at a time, for 0.1 to 20 s, mostly aimed at the leader, a customer's nodes or a move under way |
-
-The faults are kills (of one node, a customer's two hosts, most controllers, all forwarders, or everything), a machine that goes dark with
-or without `perch fence`, pauses, two-way and one-way partitions, one cut link among a customer's nodes, a lost uplink, a gate that is
-asked to move while it cannot reach the others, a firewall that rejects, 1 to 50% loss, an empty, old or full disk,
-jumps of the wall clock, replayed and altered bundles, and a customer's flood. Each start of a node has a new monotonic clock, but not a new boot clock, which is the one that Perch reads.
-Faults wait until the site has recovered from the last, except that about once a
-minute, whatever else is going on, machines lose power or are partitioned from outside.
-
-**A tour** plays named episodes in turn, with nothing from outside, and fails if one of them struck nobody. `brief` has each
-of the faults above, and also:
-
-- a gate, an owner, a link and an uplink that fail while the controllers have no majority;
-- a link between two controllers that is cut for 33 s, after which the third dies;
-- a sole survivor whose disk lacks the last 4 s. Clients hold back their writes for that time, except one whose values are never read.
-
-`long` has these. A random run of ten minutes or more plays one of them every five minutes, from the bottom up.
-
-| episode | |
-| --- | --- |
-| `routers_never_return` | All nodes are off for 60 s, and the customers' routers for 135 s. |
-| `pause_gate_for_minutes` | A gate is stopped for 120 s, and wakes. |
-| `kill_forwarders` | All hosts and I/O nodes restart at once. In the tour, the leader is by then over two minutes old. |
-| `no_controllers_for_a_minute` | Near the end of it, a gate loses power. |
-| `lose_a_minority_of_disks` | etcd's leader loses its links over 57 s. Then it and one more, of five, lose their disks. |
-| `kill_all_hosts` | For 130 s. In the tour this is a second total loss; play it alone to see the longest timers run out. |
-
-`store`, `lasting`, `twice`, `heavy` and `around` have the faults behind bugs that the other tours had missed. [Below](#what-it-had-missed-at-d166386) is what each shows of them.
-
-| tour | episode | |
-| --- | --- | --- |
-| `store` | `crash_a_sole_survivor` | One controller crashes after it has lost its quorum, and goes on as the sole survivor. Then it is off for 26 s. |
-| | `hang_etcd` | A follower's etcd is stopped for 16 s. |
-| | `restore` | All disks are lost just after a backup, which is then restored. Clients wait meanwhile. |
-| | `restore_with_nodes_cut_off`, `sole_survivor_with_nodes_cut_off` | A customer's four nodes reach only each other and the routers throughout. |
-| | `restore_after_an_election` | They are cut off once the empty site has heard them, and its leader is then killed. |
-| `lasting` | `refill_a_cut_off_host` | A host that cannot reach the other hosts is refilled. |
-| | `drain_beside_a_dead_gate` | The I/O nodes are drained in turn while one has no power. |
-| | `lossy_uplink`, `lossy_link` | 40% is lost for 25 s between a gate and the switch, or the gate and an owner. |
-| | `cut_owner_from_leader`, `deafen_the_leader` | For 25 s the leader cannot reach one owner, or any forwarder. |
-| | `crash_beside_a_cut_shadow` | An owner cannot reach its shadow, and after 25 s the customer's owner loses power. |
-| | `stall_customers_hosts` | Owner and shadow are stopped for 2 s. |
-| | `kill_the_replacement` | Both hosts are killed, and 2 s later the new owner. |
-| | `kill_gate_and_shadow`, `kill_gate_and_owner` | For 20 s, and nobody fences them. |
-| `twice` | `owner_without_orders`, `gate_without_orders` | For 22 s it reaches every node but the controllers. |
-| | `promote_a_shadow_without_orders`, `fail_over_to_a_standby_without_orders` | So does the shadow, and the owner loses power; or the standby, and the gate does. |
-| | `gate_after_a_promotion` | With no majority of controllers the owner loses power, and 3 s later the gate. |
-| | `stall_beside_a_cut_off_standby` | The gate is stopped for 100 ms while its standby reaches no switch. |
-| | `restart_hosts_of_a_gate_without_orders` | Both hosts restart while the gate reaches no controller. |
-| | `lose_gate_and_standby`, `lose_gate_and_shadow`, `lose_owner_and_standby`, and that `_without_controllers` | The two lose power together. |
-| | `deafen_gate_and_shadow` | For 12 s they hear only each other and the switch. All hear them. |
-| | `move_to_a_lost_standby` | Owner and standby lose power, and 100 ms later the gate is asked to move to that standby. |
-| `heavy` | `overload` | The I/O nodes run for a tenth of the time, and one customer's switch sends them all that a core can. |
-| | `storm` | One of a customer's 14 routers flaps 20,000 prefixes without a pause, while another withdraws its route. |
-| `around` | `strangers` | With no key, somebody sends every forwarder certificates that are slow to parse, and scrapes a gate on 100 connections. |
-| | `lose_a_reflector`, `lose_both_reflectors` | Their machines refuse BGP for 15 and 18 s. |
-| | `narrow_uplink` | A standby's path to the switch carries only 1,450 bytes, while the I/O nodes are drained in turn. |
-| | `crash_beside_a_deaf_shadow` | A shadow's host loses all TCP, and after 20 s the owner loses power. |
-| | `cut_gate_from_standby` | After 14 s of that, the gate loses its uplink. |
-| | `patch` | `perch patch` restarts every node. It must succeed within 90 s, and excuses no loss or reset. |
-
-Just before disks are lost a token is revoked, and it is tried afterwards.
-
-The record is a capture of BGP at each router and at any cut link before it, the packets sent and received, the daemons' tables, and every request with
-its times and answer. `tests/audit/checker` reads nothing else.
-
-**Every check can fail.** `tests/audit/test_audit.py` makes a short run, without the lab, and doctors its record in some 120 ways.
-`test_excuses.py` says, on made-up records, what each fault excuses and what it does not.
-Once, by hand, the site was also run without its ACL, uRPF, import policy and limit, with the false switch allowed and another
-customer's target imported. Those five kinds of forbidden packet then arrived, and `filtered`, `attributes`, `data_limit`, `stray_route` and
-`misdelivered` failed too. No config lets the packets with another's label through, so they have only a doctored record.
-
-**Excuses** are in `checker/excuses.py`, and `checker/sessions.py` narrows them by what the record shows. A fault excuses something only for customers whose gate or owner it hit, or the link between
-those or to the switch. Where a customer runs, and whether it is protected, is taken from the API. Nothing excuses a wrong answer.
-
-| what failed | lost packets are excused for | a reset |
-| --- | --- | --- |
-| a protected customer's gate | 100 ms; not at all if it stalled for under 120 ms | never |
-| its gate's uplink | 500 ms | never |
-| its owner, or the link between gate and owner | 1 s | never |
-| one node of a customer that was not protected, or a gate with its standby | 1 s for a host, 6 s for a gate | only for a gate, with no majority of controllers |
-| a partition that leaves the gate with a host, or the standby with both | 1 s | never |
-| a second node, once the API has called the customer protected again | as for a first | never |
-| a share of one node's packets | while it lasts, and 1 s more | never, with BFD either |
-| 40% of one link's packets | 5 s | the same |
-| a reflector | only those toward a far route that it alone had, from when either reflector has a session until 1 s after its own is back | only the sessions that it had |
-| the two members of an episode of `twice` | 3 s (`second_fault`); 15 s if both hosts restart | as below |
-| both hosts, stopped for under half the hold time | until 1 s after they wake | never |
-| both hosts, killed | 1 s (`rebuilding`) | until a hold time after the site is well |
-| other nodes together, killed, with a host, an I/O node and a majority left | 15 s (`ownerless`) | the same |
-| a gate and a host that are silent, or several links | until the site is well | the same |
-
-The 100 and 500 ms run from when the fault is known to be in place, and do not count time in which a member waited for a core. Any 50 ms of loss is
-let pass, as a move might have caused it. If a node waited 300 ms in 500 for a core, or its machine's pulse stopped for as long, that counts as a pause of that
-node; time that Perch spends working does not. A gate that waited 40 ms may have used up its standby before the API can say so, and its customers then count as unprotected.
-Each report says for how much of the time there was an excuse: for a reset it was 4% in `brief`, and 20 and 27% in two random runs, counting only time in which the session was up. The guest's steps are judged only if no fault hit its nodes meanwhile.
-
-Where the table allows a reset, the session must also be older than the end of the faults. And either the customer's packets were lost for
-half of the last hold time, or its owner failed or was parted from a gate and the site is not yet well. No fault excuses a withdrawal until it has lasted for half a
-hold time, and has cost the customer a session.
-
-A change must reach a peer within 10 s. Every second counts in which that session was up, no packet was lost, and the gate and the owner reached the controllers' majority, or only one of the customer's nodes did not while all forwarders reached each other.
-A change that was given up may take effect, but not after a later one. The operator writes until its last change on trial is over, so no refusal excuses a time without changes.
-
-A drain must leave nothing behind, and take no customer's protection, also beside a fault. It must finish if only a minority of the controllers has failed. Under overload, or with a narrow
-uplink or a cut between gates, only an I/O node's drain may fail, and only if it gives that reason for every customer. Beside a host that has lost TCP, it must name that host.
-The drain of one of three I/O nodes may find no standby for 15 s after another has lost over 2% of its packets.
-
-Packets must arrive in order unless a fault hit the customer's nodes, or a forwarder waited 20 ms for a core, within two seconds.
-A run of over three minutes fails if nodes were starved for a third of it, as that excuses too much.
-
-**What the operator is told** is held against the same record. The site is not `healthy` once a customer has been losing packets for 5 s, or has lacked a change for 5 s, or has had no
-reflector or a narrow path for 10 s. Nor is a customer shown as `serving` 5 s into an outage, unless it lacks only its routers and is shown so, or with a session that ended 5 s ago. A customer is not `protected` once one of its four nodes has been down, or a host cut from another of them, for 5 s. When
-`perch apply --wait` exits 0, every peer has the change within 1 s.
-
-Some excuses are wider than the promises. A partition that comes in the middle of a move excuses losses and resets until the site is well,
-whoever could have gone on. So do most pairs of faults among a customer's nodes. A term that came and went between two looks at the API may have been on any node.
-A fault from outside that comes without the time at which it was `complete` excuses 6 s for any gate.
-
-Each machine aims by its own look at the API, so a fault that is meant for two of a customer's nodes can miss one; the report lists whom it hit.
-A run of under 110 s does not wait for the peers' timers to remove a deleted guest's routes.
-
-**It cannot tell** on one machine whether the right things were synced, as its disks there are in memory. Its clock jumps are made inside
-`perchd`, do not reach etcd, and are three hours at most. It has one site, and plain VXLAN only.
-
-### Probes
-
-`tests/audit/probes` tries, once each, promises that no record shows: of documents, rollbacks, tokens, drains, limits and the like. Each probe's name begins
-with its rows of [promises.md](promises.md). They take a quarter of an hour in all, so `scripts/test` leaves them out:
-
-```
-PERCH_BIN=$PWD/build/bin /usr/bin/python3 -m pytest -n 3 tests/audit/probes/{config,faults,operating,routing}.py
-```
-
-## Across machines
-
-The same parts run on 15 or more machines, which need only Debian 12, root, and UDP and TCP between their own addresses. From 17 on
-there are five controllers, and from 24 on four I/O nodes, four edges with two customers each, and four times the lab's customers; the rest are hosts.
-No machine takes orders. Each works out the schedule from the seed, and kills, pauses or cuts off only itself.
-
-```
-scripts/audit pack KIT --addresses A,B,C,...    # keys and all programs; prints who is what. Copy KIT to each machine.
-KIT/play --index I --seed 7 --minutes 30 --start UNIX_TIME --out OUT --data DISK    # on each, 90 s before the start
-scripts/audit check FOLDER --faults faults.json                                     # FOLDER has every machine's OUT
-```
-
-Clocks must agree within 50 ms. `OUT` must outlive a loss of power; `DISK` is filled up only if it is on another file system, of under
-16 GiB. All end by themselves, up to three minutes after the schedule. `scripts/audit --kit KIT` rehearses on one machine.
-
-Cut the power of controllers, I/O nodes and hosts, or partition them, as you like, but leave the other machines alone and on no side. Start
-a machine that lost power again with the same command. Then list what you did, by name or index, each from the earliest
-time at which it may have begun until it was undone. If you know by when it was in place, give that as `complete`:
-
-```json
-[{"at": 1799076071.2, "for_s": 12, "power_loss": ["host-1", 0]},
- {"at": 1799076140.0, "for_s": 20, "partition": [[0, 5, 9], [1, 2, 6, 10]], "one_way": false}]
-```
-
-## The promises
-
-[promises.md](promises.md) lists every promise, the checks that judge it, and its outcome at each commit that was checked. A violation
-names its check, and in a tour the report ends with the checks that failed in each episode. **An open bug fails the tours that reach it,**
-and may fail a random run. The short run in `tests/audit/test_audit.py` reaches none.
-
-The audit has no episode for large sites or documents, forged or stolen keys, strangers' floods at the API, a far router behind a dead
-reflector, an etcd of one's own, a patch that is resumed, a host that is out of memory, or several sites. Those promises are checked only by their authors' tests.
-
-## The figures
-
-**The audit measures none of the figures of speed.** Each is on its page, with its commit and its runs.
-
-| where | measured figures | by |
-| --- | --- | --- |
-| performance | `drain_packets_lost`, `drain_extra_stall_ms`, `drain_route_delay_p99_ms`, `drain_vs_bird_table`, `crash_gap_ms`, `host_pps_per_core`, `io_plain_vs_relay`, `io_bundled_vs_relay`, `io_carried_vs_relay`, `io_socket_bytes_vs_relay`; a whole site in both framings; the handover pause by table size; memory after a withdrawal, a move and 1,000 moves | `scripts/bench` |
-| performance | The drain against the baseline, and on small machines | `perch-lab`, by hand |
-| performance/tables | `table_vs_bird`, `fanout_vs_frr`, `bytes_per_route_copy`, `idle_sandbox_kb`, `first_feed`; BIRD moved by graceful restart | `scripts/bench` |
-| installing | Bytes for a route and for a sandbox, in sizing | follow from the last row |
-| scale | Each step of the climb: drain times, stalls, gaps, losses, rates, CPU and memory | `perch-lab`, by hand; its reports are in `docs/scale/` |
-| README, fleet | 30,000 customers; the fleet's sessions, routes, packets and time to patch; commands in 0.05 to 0.5 s, and 1.5 s with a site silent | `scenarios/fleet*.yaml`, `scripts/bench --only fleet` |
-| guarantees | The run on 20 machines | `machines-fail.yaml`, by hand |
-| interop | Each daemon's cells; 50 moves; back in 0 to 16 s; dead routes gone by 109 s | `scripts/interop`; the last also by `dead_route` |
-| simulation | 100,000 seeds; 40 ms each; the shares of the ordeals | `scripts/simulate` |
-
-The others are set, not measured. Defaults and ranges are in [config](config.md), [perchd](perchd.md) and [the lab](lab.md), and tested in
-`tests/config`, `tests/daemon` and `tests/scenarios`.
-
-| where | figures | what the audit sees of them |
-| --- | --- | --- |
-| guarantees | Loss for 50 ms in a move; dead routes for 120 s, of which 110 are offered | `loss`, `dead_route` |
-| guarantees, ownership | A stand-in after 30 ms; promotion after 400 ms; the standby after 50 ms; a lost path found in 225 ms | Each fault's loss is printed. A host's is held only to 1 s, a gate's to 100 ms, and an uplink's to 500 ms. |
-| ownership | A handover's 25 to 400 ms; bundles every 10 ms, expiring in 750; waits for a shadow of 250 and 700 ms; 25 ms for order; a Cease's 10 s | A Cease within 3 s, if nothing is wrong |
-| controller | A write every 200 ms and an election after 1 s; 400 ms for reports; giving up after 500 ms, 700 ms, 1, 1.5, 3, 10, 15 and 60 s; 85% of memory; too busy at 50,000 packets/s and 115%, for 3 or 15 s; shadows on about eight hosts | Only that recovery ends |
-| bgp, rfcs | Giving up at 75 s, End-of-RIB at 80; keepalives at a quarter; in effect after 10 s; retries after 0.1 to 5 s, and 60 s; stale for 180 s or an hour; buffers; 500 and 1,000 prefixes a slice | `in_effect`, at 10 s |
-| isolation, guarantees | Queues of 32 MB a customer, 256 MB, 1 s, 256 batches, 8 chunks, 1 and 4 MB; no new table over 256 kB at 90%; half a second in one call; two crashes | nothing |
-| routing, sandbox, tcp, architecture | The log's 32 kB and 32 bytes; feeds from 512 prefixes, in 4,096 buckets at 24 bytes; lookups 32 at a time; ACKs that wait 25 ms; 500, 500 and 2,000 ICMP a second; neighbours' queues, timers and 4,096 entries; TCP's timers and buffers; 200 µs of long work; three hops | nothing |
-| api, revisions, patching | Documents of 32 MB; 100 revisions and 8 MB; 4,000 tickets; 1,000 and 20,000 events; pages; a claim's 30 s; a patch's 2 and 5 s; SIGTERM's 3, 5 and 240 s | Tickets, up to 500 changes old |
-| security | Five years; 256 bits; a window of 4,096; 4,000 changes and 500 denials; requests of 32 kB, 5 s and 256 connections; a revocation within 1 s | nothing |
-| seeing, metrics, web, fleet | Captures of 4 MB, 16 customers and 10 s; BMP's 512 kB, 30 s and 1 to 32 s; a scrape's 5 s; stale at 4 s, unreachable at 1.2 s | nothing |
+[The audit's README](../tests/audit/README.md) says how it works.
 
 ## What it found
 
@@ -254,7 +15,7 @@ The others are set, not measured. Defaults and ranges are in [config](config.md)
    `src/daemon/etcd/timer_guard.h` now wakes it. `test_audit.py` has the case. The clock was shifted inside the process;
    that a real step does the same is argued, not tried.
 4. **A request that had timed out undid a later change.** The client repeated it, made the next change, and then the first
-   try arrived; seen in two runs on a starved machine. [The API](api.md#repeating-a-change) had called repeats always safe. It now has tickets.
+   try arrived; seen in two runs on a starved machine. [The API](../docs/api.md#repeating-a-change) had called repeats always safe. It now has tickets.
 5. **A deposed leader turned away a good token** (seed 102). Under packet loss it did not yet know of its successor, and answered 401 from its
    own list 25 ms after the successor had acknowledged the token. It would have honoured a revoked one likewise. Fixed in f0ad752, with a test in
    `tests/controller/leadership_test.cc`.
@@ -274,7 +35,7 @@ No fault excuses it.
 - **Gates can be moved onto an I/O node that cannot carry them, or left there.** On one-core VMs, draining two of the four I/O nodes at once put so much on a third that its customers lost
   most of their packets for up to 6.7 s (seed 67630, at 371 s). After some nodes were killed together, one I/O node was still starved 25 s later while the other three were nearly idle, and gaps of 4 to 7 s
   followed (seed 44290, from 1,742 s). The likely cause is that the leader calls no node busy below 50,000 packets/s, and these were starved at a small part of that. An overloaded I/O node
-  [is not promised anything](guarantees.md#isolation-and-overload), and the checker excuses a node that waits for a core, so neither counts as a violation.
+  [is not promised anything](../docs/guarantees.md#isolation-and-overload), and the checker excuses a node that waits for a core, so neither counts as a violation.
 - The fix for finding 3 calls a function that gRPC exports but does not document.
 
 ### What it had missed
@@ -298,7 +59,7 @@ switch, a shared route target, a narrow MTU, timers that were accepted but too l
 
 ### What it had missed at d166386
 
-The audit found none of the bugs that [promises.md](promises.md) names at that commit. It has since learned the requests and episodes below, and each
+The audit found none of the bugs that [promises.md](../tests/audit/promises.md) names at that commit. It has since learned the requests and episodes below, and each
 was played on those programs, without the lab:
 
 | request or episode | seed | violation at d166386 | bug |
@@ -343,15 +104,15 @@ just after a narrow path had been mended, a drain that rightly waited while ever
 One report at d166386 was the audit's own mistake: FRR kept a deleted customer's routes during the delay of updates with which it starts. The audit now waits that out.
 Two at e8850d6 were its own too: when heavy loss ceased to excuse a reset, a light loss had by mistake ceased to excuse the packets that it drops.
 
-At 880075b `--tour store --seed 41` found a new bug: [a restore forgot what was held for deleted customers](../journal/bug-restore-forgets-holds.md).
+At 880075b `--tour store --seed 41` found a new bug: [a restore forgot what was held for deleted customers](bug-restore-forgets-holds.md).
 
-With `twice`, the narrower excuses and the probes it found seven more from eff0256 on: B15 to B21. [The journal](../journal/README.md#bugs) has each.
+With `twice`, the narrower excuses and the probes it found seven more from eff0256 on: B15 to B21. [The journal](README.md#bugs) has each.
 
 ## Runs
 
 ### At c02cad9
 
-[The promises](promises.md#the-latest-check) rest on these. Each ran once, on four cores of a shared machine, while other tests ran. In `brief` some machine stalled for long enough to count as a fault in 97 s of 609, and in `around` in 61 s of 376.
+[The promises](../tests/audit/promises.md#the-latest-check) rest on these. Each ran once, on four cores of a shared machine, while other tests ran. In `brief` some machine stalled for long enough to count as a fault in 97 s of 609, and in `around` in 61 s of 376.
 
 | run | the lab's load | faults | time in which a loss was excused | violations |
 | --- | --- | --- | --- | --- |
@@ -377,15 +138,15 @@ In seed 94202 a customer lost its owner and its standby with no controller up, a
 | --- | --- |
 | `twice`, `heavy`, `store` and `around` (seeds 93112 and 93114 to 93116) | No violation. `twice` excused an outage that was Q2. |
 | `lasting` (93113) | three of `ownerless`: Q2 |
-| `brief` (93117) | one of `rebuilding`: T14 or T16. A reset that it excused became [H26](../journal/bug-new-term-waits-afresh-for-a-silent-shadow.md). |
-| `routers_never_return` (93118) | It miscarried, killing 5 nodes of 11 ([C16](../journal/bug-audit-plays-half-a-blackout.md)), and so showed C1. |
+| `brief` (93117) | one of `rebuilding`: T14 or T16. A reset that it excused became [H26](bug-new-term-waits-afresh-for-a-silent-shadow.md). |
+| `routers_never_return` (93118) | It miscarried, killing 5 nodes of 11 ([C16](bug-audit-plays-half-a-blackout.md)), and so showed C1. |
 | the probes | 32 of 33 passed; that of P128 lost its race. |
 
 Three runs with the lab's load (93101, 93106 and 93109) were invalid, as their nodes were starved, and one (93102) was aborted.
 
 ### From 532df80 to 12ed523
 
-[The promises](promises.md#the-latest-check) that give these commits rest on these. Each ran on six cores of a shared machine, at raised but not real-time priority, and with the lab's load. Other tests ran on the same cores, and the machine's load was 50 to 105.
+[The promises](../tests/audit/promises.md#the-latest-check) that give these commits rest on these. Each ran on six cores of a shared machine, at raised but not real-time priority, and with the lab's load. Other tests ran on the same cores, and the machine's load was 50 to 105.
 
 | commit | run | faults | time in which a loss was excused | violations |
 | --- | --- | --- | --- | --- |
@@ -407,12 +168,12 @@ its owner together, and was down for 20 s, until they returned. The record has t
 | at | violation | cause |
 | --- | --- | --- |
 | 1,450 s | `rebuilding`: 1.5 s lost with both hosts | Perch's. For 0.27 s there was no host (T16). Then each flow came back only with its peer's UPDATE (T14). |
-| 1,603 s | `drain_failed`: no other I/O node could be a standby | The audit's ([C9](../journal/bug-audit-convicts-a-drain-after-a-loss.md)). The only one left had lost packets until 10 s before, and its links were still graded so. |
-| from 2,327 s | `withdrawal`: 30 s into `routers_never_return`, the reflectors lost two customers' routes | The audit's ([C8](../journal/bug-audit-convicts-a-partial-blackout.md)). They had neither hosts nor a leader, and the 30 s that [a replacement offers](../journal/second-loss.md) ran out. |
+| 1,603 s | `drain_failed`: no other I/O node could be a standby | The audit's ([C9](bug-audit-convicts-a-drain-after-a-loss.md)). The only one left had lost packets until 10 s before, and its links were still graded so. |
+| from 2,327 s | `withdrawal`: 30 s into `routers_never_return`, the reflectors lost two customers' routes | The audit's ([C8](bug-audit-convicts-a-partial-blackout.md)). They had neither hosts nor a leader, and the 30 s that [a replacement offers](second-loss.md) ran out. |
 | 2,360 s | `false_state`: two customers were shown as serving in an outage | The audit's (C8). Both ran on, and lacked only their routers, as was shown. |
 | 2,434 s | `unexplained_update`: the second of those announced its routes again as its routers returned | The audit's (C8). It had withdrawn them when it lost its routers. |
 
-The last three are of one episode, which should kill all eleven nodes, and by the record missed an I/O node and a host. Most likely they were late, and stayed out ([C16](../journal/bug-audit-plays-half-a-blackout.md)). With the fixes of C8 and C9 the same record has only the first violation. No row rests on this run.
+The last three are of one episode, which should kill all eleven nodes, and by the record missed an I/O node and a host. Most likely they were late, and stayed out ([C16](bug-audit-plays-half-a-blackout.md)). With the fixes of C8 and C9 the same record has only the first violation. No row rests on this run.
 
 **What the excuses hid.** The second checker read all these records. It found no stale read, no packet that came twice or strayed, and no route that came back after its withdrawal. Of what the hour excused, only a little was looked at. Among what the tours excused:
 
@@ -435,7 +196,7 @@ The last three are of one episode, which should kill all eleven nodes, and by th
 | B42, from a neighbour's own address and port 179 | **The circuit's session was reset by BFD.** The fix leaves that, as its entry says. Three floods from a stranger's address reset nothing. |
 
 A64's case first passed without showing anything, as the hold that it waits out had not ended after 230 s. That log was not kept. In three repeats at fb28427 and 12ed523 it ended after 116 s, and in a fourth, on starved controllers,
-120 s after the last of several elections, as [documented](config.md#sharing-a-route-target). A fifth stopped when it found no leader. The last of the three was the whole case, which passed.
+120 s after the last of several elections, as [documented](../docs/config.md#sharing-a-route-target). A fifth stopped when it found no leader. The last of the three was the whole case, which passed.
 
 ### Two withdrawals that were not explained
 
@@ -448,7 +209,7 @@ It closed three more such sessions, of customers with no routes. It closed none 
 
 ### At 8878b0a
 
-[The promises](promises.md#the-latest-check) that give this commit rest on these. Each ran on five cores of a shared machine, beside other tests and builds, and with the lab's load unless the row says otherwise.
+[The promises](../tests/audit/promises.md#the-latest-check) that give this commit rest on these. Each ran on five cores of a shared machine, beside other tests and builds, and with the lab's load unless the row says otherwise.
 Hosts and I/O nodes were given real-time priority, in place of cores of their own, except in `heavy`.
 
 | run | faults | time in which a loss was excused | violations |
@@ -505,7 +266,7 @@ One of `web/test_page.py` first found a site without a leader, on cores that it 
 
 ### At 1e0f3d6
 
-[The promises](promises.md#the-latest-check) that give this commit rest on these. Each ran on five or six cores of a shared machine, beside other tests and builds, and with the lab's load.
+[The promises](../tests/audit/promises.md#the-latest-check) that give this commit rest on these. Each ran on five or six cores of a shared machine, beside other tests and builds, and with the lab's load.
 Hosts and I/O nodes were given real-time priority, in place of cores of their own, except in `heavy`. **Every run exited with 1.**
 
 | run | faults | time in which a loss was excused | violations, but for the 409s |
@@ -522,7 +283,7 @@ First tries of `brief` and `heavy` did not start, as the disk was full. There wa
 
 **The 409s.** Each run also had one to five violations of `access`, 20 in all, which were the audit's mistake. It expected 200 for a dry run, which since A36's fix is refused during a trial. Each lay inside one.
 
-**The two drains.** One was blocked for want of a standby, 6 to 11 s after another I/O node had stopped losing packets. That fits the 10 to 15 s for which such a path is [doubtful](paths.md). The other was refused
+**The two drains.** One was blocked for want of a standby, 6 to 11 s after another I/O node had stopped losing packets. That fits the 10 to 15 s for which such a path is [doubtful](../docs/paths.md). The other was refused
 because no controller led for some 7 s after two had restarted, with the machine's load near 100. Neither cause was proved. In seed 68209 the site was well within 2.3 s of such restarts.
 
 **What the excuses hid.** The second checker read all these records but that of `heavy`. In the five tours it found no stale read, no packet that came twice or strayed, and no route that came back after its withdrawal. Among the excused losses:
@@ -547,7 +308,7 @@ because no controller led for some 7 s after two had restarted, with the machine
 
 ### At 2af5b6a
 
-[The promises](promises.md#the-latest-check) that give this commit rest on these. They ran on six cores of a shared machine, beside other tests, and with the lab's load unless the row says otherwise.
+[The promises](../tests/audit/promises.md#the-latest-check) that give this commit rest on these. They ran on six cores of a shared machine, beside other tests, and with the lab's load unless the row says otherwise.
 Hosts and I/O nodes were given real-time priority, in place of cores of their own, except in `heavy` and the last two rows.
 
 | run | faults | time in which a loss was excused | violations |
@@ -568,7 +329,7 @@ Hosts and I/O nodes were given real-time priority, in place of cores of their ow
 The rest of `long`, and with it five controllers, was not played.
 
 **The audit's mistake.** With every host dead, no capture shows a session's end. So `withdrawal` convicted the peers' timers for removing the routes,
-which they must. [That is mended](../journal/bug-audit-convicts-the-peers-timers.md), and both records have been judged again.
+which they must. [That is mended](bug-audit-convicts-the-peers-timers.md), and both records have been judged again.
 
 **What the excuses hid.** A second checker, with no excuses, read the judged records through the same parser. It found no stale read, no packet that came twice or strayed, and no route
 that came back after its withdrawal. Of the losses that the audit had excused, these were bugs:
@@ -684,7 +445,7 @@ In the first, one host also stayed out of the loss of all hosts, so that no rout
 
 | change | verdict |
 | --- | --- |
-| The sole-survivor test makes a later write first | Sound. Promise 1 covers a minority of disks. A lone disk need not have the last write at all, and [perchd](perchd.md) says so. Every earlier write is still required. |
+| The sole-survivor test makes a later write first | Sound. Promise 1 covers a minority of disks. A lone disk need not have the last write at all, and [perchd](../docs/perchd.md) says so. Every earlier write is still required. |
 | The largest transaction is repeated on "unknown" | Sound. "Unknown" is a true answer, and the test still needs the commit and fails on a refusal. Of 12 runs on two overloaded cores, 4 needed a second or third try. One such try had no election, so the test cannot demand one. |
 | The lab's detours | Sound. The excuse now starts a hold time before the peer notices, but only if the very sessions that bring the longer routes were lost; before, any would do. The packet still counts as lost. |
 | The lab's End-of-RIB sweeps | Sound. Only routes that churn had withdrawn, and markers that a later change replaced, are left out. |
@@ -718,7 +479,7 @@ In the first, one host also stayed out of the loss of all hosts, so that no rout
 | The lab's `ramp_s` and `lab:` | Only new scenarios use them. All packets of a ramp are checked, and the load must still reach 98%. `probe_ms: 20` times gaps more coarsely. |
 | Abridged records (6546643) | No count changes, and joined losses can only look worse. A reset is missed if it falls between two excuses, with excused resets less than `abridged_to_ms` apart on either side. |
 | `traceroute -I` is run once for each hop (a18d24c) | Sound. The same hops, waits and count of expiries, and no retry. A mark such as `!H` now fails too. |
-| `mostly-ipv6` drops BFD, and allows resets when a gate and an owner die together | Sound. It had asked for two things that [are not promised](guarantees.md#4-crashes). `short-fuse` has BFD. |
+| `mostly-ipv6` drops BFD, and allows resets when a gate and an owner die together | Sound. It had asked for two things that [are not promised](../docs/guarantees.md#4-crashes). `short-fuse` has BFD. |
 | `nearly-full` has tables of one size (3e6287c) | **Lighter, and changed after it had failed.** Even tables are easier to fit. That seeds 3 and 4 had no room in any arrangement was not shown. The change was taken back. |
 | `fleet-on-one-machine` has half the load and a hold time of 90 s, not 30 (e25426a); the small machines' sites have 27 I/O nodes, not 24 (6d5c449) | **Lighter.** They are sized to their machines, and a pass shows nothing of the earlier sizes. |
 | The lost goodbye, read again by someone else | One gap: a goodbye could come any time later, though one owner gives up after 10 s. That now fails. A stale owner whose only late word is a NOTIFICATION is still not seen. |
