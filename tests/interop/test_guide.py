@@ -3,18 +3,11 @@
 import re
 from pathlib import Path
 
+from guide import assert_prints, steps
 from perch_site import Site
 from world import eventually
 
 PAGE = Path(__file__).parents[2] / "docs/attaching-a-router.md"
-
-
-def assert_prints(output, shown):
-    """Each line that the page shows is a line of the output, but for spacing. Three dots stand for anything."""
-    lines = [" ".join(line.split()) for line in output.splitlines()]
-    for line in shown.splitlines():
-        pattern = ".*".join(map(re.escape, " ".join(line.split()).split("...")))
-        assert any(re.fullmatch(pattern, line) for line in lines), f"{line}\nis not in\n{output}"
 
 
 def test_the_page_can_be_followed(world):
@@ -28,9 +21,7 @@ def test_the_page_can_be_followed(world):
             return router.run(script)
         return "".join(site.perch(arguments) for arguments in re.split(r"^perch ", script, flags=re.M)[1:])
 
-    steps = re.findall(r"^```sh\n(.*?)^```\n(?:```text\n(.*?)^```)?", page, re.M | re.S)
-    assert len(steps) == page.count("```sh") > 0
-    for script, shown in steps:
+    for script, shown in steps(page):
         if shown:
             eventually(lambda: assert_prints(run(script), shown), within_s=30)
         else:

@@ -4,8 +4,6 @@ import shutil
 import subprocess
 from pathlib import Path
 
-import pytest
-
 ROOT = Path(__file__).parents[2]
 
 
@@ -13,12 +11,6 @@ def run(*command, **options):
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, **options)
     assert done.returncode == 0, done.stdout + done.stderr
     return done.stdout + done.stderr
-
-
-@pytest.fixture
-def package(tmp_path):
-    environment = {"PERCH_BIN": "build/bin", **os.environ, "PERCH_DIST": str(tmp_path)}
-    return lambda form: Path(run("scripts/package", form, env=environment).splitlines()[-1])
 
 
 def test_the_unit_is_sound_and_unprivileged(package, tmp_path):
