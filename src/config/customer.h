@@ -2,6 +2,7 @@
 
 // The customer model. Fields are named as their keys in YAML and JSON, and hold the defaults.
 
+#include "base/format.h"
 #include "config/backbone_filter.h"
 #include "config/circuit.h"
 #include "config/policy.h"
@@ -106,10 +107,10 @@ struct Identity {
   bool operator==(const Identity&) const = default;
 };
 
-// Consent to other customers of the site using a route target that this one uses.
+// The other tenants, in any site, with which a customer exchanges routes by one of its route targets.
 struct SharedTarget {
   ExtendedCommunity target{};
-  std::vector<std::string> with;  // names; one that ends in * stands for all that begin so
+  std::vector<std::string> with;  // tenants; one that ends in * stands for all that begin so
 
   bool operator==(const SharedTarget&) const = default;
 };
@@ -122,7 +123,13 @@ struct Vpn {
   uint16_t hold_s = 0;  // toward the reflectors; zero is the site's
   std::vector<SharedTarget> shared_targets;
   BackboneFilter backbone_filter;
+  // Targets by which it exchanges routes with every customer that lists them here too, of whatever tenant.
+  // Left out of a document, the stored list stays. See journal/tenant-marks.md.
+  std::optional<std::vector<ExtendedCommunity>> extranet_targets;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &extranet_targets ? kTenantFormat : Format{};
+  }
   bool operator==(const Vpn&) const = default;
 };
 
@@ -161,6 +168,10 @@ struct Customer {
   uint32_t expected_routes = 0;
   std::string preferred_host;  // where to start it, and to keep it unless that host is drained or lost
 
+  std::string tenant;  // whose its routes are; empty stands for `name`
+
+  [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? name : tenant; }
+  [[nodiscard]] Format since(const void* field) const { return field == &tenant ? kTenantFormat : Format{}; }
   bool operator==(const Customer&) const = default;
 };
 

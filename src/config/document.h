@@ -36,6 +36,8 @@ struct Hold {
   std::optional<Ipv4Address> address;
   std::optional<Label> label;
   std::vector<SharedTarget> targets;
+  std::string tenant;    // empty stands for `name`
+  bool retired = false;  // no route is left, but the label still goes to no other tenant
 
   bool operator==(const Hold&) const = default;
 };
@@ -49,6 +51,8 @@ struct Backup {
   std::vector<IoNode> io_nodes;                // which may be serving them unheard
   std::vector<std::string> revoked_tokens;     // their hashes
   std::vector<Hold> holds;
+  bool has_tenants =
+      false;  // set by every writer; parse_document() upgrades the backups of format 4, which lack it
 
   bool operator==(const Backup&) const = default;
 };

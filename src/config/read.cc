@@ -1,6 +1,7 @@
 #include <set>
 
 #include "config/cost.h"
+#include "config/route_targets.h"
 #include "config/schema.h"
 #include "config/tree.h"
 #include "config/validate.h"
@@ -154,6 +155,10 @@ Result<Document, Problem> parse_document(std::string_view text) {
   if (Outcome problem = validate(document)) {
     problem->line = tree->line_of(problem->path);
     return *problem;
+  }
+  if (document.backup && !document.backup->has_tenants) {
+    std::ranges::for_each(document.customers, upgrade_to_tenants);
+    document.backup->has_tenants = true;
   }
   return document;
 }

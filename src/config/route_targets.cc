@@ -29,6 +29,23 @@ bool adds_target(const Customer& before, const Customer& after) {
   return !std::ranges::includes(targets_used_by(before), targets_used_by(after), {}, target, target);
 }
 
+void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> targets) {
+  customer.vpn.extranet_targets.reset();
+  if (targets.empty()) return;
+  std::ranges::sort(targets);
+  std::vector<ExtendedCommunity> used;
+  for (const SharedTarget& use : targets_used_by(customer)) {
+    if (std::ranges::binary_search(targets, use.target)) used.push_back(use.target);
+  }
+  if (!used.empty()) customer.vpn.extranet_targets = std::move(used);
+}
+
+void upgrade_to_tenants(Customer& customer) {
+  std::vector<ExtendedCommunity> targets;
+  for (const SharedTarget& use : targets_used_by(customer)) targets.push_back(use.target);
+  set_extranet_targets(customer, std::move(targets));
+}
+
 bool names_customer(const std::vector<std::string>& with, std::string_view name) {
   return std::ranges::any_of(with, [&](std::string_view pattern) {
     return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1)) : name == pattern;

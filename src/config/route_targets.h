@@ -11,6 +11,14 @@ std::vector<SharedTarget> targets_used_by(const Customer& customer);
 
 bool adds_target(const Customer& before, const Customer& after);
 
+// Sets `vpn.extranet_targets` to those of `targets` that the customer uses, in order. With none it is unset.
+void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> targets);
+
+// For a customer that was stored in format 4, when routes named no tenant. It exchanged routes with whoever
+// used its targets, in any site, and no site knows who that was. All of those get this same upgrade, so they
+// stay one VPN, which no later customer joins by mistake.
+void upgrade_to_tenants(Customer& customer);
+
 // Whether `name` is among those that a SharedTarget's `with` stands for.
 bool names_customer(const std::vector<std::string>& with, std::string_view name);
 

@@ -24,6 +24,7 @@ class CustomerChecker {
   std::optional<Problem> run() {
     const Customer& c = customer_;
     check_.name("name", c.name);
+    if (!c.tenant.empty()) check_.name("tenant", c.tenant);
     filters_ = check_filters(check_, c);
     check_.within("identity", [&] { check_identity(c.identity); });
     check_.within("vpn", [&] { check_vpn(c.vpn); });

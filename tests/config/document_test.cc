@@ -208,7 +208,9 @@ TEST(Size, IsALittleOverWhatIsPrinted) {
 TEST(Backup, CanHoldEveryKindOfRouteTargetThatAPolicyCanAdd) {
   const auto holding = [](uint64_t type) {
     const SharedTarget use{ExtendedCommunity{type << 48 | 0x0000'fbf4'0007}, {"partner"}};
-    return Document{.backup = Backup{.last_id = 1, .holds = {{.id = 1, .name = "acme", .targets = {use}}}}};
+    return Document{.backup = Backup{.last_id = 1,
+                                     .holds = {{.id = 1, .name = "acme", .targets = {use}}},
+                                     .has_tenants = true}};
   };
   for (const uint64_t type : {0x0002, 0x0102, 0x0202, 0x4002, 0x4102, 0x4202}) {
     const auto read = parse_document(to_json(holding(type)).dump());

@@ -259,7 +259,7 @@ Answer confirm(const Call& call) {
 
 Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
-  config::Backup backup{raw(call.leader.catalog.last_id())};
+  config::Backup backup{.last_id = raw(call.leader.catalog.last_id()), .has_tenants = true};
   for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
   backup.io_nodes = io_nodes_for_backup(call.cell());
   backup.holds = call.leader.catalog.vacated().holds();

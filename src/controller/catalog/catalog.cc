@@ -44,11 +44,15 @@ bool overlaps(const Edit& edit, const RevisionRecord& revision) {
 }
 
 // Fills in everything that a document may leave out, but for a new customer's identity.
-std::optional<Problem> inherit(CustomerRecord& record, const Customer* before) {
+std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, bool is_backup) {
   config::Customer& config = record.config;
   if (config.vpn.import_targets.empty() && config.vpn.export_targets.empty()) {
     config.vpn.import_targets = config.vpn.export_targets = {record.own_target};
   }
+  // A backup or a rollback is complete, so there a list that is left out is an empty one.
+  const bool keeps_extranets = before && !is_backup && !config.vpn.extranet_targets;
+  const auto& extranets = (keeps_extranets ? before->config() : config).vpn.extranet_targets;
+  if (extranets) config::set_extranet_targets(config, *extranets);
   if (auto problem = config::restore_secrets(config, before ? &before->config() : nullptr)) return problem;
   return before ? inherit_identity(config.identity, before->config().identity) : std::nullopt;
 }
@@ -63,7 +67,7 @@ Catalog::Catalog(Cell& cell, const Stored& stored)
       history_(cell, stored) {
   for (const auto& [id, record] : stored.customers) {
     claims_.add(record.config);
-    target_users_.add(record.config.name, config::targets_used_by(record.config));
+    target_users_.add(record.config);
   }
   vacated_.hold_back_heirs();
 }
@@ -161,7 +165,7 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
                                                                       : before ? before->stored->own_target
                                                                                : own_target(id, *plan.site),
                                                         .config = document.customers[i]});
-    if (const auto problem = inherit(*record, before)) return problem->under(path_of(i));
+    if (const auto problem = inherit(*record, before, backup.has_value())) return problem->under(path_of(i));
     if (!before || record->config != before->config())
       plan.changes.push_back({id, i, before, record, replaced});
   }
@@ -422,7 +426,7 @@ void Catalog::store(Change& change) {
     customer.healthy_at = cell_.now();
   }
   claims_.add(config);
-  target_users_.add(config.name, config::targets_used_by(config));
+  target_users_.add(config);
   cell_.ids[config.name] = customer.id = change.id;
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;

@@ -9,12 +9,12 @@ namespace {
 
 using config::ExtendedCommunity;
 using With = std::vector<std::string>;
-using Users = std::map<std::string, With>;  // of one target
+using Users = TargetUsers::Users;
 
 // Who uses one target after the edits, among the customers that they change.
 struct EditedUsers {
   Users all;
-  Users changed;  // the target is new to them, or their `with` differs
+  Users changed;  // the target is new to them, or their tenant or `with` differs
   Users joining;  // the target is new to them
 };
 
@@ -28,9 +28,11 @@ std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEd
       const auto old_use = std::ranges::lower_bound(old_uses, use.target, {}, &config::SharedTarget::target);
       const bool joins = old_use == old_uses.end() || old_use->target != use.target;
       EditedUsers& users = by_target[use.target];
-      users.all[after->name] = use.with;
-      if (joins || old_use->with != use.with) users.changed[after->name] = use.with;
-      if (joins && (before || !new_ones_wait)) users.joining[after->name] = use.with;
+      const TargetUsers::User user{after->tenant_or_name(), use.with};
+      users.all[after->name] = user;
+      if (joins || old_use->with != use.with || before->tenant_or_name() != user.tenant)
+        users.changed[after->name] = user;
+      if (joins && (before || !new_ones_wait)) users.joining[after->name] = user;
     }
   }
   return by_target;
@@ -39,16 +41,21 @@ std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEd
 struct MissingConsent {
   std::string from;
   std::string to;
+  std::string tenant;  // of `to`
 };
 
 // Each distinct list is tried once, as the thousands of spokes of a hub have the same one.
 std::optional<MissingConsent> find_missing_consent(const Users& givers, const Users& receivers) {
-  std::map<With, std::vector<const std::string*>> givers_by_list;
-  for (const auto& [name, with] : givers) givers_by_list[with].push_back(&name);
-  for (const auto& [with, names] : givers_by_list) {
-    for (const auto& [receiver, unused] : receivers) {
-      const std::string& giver = *names.front() != receiver ? *names.front() : *names.back();
-      if (giver != receiver && !config::names_customer(with, receiver)) return {{giver, receiver}};
+  using NamesByTenant = std::map<std::string_view, std::vector<const std::string*>>;
+  std::map<With, NamesByTenant> givers_by_list;
+  for (const auto& [name, user] : givers) givers_by_list[user.with][user.tenant].push_back(&name);
+  for (const auto& [with, by_tenant] : givers_by_list) {
+    for (const auto& [receiver, user] : receivers) {
+      if (config::names_customer(with, user.tenant)) continue;
+      for (const auto& [tenant, names] : by_tenant) {
+        const std::string& giver = *names.front() != receiver ? *names.front() : *names.back();
+        if (giver != receiver && tenant != user.tenant) return {{giver, receiver, user.tenant}};
+      }
     }
   }
   return std::nullopt;
@@ -78,13 +85,18 @@ std::optional<TargetConflict> find_conflict(std::span<const CustomerEdit> edits,
   return {{edit->after,
            {key_of(*edit->after, target),
             fmt::format("{} {} by customer {}, and {} does not name {} for it in vpn.shared_targets",
-                        config::to_string(target), tense, other, missing->from, missing->to)}}};
+                        config::to_string(target), tense, other, missing->from, missing->tenant)}}};
 }
 
 }  // namespace
 
-void TargetUsers::add(const std::string& customer, const std::vector<config::SharedTarget>& targets) {
-  for (const auto& [target, with] : targets) users_[target][customer] = with;
+void TargetUsers::add(const config::Customer& customer) {
+  add(customer.name, customer.tenant_or_name(), config::targets_used_by(customer));
+}
+
+void TargetUsers::add(const std::string& customer, const std::string& tenant,
+                      const std::vector<config::SharedTarget>& targets) {
+  for (const auto& [target, with] : targets) users_[target][customer] = {tenant, with};
 }
 
 void TargetUsers::remove(const config::Customer& customer) {

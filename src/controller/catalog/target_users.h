@@ -1,7 +1,8 @@
 #pragma once
 
-// Customers that use one route target exchange routes, so each of them must name every other under that
-// target in `vpn.shared_targets`. This is the index by which the catalog checks that.
+// Customers that use one route target exchange routes, so each of them must name the tenant of every other
+// under that target in `vpn.shared_targets`, unless it is its own. This is the index by which the catalog
+// checks that.
 
 #include <map>
 #include <set>
@@ -24,7 +25,15 @@ struct TargetConflict {
 
 class TargetUsers {
  public:
-  void add(const std::string& customer, const std::vector<config::SharedTarget>& targets);
+  struct User {
+    std::string tenant;
+    std::vector<std::string> with;
+  };
+  using Users = std::map<std::string, User>;  // of one target, by name
+
+  void add(const config::Customer& customer);
+  void add(const std::string& customer, const std::string& tenant,
+           const std::vector<config::SharedTarget>& targets);
   void remove(const config::Customer& customer);
   [[nodiscard]] bool is_used(config::ExtendedCommunity target) const { return users_.contains(target); }
 
@@ -41,8 +50,7 @@ class TargetUsers {
   [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;
 
  private:
-  // By target and by customer, its `with`.
-  std::map<config::ExtendedCommunity, std::map<std::string, std::vector<std::string>>> users_;
+  std::map<config::ExtendedCommunity, Users> users_;
 };
 
 }  // namespace perch::controller

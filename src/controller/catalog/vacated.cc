@@ -100,6 +100,7 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 
   VacatedRecord& record = records_[customer.id];
   record.customer = customer.name();
+  record.tenant = customer.config().tenant;
   // One that may have been held back from these targets must not take them back at once.
   const bool may_be_held = !customer.record.term || (cell_.predates_era(customer) &&
                                                      (cell_.era.is_gathering || !customer.held_back.empty()));
@@ -149,7 +150,7 @@ TargetUsers Vacated::former_users(Revision since) const {
   TargetUsers former;
   for (const auto& [id, record] : records_) {
     if (id != kUnknown && (record.revision >= since || record.revision == Revision{}))
-      former.add(record.customer, record.targets);
+      former.add(record.customer, record.tenant_or_name(), record.targets);
   }
   return former;
 }

@@ -7,6 +7,7 @@
 
 #include "base/archive.h"
 #include "base/time.h"
+#include "config/route_targets.h"
 #include "config/site.h"
 #include "controller/api/api.h"
 #include "controller/store/era.h"
@@ -35,6 +36,12 @@ struct CustomerRecord {
   Revision revision{};
   config::ExtendedCommunity own_target{};  // for whenever its config names none
   config::Customer config;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(revision, own_target, config);
+    if (Archive::kLoading && archive.format() < kTenantFormat) config::upgrade_to_tenants(config);
+  }
 };
 
 struct TermRecord {
@@ -115,6 +122,13 @@ struct VacatedRecord {
   std::vector<Process> gates;                 // those that have not heard
   std::vector<config::SharedTarget> targets;  // held for longer; see catalog/vacated.h
   std::optional<config::Label> label;         // likewise, together with the address
+  std::string tenant;                         // empty stands for `customer`
+  bool is_retired = false;                    // only the label is left, which no other tenant is given
+
+  [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &tenant || field == &is_retired ? kTenantFormat : Format{};
+  }
 };
 
 // Where a revision stands that is to be rolled back unless it is confirmed.
