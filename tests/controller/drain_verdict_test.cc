@@ -1,7 +1,6 @@
 // A drain is not called safe while only the drained host could protect its customers, however that came
 // about.
 
-#include "../known_bug.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -144,7 +143,6 @@ TEST(VerdictOfADryRun, CountsTheCustomersThatHaveLeftAlready) {
 }
 
 TEST(VerdictOfADryRun, IsNoRefusalWhileCopiesPartAfterAnUndrain) {
-  const KnownBug bug("Z92", "finds_no_host");
   TestSite site({.hosts = 4, .hosts_per_machine = 2});
   site.provision("acme", 6);
   site.post("drain", {"host-0", "host-1"});

@@ -53,18 +53,55 @@ bool would_burst(const Node& host, const Customer& customer) {
          (host.full ? capacity(host) : static_cast<int64_t>(host.record.memory_bytes));
 }
 
+// A shadow that is making a new copy is judged by the progress of that.
+void note_lag(Customer& customer, Fleet& fleet, Time now) {
+  const Process& owner = *customer.serving();
+  const Process& gate = customer.running()->gate;
+  const Process* shadow = sound_shadow(customer, fleet);
+  const proto::ReplicaReport* at_owner = customer.owner_report();
+  const bool is_behind = shadow && at_owner && !at_owner->shadow_has_all() && customer.has_copy(*shadow);
+  if (shadow) {
+    // If the gate misses either of them too, a host has stalled.
+    const bool is_cut = fleet.cut(owner, *shadow) && !fleet.cut(gate, *shadow) && !fleet.cut(gate, owner);
+    customer.shadow_lag.note_link(now, shadow->incarnation, is_cut);
+  }
+  customer.shadow_lag.note(now, shadow ? shadow->incarnation : Incarnation{}, is_behind);
+  if (!is_behind || !customer.shadow_lag.is_lasting()) return;
+  fleet.find(owner.node)->outran[shadow->node] = now;
+  fleet.find(shadow->node)->lagged_at = now;
+}
+
+// A move that had not begun is no failure.
+std::optional<Event> drop_move(Customer& customer, Seat seat, std::string_view cause, Time now) {
+  const Move move = std::move(customer.moves.extract(seat).mapped());
+  if (move.phase == Phase::queued) return std::nullopt;
+  return Event{"move_failed",
+               customer.name(),
+               seat,
+               fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause),
+               move.from,
+               move.to.node,
+               std::string(move.cause),
+               now - move.began_at};
+}
+
+void log_failure(Cell& cell, const Event& failure) {
+  if (failure.seat != Seat::shadow) ++cell.totals.moves_failed;
+  cell.log(failure);
+}
+
 class Review {
  public:
-  Review(Cell& cell, Customer& customer)
-      : cell_(cell),
-        fleet_(cell.fleet),
+  Review(Customer& customer, const Fleet& fleet, Time now, Waits waits)
+      : fleet_(fleet),
         customer_(customer),
-        now_(cell.now()),
+        now_(now),
+        may_wait_(waits == Waits::kept),
         owner_(*customer.serving()),
-        shadow_(sound_shadow(customer, cell.fleet)),
+        shadow_(sound_shadow(customer, fleet)),
         gate_(customer.running()->gate) {}
 
-  void run() {
+  MoveOutcome run() && {
     std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
     std::erase_if(customer_.cut_from_standby, [this](const auto& entry) { return entry.second <= now_; });
     customer_.failed_targets.forget_old(now_);
@@ -72,35 +109,19 @@ class Review {
     const std::string& requested = customer_.record.move_to;
     const bool is_met = requested == owner_.node || requested == gate_.node;
     if (is_met || (!requested.empty() && !fleet_.find(requested))) end_request();
-    note_lag();
     // The gate before the shadow: where either would mend the racks, it needs no copy.
     for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) review(seat);
+    return std::move(outcome_);
   }
 
  private:
-  // A shadow that is making a new copy is judged by the progress of that.
-  void note_lag() {
-    const proto::ReplicaReport* at_owner = customer_.owner_report();
-    const bool is_behind = shadow_ && at_owner && !at_owner->shadow_has_all() && customer_.has_copy(*shadow_);
-    if (shadow_) {
-      // If the gate misses either of them too, a host has stalled.
-      const bool is_cut =
-          fleet_.cut(owner_, *shadow_) && !fleet_.cut(gate_, *shadow_) && !fleet_.cut(gate_, owner_);
-      customer_.shadow_lag.note_link(now_, shadow_->incarnation, is_cut);
-    }
-    customer_.shadow_lag.note(now_, shadow_ ? shadow_->incarnation : Incarnation{}, is_behind);
-    if (!is_behind || !customer_.shadow_lag.is_lasting()) return;
-    cell_.fleet.find(owner_.node)->outran[shadow_->node] = now_;
-    cell_.fleet.find(shadow_->node)->lagged_at = now_;
-  }
-
   void review(Seat seat) {
     Reason reason = reason_for(seat);
     if (customer_.move(seat)) {
       if (reason == Reason::none || !serves(reason, seat, customer_.move(seat)->to)) {
         customer_.moves.erase(seat);
       } else if (const auto fault = fault_of(seat)) {
-        fail_move(cell_, customer_, seat, *fault);
+        if (auto failure = drop_move(customer_, seat, *fault, now_)) outcome_.failures.push_back(*failure);
         if (reason == Reason::requested) return end_request();
         if (reason == Reason::lagging) customer_.shadow_lag.wait_again();
       } else {
@@ -403,11 +424,12 @@ class Review {
   // ---- Where to
 
   void begin(Seat seat, Reason reason) {
-    if (seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_)) return;
+    if (may_wait_ && seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_))
+      return;
     if (reason != Reason::requested && errand(seat)) return begin_errand(seat, reason);
     if (reason == Reason::standby) customer_.cut_from_standby[present()[seat]->node] = now_ + kCutRemembered;
     const auto target = target_for(seat, reason);
-    if (fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
+    if (may_wait_ && fleet_.gathering(now_) && !(target && customer_.replica(*target))) return;
     if (!target) return on_no_target(seat, reason, target.error().message);
     // A host that still has a copy is asked for no room, but it may be the one that was just given up.
     if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
@@ -494,25 +516,23 @@ class Review {
     if (reason == Reason::drain || reason == Reason::unprotected || reason == Reason::lost_path ||
         reason == Reason::unreached || must_go) {
       if (customer_.obstacle.empty()) customer_.obstacle = obstacle;
+      outcome_.obstacles[seat] = obstacle;
     } else if (reason == Reason::requested) {
-      ++cell_.totals.moves_failed;
-      cell_.log({"move_failed", customer_.name(), seat, obstacle});
+      outcome_.failures.push_back({"move_failed", customer_.name(), seat, obstacle});
       end_request();
     }
   }
 
-  void end_request() {
-    customer_.record.move_to.clear();
-    cell_.save(customer_);
-  }
+  void end_request() { customer_.record.move_to.clear(); }
 
-  Cell& cell_;
   const Fleet& fleet_;
   Customer& customer_;
   Time now_;
+  bool may_wait_;
   const Process& owner_;
   const Process* shadow_;
   const Process& gate_;
+  MoveOutcome outcome_;
 };
 
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
@@ -532,14 +552,14 @@ bool is_shadow_a_source(const Customer& customer, const Fleet& fleet) {
 
 // When nothing can replace the term's second host, it is still let go if it protects nothing, if it has no
 // room, or if the operator has allowed that.
-bool should_drop_second_host(const Cell& cell, const Customer& customer) {
+bool should_drop_second_host(const Customer& customer, const Fleet& fleet) {
   const Members& members = *customer.running();
   if (!members.shadow || !customer.moves.empty() || customer.obstacle.empty()) return false;
   const Process& second = *customer.serving() == members.owner ? *members.shadow : members.owner;
-  const Node* node = cell.fleet.find(second.node);
+  const Node* node = fleet.find(second.node);
   if (node && (node->mark() == DrainMark::allow_unprotected || would_burst(*node, customer))) return true;
-  const bool useless = cell.fleet.gone(second) || cell.fleet.silence(members.gate, second) >= kHostLost;
-  return useless || (!customer.standing_shadow() && cell.fleet.draining(second));
+  const bool useless = fleet.gone(second) || fleet.silence(members.gate, second) >= kHostLost;
+  return useless || (!customer.standing_shadow() && fleet.draining(second));
 }
 
 }  // namespace
@@ -565,33 +585,51 @@ bool has_lost_a_host(const Customer& customer, const Fleet& fleet) {
   return customer.running()->shadow && !sound_shadow(customer, fleet);
 }
 
-void review_moves(Cell& cell, Customer& customer) { Review(cell, customer).run(); }
+MoveOutcome plan_moves(Customer& customer, const Fleet& fleet, Time now, Waits waits) {
+  return Review(customer, fleet, now, waits).run();
+}
+
+void review_moves(Cell& cell, Customer& customer) {
+  const Time now = cell.now();
+  const bool had_request = !customer.record.move_to.empty();
+  note_lag(customer, cell.fleet, now);
+  const MoveOutcome outcome = plan_moves(customer, cell.fleet, now, Waits::kept);
+  for (const Event& failure : outcome.failures) log_failure(cell, failure);
+  if (had_request && customer.record.move_to.empty()) cell.save(customer);
+}
 
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {
   const Process* owner = ready_target(cell, customer, Seat::owner);
   const Process* shadow =
       is_shadow_a_source(customer, cell.fleet) ? nullptr : ready_target(cell, customer, Seat::shadow);
   const Process* gate = ready_target(cell, customer, Seat::gate);
+  return members_with(customer, {owner, shadow, gate}, cell.fleet);
+}
+
+std::optional<Members> members_with(const Customer& customer, const Company& ready, const Fleet& fleet) {
+  auto [owner, shadow, gate] = ready;
   Members next{.gate = gate ? *gate : customer.running()->gate,
                .owner = owner ? *owner : *customer.serving()};
   if (!owner && !shadow && !gate) {
-    return should_drop_second_host(cell, customer) ? std::optional(next) : std::nullopt;
+    return should_drop_second_host(customer, fleet) ? std::optional(next) : std::nullopt;
   }
-  if (!shadow) shadow = sound_shadow(customer, cell.fleet);
+  if (!shadow) shadow = sound_shadow(customer, fleet);
   // An owner that hands over is the best shadow there is, until a better one is in step.
-  if (owner && (!shadow || share_a_host(*shadow, *owner) || cell.fleet.is_severed(*shadow, *owner)))
+  if (owner && (!shadow || share_a_host(*shadow, *owner) || fleet.is_severed(*shadow, *owner)))
     shadow = customer.relieved == Seat::owner ? nullptr : customer.serving();
   if (shadow) next.shadow = *shadow;
   return next;
 }
 
+Members present_members(const Customer& customer, const Fleet& fleet) {
+  const Process* shadow = sound_shadow(customer, fleet);
+  return {.gate = customer.running()->gate,
+          .owner = *customer.serving(),
+          .shadow = shadow ? std::optional(*shadow) : std::nullopt};
+}
+
 void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause) {
-  const Move move = std::move(customer.moves.extract(seat).mapped());
-  if (move.phase == Phase::queued) return;
-  if (seat != Seat::shadow) ++cell.totals.moves_failed;
-  cell.log({"move_failed", customer.name(), seat,
-            fmt::format("{} to {}: {}", to_string(seat), move.to.node, cause), move.from, move.to.node,
-            std::string(move.cause), cell.now() - move.began_at});
+  if (const auto failure = drop_move(customer, seat, cause, cell.now())) log_failure(cell, *failure);
 }
 
 Result<> check_named(const Customer& customer, const Node& node, const Fleet& fleet) {

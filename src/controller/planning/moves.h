@@ -18,11 +18,30 @@ const Process* sound_shadow(const Customer& customer, const Fleet& fleet);
 // Whether one of the two hosts of the running term is taken for failed.
 bool has_lost_a_host(const Customer& customer, const Fleet& fleet);
 
-// Adds moves, queued, and drops those that are no longer wanted or possible. Handovers are left alone.
+// What plan_moves() has found, beside the moves themselves.
+struct MoveOutcome {
+  std::map<Seat, std::string> obstacles;  // of the seats that must change hands and have no target
+  std::vector<Event> failures;
+};
+
+// A forecast skips the short waits, as for nodes that are still joining.
+enum class Waits : uint8_t { kept, skipped };
+
+// Adds moves, queued, and drops those that are no longer wanted or possible. Handovers are left alone. It
+// changes nothing but the customer, which must be discharged, so a dry run calls it on a copy.
+MoveOutcome plan_moves(Customer& customer, const Fleet& fleet, Time now, Waits waits);
+
+// The same for a real customer: it also stores, counts and logs the outcome.
 void review_moves(Cell& cell, Customer& customer);
 
 // The members once the moves that are ready have been made, if that changes anything.
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer);
+
+// The same, if the moves to `ready` are the ones that are ready.
+std::optional<Members> members_with(const Customer& customer, const Company& ready, const Fleet& fleet);
+
+// For a term that changes only the standby.
+Members present_members(const Customer& customer, const Fleet& fleet);
 
 // Drops a move that did not work.
 void fail_move(Cell& cell, Customer& customer, Seat seat, std::string_view cause);

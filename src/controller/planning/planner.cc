@@ -212,11 +212,7 @@ void renew_standby(Cell& cell, Customer& customer) {
     cell.in_line.insert(customer.id);
     return;
   }
-  const Process* shadow = sound_shadow(customer, cell.fleet);
-  hand_over(cell, customer,
-            {.gate = customer.running()->gate,
-             .owner = *customer.serving(),
-             .shadow = shadow ? std::optional(*shadow) : std::nullopt});
+  hand_over(cell, customer, present_members(customer, cell.fleet));
 }
 
 // No term that leaves such a member in its seat can start, so none is waited for or repaired.

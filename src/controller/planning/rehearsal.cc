@@ -2,8 +2,6 @@
 
 #include "controller/planning/moves.h"
 #include "controller/planning/packing.h"
-#include "controller/planning/standby.h"
-#include "controller/site/usage.h"
 
 namespace perch::controller {
 namespace {
@@ -15,69 +13,6 @@ using Obstacles = std::map<SeatOf, std::string>;
 constexpr int64_t kPricePerMove = 1 << 20;
 constexpr int64_t kOwnerPriceFactor = 2;
 constexpr int64_t kPricePerRackRisk = int64_t{1} << 32;
-
-// ---- As the planner would
-
-// The largest first, as the leader plans them.
-std::vector<Customer*> customers_of_marked_nodes(Cell& cell) {
-  std::set<std::pair<int64_t, CustomerId>> by_size;
-  for (const auto& [name, node] : cell.fleet.nodes()) {
-    if (!node.draining()) continue;
-    for (const CustomerId id : node.customers) by_size.emplace(-cell.customers.at(id).footprint(), id);
-  }
-  std::vector<Customer*> customers;
-  for (const auto& [size, id] : by_size) customers.push_back(&cell.customers.at(id));
-  return customers;
-}
-
-bool may_be_given_up(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
-  const Process* shadow = customer.standing_shadow();
-  const bool has_other_host =
-      seat == Seat::shadow || (seat == Seat::owner && shadow && !fleet.draining(*shadow));
-  return has_other_host && node.mark() == DrainMark::allow_unprotected;
-}
-
-void choose_targets(Customer& customer, Fleet& fleet, Obstacles& obstacles) {
-  // A term that is only starting, as in a handover, holds a drain up for a moment and does not block it.
-  if (customer.stuck_since && !customer.obstacle.empty()) {
-    obstacles[{customer.id, Seat::owner}] = customer.obstacle;
-    return;
-  }
-  if (!customer.serving()) return;
-  discharge(customer);
-  std::erase_if(customer.moves, [&](const auto& entry) { return fleet.draining(entry.second.to); });
-  for (const Seat seat : {Seat::owner, Seat::gate, Seat::shadow}) {
-    const Process* from = customer.seated(seat);
-    if (!from || !fleet.draining(*from) || customer.move(seat)) continue;
-    if (const auto target = choose(customer, vacancy_for(customer, seat, fleet), fleet)) {
-      customer.moves[seat] = {.to = *target};
-    } else if (!may_be_given_up(customer, seat, *fleet.find(from->node), fleet)) {
-      obstacles[{customer.id, seat}] = target.error().message;
-    }
-  }
-  Members after = *customer.running();
-  if (const Move* move = customer.move(Seat::gate)) after.gate = move->to;
-  if (const auto free = check_drain_of_standby(customer, after, fleet); !free)
-    obstacles.try_emplace({customer.id, Seat::gate}, free.error().message);
-  recharge(customer, fleet);
-}
-
-Forecast play_the_planner(Cell& cell) {
-  Forecast forecast;
-  std::vector<std::pair<Customer*, std::map<Seat, Move>>> real_moves;
-  for (Customer* customer : customers_of_marked_nodes(cell)) {
-    real_moves.emplace_back(customer, customer->moves);
-    choose_targets(*customer, cell.fleet, forecast.obstacles);
-    for (const auto& [seat, move] : customer->moves) forecast.targets[{customer->id, seat}] = move.to;
-  }
-  for (auto& [customer, moves] : real_moves) {
-    customer->moves = std::move(moves);
-    recharge(*customer, cell.fleet);
-  }
-  return forecast;
-}
-
-// ---- Packed afresh
 
 // The seat that the customer waits for, if any.
 std::optional<Vacancy> empty_seat(const Customer& customer, const Fleet& fleet) {
@@ -193,10 +128,14 @@ class Inventory {
 }  // namespace
 
 Forecast rehearse_drains(Cell& cell) {
-  Forecast forecast = play_the_planner(cell);
+  Forecast forecast = dry_run_planner(cell);
   if (forecast.obstacles.empty()) return forecast;
   if (const Inventory inventory(cell); inventory.could_help(forecast.obstacles))
     forecast.errands = inventory.errands();
+  // A packing starts from where the copies are now, so a swap that the planner would make is off.
+  for (const auto& [seat, errand] : forecast.errands) {
+    for (const Seat each : {Seat::owner, Seat::shadow}) forecast.targets.erase({seat.first, each});
+  }
   for (const auto& [seat, errand] : forecast.errands) {
     forecast.obstacles.erase(seat);
     forecast.targets[seat] = errand.to;
