@@ -10,9 +10,9 @@ const TONES = {
   warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "path_mtu", "reflector_down", "gateways_down", "host_full", "sessions_down", "shared_rack",
-            "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
+            "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
-        "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
+        "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
 };
 const MARKS = { good: "●", busy: "◐", warning: "▲", bad: "✕", plain: "○" };
 

@@ -66,7 +66,7 @@ def test_status_and_listings_cover_every_site(perch):
     status = perch.json("status")
     assert [site["site"] for site in status["sites"]] == SITES and status["totals"]["hosts"] == {"ready": 9, "desired": 9}
     assert perch("status").stdout.startswith("Fleet: healthy; 3 of 3 sites")
-    assert len(perch.json("nodes")["nodes"]) == 15 and "\nsite-2/host-1 " in perch("nodes").stdout
+    assert len(perch.json("nodes")["nodes"]) == 18 and "\nsite-2/host-1 " in perch("nodes").stdout
     assert names(perch.json("find", "branch-1")["customers"]) == [f"{site}/branch-1" for site in SITES]
     assert "no customer matches" in perch("find", "nobody", exits=1).stderr
     assert {row["site"] for row in perch.json("--site", "site-0,site-2", "get", "customers")["customers"]} == {"site-0", "site-2"}

@@ -181,3 +181,31 @@ def test_a_silent_site_is_shown_as_such_and_holds_nothing_up(page, fleet):
         eventually(lambda: page.texts(NAMES) == customers_of(near)[:50])
     page.go("/")
     page.sees("All 2 sites are healthy")
+
+
+def test_a_site_that_protects_nobody_is_not_healthy(page, fleet):
+    site = fleet.sites[0]
+    page.sign_in(fleet.file)
+    site("POST", "/v1/drain", {"nodes": ["io-0"]})
+    try:
+        page.sees("only one I/O node while io-0 is drained", "#site-site-0 .problems li:first-child")
+        page.sees("1 of 2 sites are known to be healthy")
+        page.sees("Protected\n0 / 30", "#site-site-0")
+        page.picture("unprotected")
+    finally:
+        site("POST", "/v1/undrain", {"nodes": ["io-0"]})
+    page.sees("All 2 sites are healthy")
+
+
+def test_a_frozen_hosts_last_traffic_is_not_shown(page, fleet):
+    site = fleet.sites[0]
+    host = eventually(lambda: next((each for each in site.nodes().values()
+                                    if each["role"] == "host" and each["packets_per_s"] > 0), None))
+    page.sign_in(fleet.file)
+    page.go("/site/site-0")
+    with fleet.paused(host):
+        page.sees("silent", f"#node-{host['name']}")
+        assert site.nodes()[host["name"]]["packets_per_s"] == 0
+        page.sees("traffic unknown", f"#node-{host['name']}")
+        page.picture("frozen")
+    site.wait_until_healthy()

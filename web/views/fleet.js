@@ -16,6 +16,7 @@ function summary(site, status) {
   const drains = feed(site, "/v1/drains");
   return html`${figures({
     Customers: share(status.customers.ready, status.customers.desired),
+    Protected: share(status.customers.protected, status.customers.desired),
     Hosts: share(status.hosts.ready, status.hosts.desired),
     Routes: scaled(status.routes),
     Moving: number(status.moving),

@@ -58,7 +58,7 @@ function tile(site, node, each) {
     <header><b>${nodeLink(site, node.name)}</b><small>${node.rack}</small>${badge(state)}</header>
     <div class="squares" aria-hidden="true">${squares("owner", node.owners, each)}${squares("shadow", node.shadows, each)}${squares("gate", node.gates, each)}</div>
     <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates · ${number(node.standbys)} standbys`}</p>
-    <footer><small>${scaled(node.packets_per_s, "pps")}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% full`}</small>
+    <footer><small>${node.state === "up" ? scaled(node.packets_per_s, "pps") : "traffic unknown"}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% full`}</small>
       ${drainButton(site, node)}</footer>
   </article>`;
 }
@@ -71,7 +71,7 @@ function tiles(site, nodes, role, kinds) {
 }
 
 const controllers = (nodes) => html`<ul class="plain-list">${nodes.filter((node) => node.role === "controller").map((node) => html`
-  <li><b>${node.name}</b><code>${node.address}</code><small>${node.leader && "leader"}</small>${badge(node.state)}</li>`)}</ul>`;
+  <li><b>${node.name}</b><code>${node.address}</code><small>${node.leader && "leader"}</small>${badge(node.state === "up" && !node.voting ? "not_voting" : node.state)}</li>`)}</ul>`;
 
 export function siteView(site) {
   const nodes = nodesOf(site);

@@ -11,7 +11,7 @@ namespace {
 
 bool is_troubled(const Customer& customer, const Cell& cell) {
   const proto::ReplicaReport* report = customer.owner_report();
-  return !is_protected_as_site_allows(customer, cell.fleet, cell.now()) || !report || report->recovering() ||
+  return !is_protected(customer, cell.fleet, cell.now()) || !report || report->recovering() ||
          report->established() < report->sessions();
 }
 

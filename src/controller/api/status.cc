@@ -1,5 +1,7 @@
 // GET /v1/status: the counts, and each problem by name.
 
+#include <ranges>
+
 #include <fmt/ranges.h>
 
 #include "controller/api/path_problems.h"
@@ -79,12 +81,12 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
         cell.now() > customer.revised_at + kTimeToTakeEffect)
       return Trouble{.kind = Kind::behind,
                      .cause = cell.may_gain_no_target(customer) ? customer.obstacle : ""};
-    if (is_protected_as_site_allows(customer, cell.fleet, cell.now()) || is_changing_term(customer, cell))
-      return std::nullopt;
+    if (is_protected_as_site_allows(customer, cell.fleet, cell.now())) return std::nullopt;
     if (const Process* unheard = unheard_member(customer, cell))
       return Trouble{.kind = Kind::unprotected,
                      .nodes = {unheard->node},
                      .cause = "as far as is known, with no fresh report from " + unheard->node};
+    if (is_changing_term(customer, cell)) return std::nullopt;
     if (has_shadow_in_step(customer, cell.fleet) && !has_ready_standby(customer, cell.fleet) &&
         cell.fleet.allows_standbys())
       return Trouble{Kind::no_standby};
@@ -175,6 +177,34 @@ void add_customers(const Cell& cell, Json& status) {
   status["customers"]["in_effect"] = in_effect;
   status["routes"] = routes;
   if (served.ready < served.desired) status["verdict"] = "down";
+}
+
+// Too few nodes of a role are in service, whether or not those are up.
+void add_missing_roles(const Cell& cell, Json& status) {
+  std::map<Role, std::set<std::string>> drained;
+  std::map<Role, size_t> undrained;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (node.is_solo()) continue;
+    if (node.draining()) {
+      drained[node.record.role].insert(name);
+    } else {
+      ++undrained[node.record.role];
+    }
+  }
+  const auto add = [&](std::string_view kind, Role role, std::string message,
+                       std::vector<std::string> customers) {
+    const std::set<std::string>& names = drained[role];
+    if (!names.empty())
+      message +=
+          fmt::format(" while {} {} drained", fmt::join(names, " and "), names.size() == 1 ? "is" : "are");
+    status["problems"].push_back(customers_problem(kind, message, names, std::move(customers)));
+  };
+  if (undrained[Role::host] == 0) add("no_host", Role::host, "the site has no host", {});
+  if (undrained[Role::io] == 0) add("no_io_node", Role::io, "the site has no I/O node", {});
+  if (undrained[Role::io] != 1 || cell.ids.empty()) return;
+  const auto names = std::views::keys(cell.ids);
+  add("no_standby", Role::io, "no customer has a standby gate: the site has only one I/O node",
+      {names.begin(), names.end()});
 }
 
 void add_sessions(const Cell& cell, Json& status) {
@@ -388,6 +418,7 @@ Json status_view(const Leader& leader) {
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
   add_customers(cell, status);
   add_nodes(leader, status);
+  add_missing_roles(cell, status);
   add_sessions(cell, status);
   add_deletions(leader, status);
   add_holds(leader, status);

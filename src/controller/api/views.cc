@@ -143,10 +143,12 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
     facts.problem = "its config cannot take effect yet; the site's operators can see why";
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
   // The last word of an owner that has fallen silent holds only while its gate vouches for it.
-  if (customer.serving() && !cell.fleet.up(*customer.serving()) && facts.whereabouts.state != "serving" &&
-      facts.whereabouts.state != "recovering") {
-    facts.figures.set_established(0);
-    facts.figures.set_packets_per_s(0);
+  if (customer.serving() && !cell.fleet.up(*customer.serving())) {
+    const bool is_vouched_for =
+        facts.whereabouts.state == "serving" || facts.whereabouts.state == "recovering";
+    const proto::GateReport* at_gate = customer.gate_report(customer.running()->gate);
+    if (!is_vouched_for) facts.figures.set_established(0);
+    facts.figures.set_packets_per_s(is_vouched_for && at_gate ? at_gate->packets_per_s() : 0);
   }
 
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
@@ -189,6 +191,7 @@ Json node_view(const Leader& leader, const Node& node) {
     if (const Process* standby = standby_of(customer); standby && *standby == node.process()) ++standbys;
     const Link* link = customer.link(node.process());
     if (link && link->replica) routes += link->replica->routes();
+    if (!node.up) continue;  // its last rates say nothing of the present
     if (link && link->replica) packets_per_s += link->replica->packets_per_s();
     if (link && link->gate) packets_per_s += link->gate->packets_per_s();
   }

@@ -21,6 +21,14 @@ std::string describe(const Members& members) {
                      members.standby ? members.standby->node : "none");
 }
 
+// After a promotion, the running term still names the owner that has failed.
+std::string describe_serving(const Customer& customer, const Fleet& fleet) {
+  Members members = present_members(customer, fleet);
+  members.epoch = customer.active;
+  members.standby = customer.running()->standby;
+  return describe(members);
+}
+
 std::string describe(Seat seat, const Move& move) {
   return fmt::format("{} from {} to {}", to_string(seat), move.from.empty() ? "nowhere" : move.from,
                      move.to.node);
@@ -97,7 +105,7 @@ void note_health(Cell& cell, Customer& customer) {
     cell.outages.observe(cell.now() - *customer.down_since);
     cell.log({.kind = "recovered",
               .customer = customer.name(),
-              .message = describe(*customer.running()),
+              .message = describe_serving(customer, cell.fleet),
               .cause = std::exchange(customer.down_cause, {}),
               .duration = cell.now() - *customer.down_since});
     customer.down_since.reset();
