@@ -56,6 +56,7 @@ struct Stage {
   size_t answer_padding = 0;
   Duration recovery_takes = 2s;
   int copies = 0;
+  int report_requests = 0;
   int cold_starts = 0;  // of customers that had been served before
 };
 

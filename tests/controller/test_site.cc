@@ -101,7 +101,8 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
            *hello.mutable_process());
   hello.set_role(role);
   hello.set_rack(shape_.racks == 0 ? machine.name() : fmt::format("rack-{}", index % shape_.racks));
-  if (shape_.hosts_per_machine != 0) hello.set_machine(1 + index / shape_.hosts_per_machine);
+  const int per_machine = role == proto::ROLE_IO ? shape_.io_nodes_per_machine : shape_.hosts_per_machine;
+  if (per_machine != 0) hello.set_machine(1 + index / per_machine);
   hello.set_memory_bytes(shape_.host_memory_mb << 20);
   const bool is_newer = std::ranges::count(shape_.newer_format, machine.name()) != 0;
   hello.set_oldest_format(raw(is_newer ? after(kFormats.newest) : kFormats.oldest));

@@ -19,8 +19,9 @@ struct Shape {
   int controllers = 3;
   int io_nodes = 2;
   int hosts = 4;
-  int racks = 0;              // node N is in rack N mod racks; with none, each is in its own
-  int hosts_per_machine = 0;  // with none, they do not say where they are
+  int racks = 0;                 // node N is in rack N mod racks; with none, each is in its own
+  int hosts_per_machine = 0;     // with none, they do not say where they are
+  int io_nodes_per_machine = 0;  // likewise; they are on the hosts' machines
   uint64_t host_memory_mb = 4096;
   Names newer_format;
   std::string admin_token;  // without one, the API asks for none

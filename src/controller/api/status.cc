@@ -248,14 +248,42 @@ void add_lack(Json& status, const std::string& lack) {
   status["lacks"] = status.contains("lacks") ? status["lacks"].get<std::string>() + "; " + lack : lack;
 }
 
-void add_hosts_together(const Cell& cell, Json& status) {
-  std::set<std::string_view> racks;
-  uint64_t machine = 0;
-  for (const auto& [name, node] : cell.fleet.nodes()) {
-    if (node.record.role != Role::host || node.is_solo()) continue;
-    racks.insert(node.record.rack);
-    machine = std::max(machine, node.machine);
+std::vector<const Node*> nodes_of(Role role, const Fleet& fleet) {
+  std::vector<const Node*> nodes;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role == role && !node.is_solo()) nodes.push_back(&node);
   }
+  return nodes;
+}
+
+// Whether the site was built with some node of that role outside the failure domain of some host.
+bool has_one_apart_from_a_host(Role role, const Fleet& fleet) {
+  const std::vector<const Node*> hosts = nodes_of(Role::host, fleet);
+  return std::ranges::any_of(nodes_of(role, fleet), [&](const Node* node) {
+    return std::ranges::any_of(
+        hosts, [&](const Node* host) { return host != node && !fleet.share_a_failure_domain(*node, *host); });
+  });
+}
+
+void add_unnamed_racks(const Cell& cell, Json& status) {
+  std::set<std::string_view> named;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (node.has_rack()) named.insert(node.record.rack);
+  }
+  std::vector<std::string> nodes;
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (!node.is_solo() && !named.contains(node.record.rack)) nodes.push_back(name);
+  }
+  if (nodes.empty()) return;
+  add_lack(status,
+           fmt::format("a `rack` in the node.yaml of {}, so a customer's two copies may be in one rack",
+                       list_some(nodes)));
+}
+
+void add_hosts_together(const Cell& cell, Json& status) {
+  const bool has_hosts_apart = has_one_apart_from_a_host(Role::host, cell.fleet);
+  uint64_t machine = 0;
+  for (const Node* host : nodes_of(Role::host, cell.fleet)) machine = std::max(machine, host->machine);
   if (machine != 0 && !cell.ids.empty() && cell.fleet.has_all_hosts_on(machine))
     add_lack(status, "hosts on a second machine, so the loss of their one would reset every session");
   std::map<std::string_view, std::vector<std::string>> together;
@@ -264,7 +292,7 @@ void add_hosts_together(const Cell& cell, Json& status) {
     const Company hosts{.owner = customer.serving(), .shadow = customer.standing_shadow()};
     if (machine_risk(hosts, cell.fleet) > 0) {
       together["on one machine"].push_back(name);
-    } else if (racks.size() > 1 && customer.moves.empty() && rack_risk(hosts, cell.fleet) > 0) {
+    } else if (has_hosts_apart && customer.moves.empty() && rack_risk(hosts, cell.fleet) > 0) {
       together["in one rack"].push_back(name);
     }
   }
@@ -289,9 +317,17 @@ void add_racks(const Leader& leader, Json& status) {
     if (rack_risk({.owner = customer.serving(), .gate = gate}, cell.fleet) > 0) customers.push_back(name);
   }
   if (customers.empty()) return;
-  std::set<std::string_view> racks;
-  for (const auto& [name, node] : cell.fleet.nodes()) racks.insert(node.record.rack);
-  if (racks.size() == 1) {
+  const std::vector<const Node*> gates = nodes_of(Role::io, cell.fleet);
+  const bool are_on_one_machine = std::ranges::all_of(gates, [&](const Node* gate) {
+    return !gate->has_rack() && gate->machine != 0 && gate->machine == gates.front()->machine;
+  });
+  if (are_on_one_machine) {
+    add_lack(status,
+             "an I/O node on a second machine or a power-status hook, so a loss of power would need `perch "
+             "fence`");
+    return;
+  }
+  if (!has_one_apart_from_a_host(Role::io, cell.fleet)) {
     add_lack(status, "a second rack or a power-status hook, so a loss of power would need `perch fence`");
     return;
   }
@@ -424,6 +460,7 @@ Json status_view(const Leader& leader) {
   add_holds(leader, status);
   add_racks(leader, status);
   add_hosts_together(cell, status);
+  add_unnamed_racks(cell, status);
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);

@@ -103,8 +103,9 @@ std::optional<std::string> overdue_wait(const Customer& customer, const Fleet& f
 // The drained host had kept the customer's copies on two machines. Where they go is the planner's matter, and
 // a patch, which brings the host back, asks only for the protection that the rest of the site allows.
 bool leaves_on_one_machine(const Node& drained, const Company& hosts, const Fleet& fleet) {
-  return drained.mark() == DrainMark::keep_protection && drained.machine != 0 && !drained.is_solo() &&
-         !fleet.gone(drained.process()) && share_a_machine(hosts.owner, hosts.shadow, fleet) &&
+  return drained.mark() == DrainMark::keep_protection && drained.record.role == Role::host &&
+         drained.machine != 0 && !drained.is_solo() && !fleet.gone(drained.process()) &&
+         share_a_machine(hosts.owner, hosts.shadow, fleet) &&
          fleet.running(*hosts.owner)->machine != drained.machine;
 }
 

@@ -348,9 +348,14 @@ class Review {
   }
 
   [[nodiscard]] bool racks_could_improve(Seat seat) const {
-    // No gate can part the hosts, and that must not hide the gate's weaker reasons.
-    const int beyond_it = seat == Seat::gate ? machine_risk(present(), fleet_) : 0;
-    return is_quiet_but_for(seat) && rack_risk(present(), fleet_) > beyond_it;
+    const int risk = is_quiet_but_for(seat) ? rack_risk(present(), fleet_) : 0;
+    if (risk == 0 || seat != Seat::gate) return risk > 0;
+    // A risk that no gate can lower must not hide the gate's weaker reasons.
+    return std::ranges::any_of(fleet_.nodes(), [&](const auto& entry) {
+      const Node& node = entry.second;
+      return node.record.role == Role::io && node.in_service() &&
+             rack_risk({&owner_, shadow_, &node.process()}, fleet_) < risk;
+    });
   }
 
   [[nodiscard]] const std::string* named_target(Reason reason) const {

@@ -389,14 +389,13 @@ int machine_risk(const Company& company, const Fleet& fleet) {
 }
 
 int rack_risk(const Company& company, const Fleet& fleet) {
-  const auto rack_of = [&](const Process* process) -> std::string_view {
-    const Node* node = process ? fleet.find(process->node) : nullptr;
-    return node ? std::string_view(node->record.rack) : std::string_view();
+  const auto node_of = [&](const Process* process) { return process ? fleet.find(process->node) : nullptr; };
+  const auto shared = [&](const Node* a, const Node* b) {
+    return a && b && fleet.share_a_failure_domain(*a, *b) ? 1 : 0;
   };
-  const auto shared = [](std::string_view a, std::string_view b) { return !a.empty() && a == b ? 1 : 0; };
-  const auto owner = rack_of(company.owner);
-  const auto shadow = rack_of(company.shadow);
-  const auto gate = rack_of(company.gate);
+  const Node* owner = node_of(company.owner);
+  const Node* shadow = node_of(company.shadow);
+  const Node* gate = node_of(company.gate);
   // Without both hosts the routes are lost. Without the gate and a host the customer waits for a fence.
   return machine_risk(company, fleet) + 4 * shared(owner, shadow) + 2 * shared(gate, owner) +
          shared(gate, shadow);

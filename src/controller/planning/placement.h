@@ -56,7 +56,8 @@ int64_t load_with(const Node& node, const std::string& partner);
 // The memory that placement may fill.
 int64_t capacity(const Node& host);
 
-// Zero when the seats are in three racks; otherwise the higher, the more the loss of one rack would cost.
+// Zero when the seats are in three failure domains; otherwise the higher, the more the loss of one would
+// cost.
 int rack_risk(const Company& company, const Fleet& fleet);
 
 // The part of that which is for owner and shadow on one machine. It outweighs the rest.

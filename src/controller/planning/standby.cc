@@ -8,15 +8,14 @@
 namespace perch::controller {
 namespace {
 
-bool shares_rack(const Node& node, const Node* other) {
-  return other != nullptr && !node.record.rack.empty() && node.record.rack == other->record.rack;
-}
-
 // A standby is of no use when the gate's rack fails. When the owner's does, only the leader could give the
 // shadow the customer (rule 8 of ownership).
 std::pair<bool, bool> rack_risk_of(const Node& standby, const Members& members, const Fleet& fleet) {
-  return {shares_rack(standby, fleet.running(members.gate)),
-          shares_rack(standby, fleet.running(members.owner))};
+  const auto fails_with = [&](const Process& member) {
+    const Node* node = fleet.running(member);
+    return node != nullptr && fleet.share_a_failure_domain(standby, *node);
+  };
+  return {fails_with(members.gate), fails_with(members.owner)};
 }
 
 // A failover to it would leave the customer with worse paths than it has, or be hard to make.

@@ -37,6 +37,8 @@ void note_written_off(Node& node, const Node& witness) {
 
 }  // namespace
 
+bool Node::has_rack() const { return !record.rack.empty() && record.rack != ownership::host_of(name()); }
+
 Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
     : fenced_(std::move(fenced)), listening_since_(now) {
   for (const auto& [name, record] : records)
@@ -201,7 +203,16 @@ bool Fleet::allows_standbys() const {
 
 bool Fleet::has_all_hosts_on(uint64_t machine) const {
   return std::ranges::all_of(nodes_, [&](const auto& entry) {
-    return entry.second.is_solo() || entry.second.machine == 0 || entry.second.machine == machine;
+    const Node& node = entry.second;
+    return node.record.role != Role::host || node.is_solo() || node.machine == 0 || node.machine == machine;
+  });
+}
+
+bool Fleet::share_a_failure_domain(const Node& a, const Node& b) const {
+  if (!a.record.rack.empty() && a.record.rack == b.record.rack) return true;
+  if (a.machine == 0 || a.machine != b.machine || (a.has_rack() && b.has_rack())) return false;
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    return entry.second.machine != 0 && entry.second.machine != a.machine;
   });
 }
 
@@ -273,14 +284,14 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .refill = node.record.refill,
                  .copies_diverged = node.record.copies_diverged,
                  .newest_format = format_or(hello.newest_format(), Format{})};
-  // A machine has another number after each boot, so the old one says nothing of its hosts that are still
+  // A machine has another number after each boot, so the old one says nothing of its nodes that are still
   // off.
   if (const uint64_t former = node.machine; former != 0 && former != hello.machine()) {
     for (auto& entry : nodes_) {
       if (!entry.second.up && entry.second.machine == former) entry.second.machine = 0;
     }
   }
-  node.machine = node.record.role == Role::host ? hello.machine() : 0;
+  node.machine = hello.machine();
   node.stream = stream;
   node.switches_sent = 0;
   node.has_its_trials = false;

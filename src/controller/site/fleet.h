@@ -49,7 +49,7 @@ struct Node {
   bool is_long_unheard = false;  // for longer than it takes to find a relay
   bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
   bool leaving = false;          // by its present process's own word, so never stored
-  uint64_t machine = 0;          // of a host, by its latest hello to this leader; zero if it is not known
+  uint64_t machine = 0;          // by its latest hello to this leader; zero if it is not known
   std::optional<Format> writes;  // by its latest report
   Time heard_at{};               // or when we began to listen
   Time silent_since{};           // the same, in listening time
@@ -93,6 +93,8 @@ struct Node {
   [[nodiscard]] Formats formats() const {
     return {record.oldest_format, std::max(record.oldest_format, record.newest_format)};
   }
+  // `perch init` gives a node without one its own name for a rack.
+  [[nodiscard]] bool has_rack() const;
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
   [[nodiscard]] bool in_service() const { return up && !draining() && !is_solo(); }
@@ -180,6 +182,10 @@ class Fleet {
 
   // Every host whose machine is known is on that one.
   [[nodiscard]] bool has_all_hosts_on(uint64_t machine) const;
+
+  // They are in one rack, or on one machine while either has been given no rack. The machine of a site that
+  // has no other does not count, as no placement could avoid it.
+  [[nodiscard]] bool share_a_failure_domain(const Node& a, const Node& b) const;
 
   // The nodes that are not up, or that somebody has lately ceased to hear.
   [[nodiscard]] std::vector<const Node*> in_doubt() const;

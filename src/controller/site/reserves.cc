@@ -24,9 +24,10 @@ const Node* choose_holder(const Customer& customer, const Node& owner, const Nod
                           bool has_failed) {
   const auto rank = [&](const Node& host) {
     const std::hash<std::string> hash;
-    return std::tuple(!(has_failed && host.process() == customer.reserve.holder),
-                      host.record.rack != owner.record.rack && host.record.rack != shadow.record.rack,
-                      mix(hash(host.name()) + mix(hash(owner.name()))));
+    return std::tuple(
+        !(has_failed && host.process() == customer.reserve.holder),
+        !fleet.share_a_failure_domain(host, owner) && !fleet.share_a_failure_domain(host, shadow),
+        mix(hash(host.name()) + mix(hash(owner.name()))));
   };
   const Node* best = nullptr;
   for (const auto& [name, host] : fleet.nodes()) {
