@@ -45,7 +45,9 @@ TEST_F(TwoMachines, KeepOwnerAndShadowApartThroughDrainsAndMoves) {
     expect_all_apart();
   }
   EXPECT_EQ(get("/v1/status")["verdict"], "healthy");
-  EXPECT_FALSE(get("/v1/status").contains("lacks"));
+  EXPECT_EQ(get("/v1/status")["lacks"],
+            "a `rack` in the node.yaml of host-0, host-1, host-2, host-3, io-0 and 1 more, so a customer's "
+            "two copies may be in one rack");
 }
 
 TEST_F(TwoMachines, CannotSpareOneUnlessTheOperatorGivesUpProtection) {
