@@ -1,17 +1,30 @@
 #include "lab/world/path_probes.h"
 
+#include <bit>
+
 #include "wire/arp.h"
 #include "wire/nd.h"
 
 namespace perch::lab {
+namespace {
+
+// Whether the sender is host number zero of a subnet that holds the target. A request from 0.0.0.0 would make
+// a booting router give up its address (RFC 5227, 2.1.1), and one from a station's would poison its cache.
+bool is_from_no_station(const wire::Arp& arp) {
+  const int host_bits = std::countr_zero(arp.sender.value);
+  return host_bits >= 2 && host_bits < 32 && arp.sender != arp.target &&
+         arp.sender.value >> host_bits == arp.target.value >> host_bits;
+}
+
+}  // namespace
 
 std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
   if (!frame.destination.is_multicast() || customer_with_mac(frame.source)) return std::nullopt;
   if (frame.type == wire::EtherType::arp) {
     const auto arp = wire::parse_arp(frame.payload);
-    if (!arp || arp->operation != wire::ArpOperation::request || arp->sender != Ipv4Address{})
+    if (!arp || arp->operation != wire::ArpOperation::request || !is_from_no_station(*arp))
       return std::nullopt;
-    return PathProbe{arp->sender_mac, {}, IpAddress::from(arp->target)};
+    return PathProbe{arp->sender_mac, IpAddress::from(arp->sender), IpAddress::from(arp->target)};
   }
   const auto packet = wire::parse_ip(frame);
   const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
@@ -27,7 +40,8 @@ void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex pee
   const wire::Hop hop{link.hop().port, link.hop().from, probe.from};
   if (probe.target.family == Family::ipv4) {
     Writer out(link.add_frame(hop.port, wire::kArpFrameBytes));
-    wire::write_arp_frame(out, hop.to, {wire::ArpOperation::reply, hop.from, probe.target.v4(), hop.to, {}});
+    wire::write_arp_frame(
+        out, hop.to, {wire::ArpOperation::reply, hop.from, probe.target.v4(), hop.to, probe.source.v4()});
     return;
   }
   wire::add_nd_frame(link, hop, probe.target, probe.source,

@@ -1,7 +1,7 @@
 #pragma once
 
 // Answers the frames with which I/O nodes test their paths to the switches, as a router's kernel would: an
-// ARP probe (RFC 5227) or a neighbour solicitation for the router's address, from a MAC address that is no
+// ARP request or a neighbour solicitation for the router's address, from a MAC address that is no
 // sandbox's. The switch has just learned that address, so the reply goes to the node that asked.
 
 #include "lab/speakers/customer.h"
@@ -10,7 +10,7 @@ namespace perch::lab {
 
 struct PathProbe {
   MacAddress from;
-  IpAddress source;  // unspecified in an ARP probe
+  IpAddress source;
   IpAddress target;
 };
 

@@ -2,12 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "wire/arp_sender.h"
+
 namespace perch::io {
 
 void GatewayWatch::configure(Time now, Revision revision, const config::Core& core) {
   if (revision <= revision_) return;
   revision_ = revision;
   vni_ = core.vni;
+  arp_sender_ = wire::arp_sender_on(core.subnet);
   switches_.assign(core.switches.begin(), core.switches.end());
   const std::vector<Gateway> before = std::exchange(gateways_, {});
   if (core.gateways.size() < 2) {  // flows would have nowhere else to go
@@ -58,7 +61,10 @@ std::vector<Ipv4Address> GatewayWatch::poll(Time now) {
 void GatewayWatch::probe(Gateway& gateway) {
   for (const Endpoint& its_switch : switches_) {
     if (gateway.via && gateway.unanswered == 0 && its_switch.address != gateway.via) continue;
-    probes_.send({its_switch, vni_, IpAddress::from(gateway.address)},
+    probes_.send({.its_switch = its_switch,
+                  .vni = vni_,
+                  .router = IpAddress::from(gateway.address),
+                  .arp_sender = arp_sender_},
                  gateway_probe_mac(node_, its_switch.address));
   }
   gateway.unanswered = std::min(gateway.unanswered + 1, kProbesUntilSilent);

@@ -56,6 +56,7 @@ class GatewayWatch {
   ProbeSender probes_;
   Revision revision_{};
   Vni vni_{};
+  Ipv4Address arp_sender_;
   std::vector<Endpoint> switches_;
   std::vector<Gateway> gateways_;
   Time probe_at_ = kNever;

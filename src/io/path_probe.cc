@@ -25,7 +25,8 @@ Buffer make_probe(const ProbeTarget& target, MacAddress from, bool has_address =
   const wire::Port port{target.vni};
   if (target.router.family == Family::ipv4) {
     Writer frame(datagram.add_frame(port, wire::kArpFrameBytes));
-    wire::write_arp_frame(frame, MacAddress::broadcast(), {.sender_mac = from, .target = target.router.v4()});
+    wire::write_arp_frame(frame, MacAddress::broadcast(),
+                          {.sender_mac = from, .sender = target.arp_sender, .target = target.router.v4()});
   } else {
     const IpAddress group = wire::solicited_node(target.router);
     wire::add_nd_frame(
@@ -77,6 +78,8 @@ std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame) {
 }
 
 std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {
+  // A bridge behind two switches sends probes back to the site.
+  if (load_be<uint16_t>(frame.source.octets.data()) == kProbeMacPrefix) return std::nullopt;
   if (frame.type == wire::EtherType::arp) {
     const auto arp = wire::parse_arp(frame.payload);
     return arp && arp->sender != Ipv4Address{} ? std::optional(IpAddress::from(arp->sender)) : std::nullopt;

@@ -1,7 +1,9 @@
 #pragma once
 
-// The frames with which an I/O node tests its path to a switch. Neither kind uses an address of the circuit:
-// an ARP probe (RFC 5227, 2.1.1) has none, and a neighbour solicitation (RFC 4861) a link-local one.
+// The frames with which an I/O node tests its path to a switch. Each has a sender address, or it would look
+// like duplicate address detection, and that address is no station's: see wire/arp_sender.h for an ARP
+// request, while a neighbour solicitation (RFC 4861) comes from the link-local address of the probe's own
+// MAC.
 
 #include "runtime/node.h"
 #include "wire/ethernet.h"
@@ -16,6 +18,7 @@ struct ProbeTarget {
   IpAddress router;
   size_t mtu = 0;         // of the circuit
   CustomerId customer{};  // none for a router of the core
+  Ipv4Address arp_sender{};
 
   bool operator==(const ProbeTarget&) const = default;
 };

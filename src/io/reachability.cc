@@ -14,7 +14,8 @@ std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch, const auto&
                        Vni{router.vni()},
                        IpAddress::from(family, bytes_of(router.address())),
                        std::clamp<size_t>(router.mtu(), ProbedRouter::kSmallestMtu, wire::kMaxFrameBytes),
-                       CustomerId{router.customer()}});
+                       CustomerId{router.customer()},
+                       {router.arp_sender()}});
   }
   return targets;
 }

@@ -13,6 +13,7 @@ namespace perch::io {
 namespace {
 
 constexpr Ipv4Address kSwitch{0xc0000201};
+constexpr Ipv4Address kSubnet{0x0a000000};
 constexpr Ipv4Address kRouter{0x0a000002};
 constexpr MacAddress kRouterMac{{2, 0, 0, 0, 0, 1}};
 
@@ -27,6 +28,7 @@ class Path final : public runtime::Network, wire::FrameSink {
       proto::Switch::Router& entry = *its_switch.add_routers();
       entry.set_vni(vni);
       entry.set_mtu(9000);
+      entry.set_arp_sender(kSubnet.value);
       entry.set_switch_port(4789);
       entry.set_address(router.bytes().data(), router.bytes().size());
     }
@@ -126,7 +128,7 @@ class Path final : public runtime::Network, wire::FrameSink {
                                 {wire::NdType::advertisement, wire::kNdSolicited, router_, kRouterMac});
     }
     const wire::Arp arp = wire::parse_arp(probe.payload).value();
-    ASSERT_EQ(arp.sender, Ipv4Address{});
+    ASSERT_EQ(arp.sender, kSubnet);
     Writer out(add_frame(port, wire::kArpFrameBytes));
     wire::write_arp_frame(out, probe.source, {wire::ArpOperation::reply, kRouterMac, arp.target});
   }

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "wire/arp_sender.h"
+
 namespace perch::controller {
 namespace {
 
@@ -14,11 +16,13 @@ std::set<IpAddress> routers_of(const config::Customer& config) {
   return routers;
 }
 
-std::vector<IpAddress> routers_on(const config::Circuit& circuit, const std::set<IpAddress>& routers) {
-  std::vector<IpAddress> found;
+// Each with the length of its subnet.
+std::vector<Prefix> routers_on(const config::Circuit& circuit, const std::set<IpAddress>& routers) {
+  std::vector<Prefix> found;
   for (const Prefix& subnet : circuit.addresses) {
     auto router = routers.lower_bound(subnet.network().address);
-    for (; router != routers.end() && subnet.contains(*router); ++router) found.push_back(*router);
+    for (; router != routers.end() && subnet.contains(*router); ++router)
+      found.push_back({*router, subnet.length});
   }
   return found;
 }
@@ -42,7 +46,8 @@ void Switches::set_site(const config::Site* site) {
       of_core_.push_back(its_switch.address);
       for (const Ipv4Address router : routers_on_core(*site))
         switches_[its_switch.address].on_core.push_back(
-            {its_switch.port, site->core.vni, IpAddress::from(router), site->core.mtu});
+            {its_switch.port, site->core.vni, IpAddress::from(router), site->core.mtu, CustomerId{},
+             wire::arp_sender_on(site->core.subnet)});
     }
   }
   for (const Ipv4Address address : before) choose_routers(address);
@@ -54,13 +59,14 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
   const std::set<IpAddress> routers = routers_of(config);
   std::map<Ipv4Address, uint32_t> counts;
   for (const config::Circuit& circuit : config.circuits) {
-    const std::vector<IpAddress> on_circuit = routers_on(circuit, routers);
+    const std::vector<Prefix> on_circuit = routers_on(circuit, routers);
     for (const Endpoint its_switch : circuit.switches) {
       uint32_t& count = counts[its_switch.address];
-      for (const IpAddress& router : on_circuit) {
+      for (const Prefix& router : on_circuit) {
         const Rank rank{count++, id};
         Switch& entry = switches_[its_switch.address];
-        entry.on_circuits[rank] = {its_switch.port, circuit.vni, router, circuit.mtu, id};
+        entry.on_circuits[rank] = {its_switch.port, circuit.vni, router.address,
+                                   circuit.mtu,     id,          wire::arp_sender_on(router)};
         entry.widest_first.emplace(-circuit.mtu, rank);
       }
     }
@@ -118,9 +124,11 @@ std::optional<Switches::Router> Switches::find_router(const config::Customer& co
   const IpAddress router = IpAddress::from(family, bytes_of(heard.address()));
   const auto its_switch = std::ranges::find(circuit->switches, address, &Endpoint::address);
   const auto has_it = [&](const Prefix& own) { return own.contains(router) && own.address != router; };
-  if (its_switch == circuit->switches.end() || std::ranges::none_of(circuit->addresses, has_it))
-    return std::nullopt;
-  return Router{its_switch->port, circuit->vni, router, circuit->mtu, CustomerId{heard.customer()}};
+  const auto subnet = std::ranges::find_if(circuit->addresses, has_it);
+  if (its_switch == circuit->switches.end() || subnet == circuit->addresses.end()) return std::nullopt;
+  const Ipv4Address sender = wire::arp_sender_on(*subnet);
+  if (router == IpAddress::from(sender)) return std::nullopt;  // the probe would claim that host's address
+  return Router{its_switch->port, circuit->vni, router, circuit->mtu, CustomerId{heard.customer()}, sender};
 }
 
 void Switches::keep(const Heard& heard, const std::function<const config::Customer*(CustomerId)>& config_of) {
@@ -210,6 +218,7 @@ proto::Switches Switches::to_proto() const {
         probed.set_mtu(router.mtu);
         probed.set_customer(raw(router.customer));
         probed.set_vni(raw(router.vni));
+        probed.set_arp_sender(router.arp_sender.value);
         probed.set_address(router.address.bytes().data(), router.address.bytes().size());
       }
     };

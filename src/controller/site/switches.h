@@ -63,6 +63,7 @@ class Switches {
     IpAddress address;
     uint16_t mtu = 0;
     CustomerId customer{};  // none on the core
+    Ipv4Address arp_sender;
 
     bool operator==(const Router&) const = default;
   };
