@@ -88,6 +88,30 @@ class UndatedHolds {
 
 }  // namespace
 
+Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records)
+    : cell_(cell), records_(std::move(records)) {
+  for (const auto& [id, record] : records_) add_to_indexes(id);
+}
+
+// A record may since have lost the key, so the caller checks it.
+template <class Key>
+std::map<CustomerId, const VacatedRecord*> Vacated::find(const Index<Key>& index, const Key& key) const {
+  std::map<CustomerId, const VacatedRecord*> found;
+  for (auto entry = index.lower_bound({key, CustomerId{}}); entry != index.end() && entry->first == key;
+       ++entry) {
+    if (const auto record = records_.find(entry->second); record != records_.end())
+      found[record->first] = &record->second;
+  }
+  return found;
+}
+
+void Vacated::add_to_indexes(CustomerId id) {
+  const VacatedRecord& record = records_.at(id);
+  by_address_.emplace(record.address, id);
+  by_name_.emplace(record.customer, id);
+  for (const Vni vni : record.vnis) by_vni_.emplace(vni, id);
+}
+
 void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
   if (!customer.record.term && !cell_.era.is_gathering) return;
   std::set<Vni> vnis;
@@ -127,12 +151,15 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   };
   if (const std::optional<Term>& term = customer.record.term)
     term->for_each_term([&](const Members& members) { members.for_each_io_node(add_gate); });
+  add_to_indexes(customer.id);
   cell_.ledger.put(keys::vacated(customer.id), record);
 }
 
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
-  for (const auto& entry : records_) {
-    const VacatedRecord& record = entry.second;
+  auto candidates = find(by_address_, customer.identity.address);
+  for (const config::Circuit& circuit : customer.circuits) candidates.merge(find(by_vni_, circuit.vni));
+  for (const auto& entry : candidates) {
+    const VacatedRecord& record = *entry.second;
     if (entry.first == id || record.gates.empty()) continue;
     const auto held = [&](const std::string& what) {
       return fail("{} was customer {}'s, and {} has not yet confirmed letting it go", what, record.customer,
@@ -266,14 +293,15 @@ bool Vacated::takes_only_its_own(const Customer& customer, const config::Custome
 }
 
 bool Vacated::returns_at_once(const config::Customer& customer, Revision created) const {
-  const auto own = std::ranges::find_if(records_, [&](const auto& entry) {
-    const VacatedRecord& record = entry.second;
+  const auto namesakes = find(by_name_, customer.name);
+  const auto own = std::ranges::find_if(namesakes, [&](const auto& entry) {
+    const VacatedRecord& record = *entry.second;
     return record.revision != Revision{} && raw(record.revision) + 1 == raw(created) && record.address &&
            record.customer == customer.name;
   });
-  return own != records_.end() &&
+  return own != namesakes.end() &&
          std::ranges::all_of(config::targets_used_by(customer), [&](const config::SharedTarget& use) {
-           return std::ranges::count(own->second.targets, use.target, &config::SharedTarget::target) > 0;
+           return std::ranges::count(own->second->targets, use.target, &config::SharedTarget::target) > 0;
          });
 }
 
@@ -300,6 +328,7 @@ void Vacated::restore(const std::vector<config::Hold>& holds) {
     }
     records_[id] = {
         .customer = hold.name, .address = hold.address, .targets = hold.targets, .label = hold.label};
+    add_to_indexes(id);
     cell_.ledger.put(keys::vacated(id), records_[id]);
   }
 }
@@ -329,6 +358,7 @@ void Vacated::hold_lost(config::Hold claim) {
     if (held.insert(use.target).second) record.targets.push_back(std::move(use));
   }
   let_go_at_.erase(id);
+  add_to_indexes(id);
   cell_.ledger.put(keys::vacated(id), record);
 }
 
@@ -369,10 +399,10 @@ std::string Vacated::doubt_about_targets(const config::Customer& customer, const
 std::string Vacated::doubt_about_label(const Customer& customer) const {
   const config::Identity& identity = customer.config().identity;
   const auto was_its_own = [&](const auto& entry) {
-    return entry.second.address == identity.address && entry.second.label == identity.label;
+    return entry.second->address == identity.address && entry.second->label == identity.label;
   };
   if (!holds_unknown() || identity.label == own_label(customer.id, *cell_.site) ||
-      std::ranges::any_of(records_, was_its_own))
+      std::ranges::any_of(find(by_address_, identity.address), was_its_own))
     return "";
   return doubt_about(fmt::format("label {} at {}", raw(*identity.label), *identity.address), kLongestHold);
 }
@@ -394,7 +424,8 @@ const Process* Vacated::awaited_gate() const {
 }
 
 std::optional<config::Problem> Vacated::check_label(const config::Customer& customer) const {
-  for (const auto& [id, record] : records_) {
+  for (const auto& entry : find(by_address_, customer.identity.address)) {
+    const VacatedRecord& record = *entry.second;
     if (record.address != customer.identity.address || record.label != customer.identity.label ||
         record.customer == customer.name)
       continue;
@@ -461,6 +492,7 @@ void Vacated::tick() {
                          return has_heard(gate, id, record.revision);
                        }) > 0;
     if (record.gates.empty()) {
+      for (const Vni vni : record.vnis) by_vni_.erase({vni, id});
       record.vnis.clear();
       dismissals_.erase(id);
     }
@@ -474,6 +506,8 @@ void Vacated::tick() {
     }
     cell_.ledger.erase(keys::vacated(id));
     let_go_at_.erase(id);
+    by_address_.erase({record.address, id});
+    by_name_.erase({record.customer, id});
     it = records_.erase(it);
     has_freed = true;
   }

@@ -22,8 +22,7 @@ class Vacated {
   // expire as real ones do.
   static constexpr CustomerId kUnknown{UINT32_MAX};
 
-  Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records)
-      : cell_(cell), records_(std::move(records)) {}
+  Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records);
 
   // Call before the customer changes to `next`, which is null if it is being deleted.
   void note(const Customer& customer, const config::Customer* next, Revision revision);
@@ -95,6 +94,14 @@ class Vacated {
 
   using Targets = std::set<config::ExtendedCommunity>;
 
+  // So that checking one customer does not take a pass over all the records.
+  template <class Key>
+  using Index = std::set<std::pair<Key, CustomerId>>;
+  template <class Key>
+  [[nodiscard]] std::map<CustomerId, const VacatedRecord*> find(const Index<Key>& index,
+                                                                const Key& key) const;
+  void add_to_indexes(CustomerId id);
+
   [[nodiscard]] bool may_be_held_back(const Customer& customer) const;
   [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
   [[nodiscard]] Targets known_targets() const;
@@ -106,6 +113,9 @@ class Vacated {
   Cell& cell_;
   std::set<CustomerId> heirs_;
   std::map<CustomerId, VacatedRecord> records_;
+  Index<std::optional<Ipv4Address>> by_address_;
+  Index<Vni> by_vni_;
+  Index<std::string> by_name_;
   std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
   std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again
 };
