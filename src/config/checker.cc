@@ -62,6 +62,14 @@ void Checker::network(std::string_view key, const Prefix& prefix) {
           prefix.network());
 }
 
+void Checker::backbone_prefixes(std::string_view key, const std::vector<Prefix>& prefixes) {
+  constexpr size_t kMaxPrefixes = 64;  // a packet may be compared with each
+  each(key, prefixes, kMaxPrefixes, [&](const Prefix& prefix) {
+    require(prefix.family() == Family::ipv4, "", "{} is not IPv4, as the backbone is", prefix);
+    network("", prefix);
+  });
+}
+
 void Checker::switches(const std::vector<Endpoint>& switches) {
   require(!switches.empty(), "switches", "needs at least one switch");
   std::set<Ipv4Address> seen;

@@ -48,6 +48,7 @@ class Checker {
   void unicast(std::string_view key, const IpAddress& address);
   void host_of(std::string_view key, const IpAddress& address, const Prefix& subnet);
   void network(std::string_view key, const Prefix& prefix);
+  void backbone_prefixes(std::string_view key, const std::vector<Prefix>& prefixes);
   void switches(const std::vector<Endpoint>& switches);
 
   [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }

@@ -126,9 +126,13 @@ struct Vpn {
   // Targets by which it exchanges routes with every customer that lists them here too, of whatever tenant.
   // Left out of a document, the stored list stays. See journal/tenant-marks.md.
   std::optional<std::vector<ExtendedCommunity>> extranet_targets;
+  // Lets PEs at these addresses send into the VPN though the customer imports no route of theirs. Empty, as
+  // it lets in whoever can send from them. Set it for a one-way VPN, or for a PE whose tunnels do not start
+  // at its next hop. See journal/known-pes.md.
+  std::vector<Prefix> tunnel_sources;
 
   [[nodiscard]] Format since(const void* field) const {
-    return field == &extranet_targets ? kTenantFormat : Format{};
+    return field == &extranet_targets || field == &tunnel_sources ? kTenantFormat : Format{};
   }
   bool operator==(const Vpn&) const = default;
 };

@@ -47,6 +47,7 @@ struct LargeCommunity {
 enum class RouteDistinguisher : uint64_t {};
 
 enum class Label : uint32_t {};
+inline constexpr uint32_t kMinLabel = 16;  // those below are reserved (RFC 3032, 2.1)
 inline constexpr uint32_t kMaxLabel = (1 << 20) - 1;
 
 }  // namespace perch::config

@@ -90,14 +90,14 @@ SCHEMA(BackboneFilter, KEY(max_as_path_length), KEY(max_attribute_bytes), KEY(pa
        KEY(pass_extended_communities), KEY(pass_reserved_communities));
 SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),
        KEY(import_policy), KEY(export_policy), KEY(hold_s), KEY(shared_targets), KEY(backbone_filter),
-       KEY_AS(extranet_targets, AnyTargetForm));
+       KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources));
 SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), KEY(data_pps));
 SCHEMA(Customer, REQUIRED(name), KEY(tenant), KEY(identity), KEY(vpn), KEY(circuits), KEY(neighbours),
        KEY(static_routes), KEY(advertise_connected), KEY(max_paths), KEY(prefix_lists), KEY(policies),
        KEY(acls), KEY(limits), KEY(expected_routes), KEY(preferred_host));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
-       KEY(gateways), KEY(mtu));
+       KEY(gateways), KEY(mtu), KEY(remote_subnets));
 SCHEMA(Collector, REQUIRED(address), KEY(port));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
        KEY(recovery_updates_per_s), KEY(bmp));

@@ -14,7 +14,13 @@ struct Core {
   Prefix sandbox_addresses;           // the part of the subnet that the controller hands out
   std::vector<Ipv4Address> gateways;  // carry packets to any next hop but a reflector or a gateway, by flow
   uint16_t mtu = 9000;
+  // Where the sandboxes of other sites, and other PEs, have their addresses. As on `subnet`, no customer's
+  // packet is forwarded to the tunnel port there. See journal/known-pes.md.
+  std::vector<Prefix> remote_subnets;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &remote_subnets ? kTenantFormat : Format{};
+  }
   bool operator==(const Core&) const = default;
 };
 

@@ -15,7 +15,6 @@ constexpr size_t kMaxStaticRoutes = 10'000;
 constexpr size_t kMaxPaths = 64;
 constexpr size_t kMaxTargets = 64;
 constexpr size_t kMaxPasswordLength = 80;  // as in Linux
-constexpr uint32_t kFirstLabel = 16;       // RFC 3032
 
 class CustomerChecker {
  public:
@@ -50,7 +49,7 @@ class CustomerChecker {
       check_.require(!identity.mac->is_multicast() && *identity.mac != MacAddress{}, "mac",
                      "{} is not a unicast address", *identity.mac);
     }
-    if (identity.label) check_.range("label", raw(*identity.label), kFirstLabel, kMaxLabel);
+    if (identity.label) check_.range("label", raw(*identity.label), kMinLabel, kMaxLabel);
   }
 
   void check_vpn(const Vpn& vpn) {
@@ -60,6 +59,7 @@ class CustomerChecker {
     if (vpn.hold_s != 0) check_.hold_time("hold_s", vpn.hold_s);
     check_shared_targets(check_, customer_);
     check_.within("backbone_filter", [&] { check_backbone_filter(check_, vpn.backbone_filter); });
+    check_.backbone_prefixes("tunnel_sources", vpn.tunnel_sources);
   }
 
   void check_targets(std::string_view key, const std::vector<ExtendedCommunity>& targets) {

@@ -33,6 +33,7 @@ void check_core(Checker& check, const Core& core) {
   check.unicast("sandbox_addresses", core.sandbox_addresses.address);
   check_core_routers(check, "gateways", core.gateways, kMaxGateways, core);
   check.range("mtu", core.mtu, 1400, 9100);
+  check.backbone_prefixes("remote_subnets", core.remote_subnets);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "forwarding/flow.h"
 #include "forwarding/forwarder.h"
+#include "forwarding/tunnel_filter.h"
 
 namespace perch::forwarding {
 namespace {
@@ -50,12 +51,16 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   return neighbours.has_moved(*shortcut.in, wire::parse_ethernet(header).value().source, shortcut.via);
 }
 
+Ipv4Address tunnel_source(const Shortcut& shortcut) {
+  constexpr size_t kSourceAt = wire::kEthernetHeaderBytes + 12;
+  return {load_be<uint32_t>(shortcut.packet.data() - shortcut.packet_at + kSourceAt)};
+}
+
 [[gnu::noinline]] std::span<const routing::NextHop> route_from_backbone(const Interfaces& interfaces,
                                                                         const routing::Lookup& route,
                                                                         const Shortcut& shortcut) {
-  constexpr size_t kSenderAt = wire::kEthernetHeaderBytes + 12;  // the tunnel's source address
-  const Ipv4Address sender{load_be<uint32_t>(shortcut.packet.data() - shortcut.packet_at + kSenderAt)};
-  return route.table->lookup_from_backbone(route.destination, sender, interfaces.config().route_targets())
+  return route.table
+      ->lookup_from_backbone(route.destination, tunnel_source(shortcut), interfaces.config().route_targets())
       .next_hops;
 }
 
@@ -91,7 +96,7 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
 inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::IpPacket& packet) {
   const Interfaces& interfaces = *forwarder.interfaces_;
   if (packet.ttl <= 1 || is_martian(packet.source) || is_martian(packet.destination) ||
-      !shows_its_flow(packet))
+      !shows_its_flow(packet) || is_for_tunnel_port(packet, interfaces))
     return nullptr;
   PERCH_CHECK(size_ < kMostFrames);
   interfaces.prefetch();
@@ -129,6 +134,7 @@ inline void Express::find_entrances(std::span<Shortcut> shortcuts) const {
       shortcut.forwarder = nullptr;
     } else {
       shortcut.forwarder->prefetch(*shortcut.in);
+      if (shortcut.vni == interfaces.core_vni()) prefetch_object(shortcut.forwarder->table_.known_pes());
     }
   }
 }
@@ -140,7 +146,9 @@ inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
     const Forwarder& forwarder = *shortcut.forwarder;
     const Interfaces& interfaces = *forwarder.interfaces_;
     const Neighbours& neighbours = forwarder.links_.neighbours();
-    const auto next_hops = shortcut.vni == interfaces.core_vni() && lead_to_backbone(route.next_hops)
+    const bool tunnelled = shortcut.vni == interfaces.core_vni();
+    if (tunnelled) forwarder.table_.known_pes().prefetch();
+    const auto next_hops = tunnelled && lead_to_backbone(route.next_hops)
                                ? route_from_backbone(interfaces, route, shortcut)
                                : route.next_hops;
     if (choose_exit(interfaces, neighbours, next_hops, route.destination, shortcut.hash, shortcut.exit)) {
@@ -163,6 +171,7 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
 [[gnu::flatten]] bool Forwarder::take(Time now, const Shortcut& shortcut, wire::FrameSink& out) {
   if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
   const Interface& in = *shortcut.in;
+  if (in.core && !is_known_pe(now, tunnel_source(shortcut), *interfaces_, table_)) return false;
   if (is_switch_check_due(now, in)) [[unlikely]] {
     if (has_sender_moved(links_.neighbours(), shortcut)) return false;
     end_switch_check(now, in);

@@ -60,6 +60,12 @@ Interfaces::Interfaces(std::shared_ptr<const config::Packed> config)
   core_routers_.assign(site.core.gateways.begin(), site.core.gateways.end());
   for (const Ipv4Address reflector : site.reflectors) {
     if (!core_routers_.empty() && !is_core_router(reflector)) core_routers_.push_back(reflector);
+    configured_pes_.push_back({reflector.value, UINT32_MAX});
+  }
+  for (const Prefix& sources : config_->outline().customer.vpn.tunnel_sources) {
+    const auto mask = static_cast<uint32_t>(
+        ~(uint64_t{UINT32_MAX} >> std::min(sources.length, address_bits(Family::ipv4))));
+    configured_pes_.push_back({sources.address.v4().value, mask});
   }
 }
 

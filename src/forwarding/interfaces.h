@@ -67,6 +67,12 @@ class Interfaces {
     return std::ranges::count(core_routers_, address) != 0;
   }
 
+  // A reflector, or an address in `vpn.tunnel_sources`.
+  [[nodiscard]] bool is_configured_pe(Ipv4Address address) const {
+    return std::ranges::any_of(
+        configured_pes_, [&](Ipv4Range range) { return (address.value & range.mask) == range.network; });
+  }
+
   [[nodiscard]] const Interface* find(Vni vni) const {
     if (vni == core_vni_) return core_;
     const Vni* found = find_sorted(vnis_, vni);
@@ -126,6 +132,11 @@ class Interfaces {
     Vni vni;
   };
 
+  struct Ipv4Range {
+    uint32_t network;
+    uint32_t mask;
+  };
+
   void add(const config::Packed::Circuit& packed);
 
   std::vector<Vni> vnis_;  // beside interfaces_, and dense for the search
@@ -137,6 +148,7 @@ class Interfaces {
   config::Label label_;
   Vni core_vni_;
   absl::InlinedVector<Ipv4Address, 4> core_routers_;
+  absl::InlinedVector<Ipv4Range, 2> configured_pes_;
   std::vector<Local> local_;  // in AddressOrder
   std::shared_ptr<const config::Packed> config_;
 };

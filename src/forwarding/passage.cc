@@ -2,6 +2,7 @@
 
 #include "config/control_weight.h"
 #include "forwarding/flow.h"
+#include "forwarding/tunnel_filter.h"
 #include "tcp/segment.h"
 #include "wire/mpls.h"
 
@@ -105,6 +106,9 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
 // The backbone is one hop to the customer, so the label's TTL is ignored (RFC 3443's pipe model).
 Passage::Outcome Passage::receive_labelled(Bytes labelled) {
   enter(Stage::label);
+  // A trace is told only of the inner packet, and takes its PE for a known one.
+  if (trace_ == nullptr && !is_known_pe(now_, tunnel_source_, interfaces_, forwarder_.table_))
+    return Drop::unknown_pe;
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
   if (config::Label{mpls->label} != interfaces_.label() || !mpls->bottom) return Drop::wrong_label;

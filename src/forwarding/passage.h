@@ -11,8 +11,9 @@
 //
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
-// circuit only under a label from that table. A packet from the core circuit is forwarded only from under our
-// label, and never by a route of another VPN than its sender's; see Table::lookup_from_backbone().
+// circuit only under a label from that table. A packet from the core circuit is forwarded only from a known
+// PE and under our label, and never by a route of another VPN than its sender's; see
+// Table::lookup_from_backbone().
 
 #include "forwarding/forwarder.h"
 #include "tcp/segment.h"

@@ -16,7 +16,7 @@ namespace perch::forwarding {
 // Of a packet's way, in order.
 // clang-format off
 BOOST_DEFINE_FIXED_ENUM_CLASS(Stage, uint8_t,
-    receive, label, local, martian, urpf, acl_in, policer, ttl, route, acl_out, mtu, neighbour)
+    receive, label, local, martian, urpf, acl_in, policer, ttl, route, tunnel_port, acl_out, mtu, neighbour)
 // clang-format on
 
 // What would become of one frame.

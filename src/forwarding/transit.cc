@@ -1,5 +1,6 @@
 #include "forwarding/flow.h"
 #include "forwarding/passage.h"
+#include "forwarding/tunnel_filter.h"
 
 namespace perch::forwarding {
 namespace {
@@ -57,6 +58,10 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (trace_ != nullptr) [[unlikely]]
     trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
+  if (is_for_tunnel_port(packet, interfaces_)) {
+    enter(Stage::tunnel_port);
+    return Drop::tunnel_port;
+  }
 
   const config::Acl* acl = exit.interface->acl_out;
   if (acl != nullptr) {

@@ -333,7 +333,7 @@ class TableReceiver::Stream {
         if (tally.received > 0 && source.generation > in.generation) return false;
         in.tally_of(source.generation).add(tally);
         table_->routes += tally.received;
-        table_->count_next_hop(source.via, tally.received);
+        table_->count_next_hop(source.via, tally.received, tally.accepted);
       }
     }
     return std::ranges::equal(counted, table_->peers, {}, {}, &Peer::in);

@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/archive.h"
+#include "routing/known_pes.h"
 #include "routing/paths.h"
 #include "routing/peer.h"
 
@@ -36,6 +37,7 @@ struct Ledger {
       0;  // how often a walk must pass the table's end to have served the last config or revisit
   bool untidy = false;            // the log or a backlog may hold what nobody will read
   bool has_old_policies = false;  // when they were last counted
+  KnownPes known_pes;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 

@@ -43,6 +43,9 @@ inline bool is_on_circuit(std::span<const Prefix> addresses, const IpAddress& ne
          (next_hop.family == Family::ipv6 && next_hop.is_link_local());
 }
 
+// Why no packet can be sent by a VPN route, whatever the config says. The route is kept as filtered.
+enum class Unusable : uint8_t { no, label_stack, reserved_label, unsupported_tunnel, invalid_next_hop };
+
 // What the prefixes of one UPDATE have in common, beside their attributes.
 struct Via {
   config::RouteDistinguisher rd{};  // zero outside a VPN; a peer has one path for each prefix and RD
@@ -50,6 +53,7 @@ struct Via {
   Ipv4Address router_id;  // ORIGINATOR_ID if there is one (RFC 4456, 9), else the peer's BGP identifier
   uint16_t cluster_list_length = 0;
   bool is_sandbox = false;  // the next hop says that it is one
+  Unusable unusable = Unusable::no;
 
   bool operator==(const Via&) const = default;
 };

@@ -72,9 +72,10 @@ void RouteWriter::count(Entry entry, Family family, int sign) {
     if (source.peer == kNoPeer) return;
     Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
     tally.received += sign;
-    tally.accepted += path.verdict.accepted() ? sign : 0;
+    const int accepted = path.verdict.accepted() ? sign : 0;
+    tally.accepted += accepted;
     table_.routes += sign;
-    table_.count_next_hop(source.via, sign);
+    table_.count_next_hop(source.via, sign, accepted);
   });
 }
 

@@ -34,15 +34,8 @@ struct TableState : Ledger {
     for (CopyProgress* copy : copies) copy->note(map, prefix, existed, exists);
   }
 
-  void count_next_hop(const Via& via, int64_t change) {
-    if (via.next_hop.kind != NextHop::Kind::backbone || change == 0) return;
-    const auto place = remote_pes.try_emplace(via.next_hop.address.v4()).first;
-    RemotePe& pe = place->second;
-    pe.paths = static_cast<uint32_t>(pe.paths + change);
-    if (via.is_sandbox) pe.sandbox_paths = static_cast<uint32_t>(pe.sandbox_paths + change);
-    if (pe.paths == 0) remote_pes.erase(place);
-  }
-
+  // The next hop has gained so many paths, and so many accepted ones; or lost them, if negative.
+  void count_next_hop(const Via& via, int64_t received, int64_t accepted);
   void count_policies();
   bool dismantle();
 };

@@ -325,6 +325,19 @@ void Table::tidy() {
   if (!state_->untidy && state_->has_old_policies) state_->count_policies();
 }
 
+void TableState::count_next_hop(const Via& via, int64_t received, int64_t accepted) {
+  if (via.next_hop.kind != NextHop::Kind::backbone || via.unusable != Unusable::no || received == 0) return;
+  const Ipv4Address address = via.next_hop.address.v4();
+  const auto place = remote_pes.try_emplace(address).first;
+  RemotePe& pe = place->second;
+  if (accepted > 0 && pe.accepted_paths == 0) spent += known_pes.add(address);
+  pe.accepted_paths = static_cast<uint32_t>(pe.accepted_paths + accepted);
+  if (accepted < 0 && pe.accepted_paths == 0) known_pes.withdraw(address);
+  pe.paths = static_cast<uint32_t>(pe.paths + received);
+  if (via.is_sandbox) pe.sandbox_paths = static_cast<uint32_t>(pe.sandbox_paths + received);
+  if (pe.paths == 0) remote_pes.erase(place);
+}
+
 void TableState::count_policies() {
   Policies used = policies_in_use();
   std::set<uint64_t> lists;
@@ -391,6 +404,10 @@ Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address send
 
 const RemotePes& Table::remote_pes() const { return state_->remote_pes; }
 
+const KnownPes& Table::known_pes() const { return state_->known_pes; }
+
+void Table::set_time(Time now) { state_->known_pes.set_time(now); }
+
 uint64_t Table::prefixes() const { return state_->entries.size(); }
 
 uint64_t Table::routes() const { return state_->routes; }
@@ -400,7 +417,7 @@ uint64_t Table::allocated_bytes() const {
   return allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
          table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes + table.policy_bytes +
          allocated_size_of(table.peers) + allocated_size_of(table.local_prefixes) +
-         allocated_size_of(table.unwritten_routes) + overhead_bytes();
+         allocated_size_of(table.unwritten_routes) + table.known_pes.allocated_bytes() + overhead_bytes();
 }
 
 uint64_t Table::feed_index_bytes() const { return FeedOrder::kPrefixBytes * prefixes(); }

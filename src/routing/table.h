@@ -10,6 +10,7 @@
 
 #include "routing/export_view.h"
 #include "routing/import_rules.h"
+#include "routing/known_pes.h"
 #include "routing/received_path.h"
 #include "routing/report.h"
 
@@ -23,7 +24,8 @@ inline constexpr size_t kMostLookups = 32;
 // A next hop of paths from the backbone.
 struct RemotePe {
   uint32_t paths = 0;
-  uint32_t sandbox_paths = 0;  // those of them by which it is a sandbox
+  uint32_t sandbox_paths = 0;   // those of them by which it is a sandbox
+  uint32_t accepted_paths = 0;  // those of them that are not filtered
 
   bool operator==(const RemotePe&) const = default;
 };
@@ -51,6 +53,9 @@ class Table {
   // that they have until they are given new rules and views.
   void configure(const config::Customer& customer);
   [[nodiscard]] Policy policy(std::string_view name) const;  // an unknown name rejects every route
+
+  // The time of the calls that follow, by which known_pes() dates withdrawals.
+  void set_time(Time now);
 
   // --- Peers
 
@@ -167,6 +172,7 @@ class Table {
   [[nodiscard]] ExportReport explain_export(PeerId peer, const Prefix& prefix) const;
 
   [[nodiscard]] const RemotePes& remote_pes() const;
+  [[nodiscard]] const KnownPes& known_pes() const;
   [[nodiscard]] uint64_t prefixes() const;
   [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
 

@@ -155,6 +155,7 @@ ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing
 
 uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
   progress_ = {progress_.inputs + 1, time};
+  table_.set_time(time);
   return Step(*this, time, out).run(input);
 }
 

@@ -157,7 +157,10 @@ class Narrator {
       case Stage::receive:
         return fmt::format("{} bytes on {}, VNI {}", packet_.bytes.size(), in_.name(), raw(in_.vni));
       case Stage::label:
-        return fmt::format("under the sandbox's label, {}", raw(interfaces_.label()));
+        return fmt::format("under the sandbox's label, {}{}", raw(interfaces_.label()),
+                           sending_pe(table_, packet_.source) == Ipv4Address{}
+                               ? ", if a known PE sends it: no route leads back to one"
+                               : "");
       case Stage::local:
         return fmt::format("{} is the sandbox's own", packet_.destination);
       case Stage::martian:
@@ -174,6 +177,9 @@ class Narrator {
         return fmt::format("it arrives with {}", packet_.ttl);
       case Stage::route:
         return describe_match(packet_.destination, route().prefix) + describe_next_hop();
+      case Stage::tunnel_port:
+        return fmt::format("{} is on the backbone, where UDP port {} ends tunnels", packet_.destination,
+                           wire::kMplsInUdpPort);
       case Stage::acl_out:
         return describe_acl(*out_->acl_out, packet_);
       case Stage::mtu:
