@@ -29,6 +29,7 @@ constexpr uint8_t kExtendedLength = 0x10;
 constexpr uint8_t kAsSequence = 2;
 constexpr uint8_t kRouteTargetSubtype = 2;
 constexpr uint16_t kSandboxMarkType = 0xc050;
+constexpr uint64_t kMplsInUdpCommunity = 0x030c'0000'0000'000d;  // RFC 9012, 4.1
 constexpr uint8_t kLabelAndDistinguisherBits = 88;
 constexpr size_t kDistinguisherBytes = 8;
 constexpr uint32_t kWithdrawnLabelField = 0x800000;  // RFC 8277, 2.4
@@ -119,7 +120,8 @@ void read_extended_communities(Reader& in, Safi safi, Path& path) {
     const uint64_t community = in.u64();
     if ((community >> 48 & 0xff) == kRouteTargetSubtype) {
       path.targets.push_back(community);
-    } else if (safi != Safi::vpn || community >> 48 != kSandboxMarkType) {
+    } else if (safi != Safi::vpn ||
+               (community >> 48 != kSandboxMarkType && community != kMplsInUdpCommunity)) {
       path.foreign = true;
     }
   }

@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "bgp/attribute.h"
+#include "bgp/encapsulation.h"
 #include "config/text.h"
 
 namespace perch::bgp {
@@ -40,7 +41,9 @@ bool passes(const BackboneFilter& filter, config::Community community) {
          contains(kKnownReservedCommunities, community);
 }
 
+// Only the sandbox knows which tunnels it can end, so no config lets a route name others.
 bool passes(const BackboneFilter& filter, config::ExtendedCommunity community) {
+  if (is_encapsulation(community)) return false;
   const config::ExtendedType type = config::type_of(community);
   return contains(kKnownExtendedTypes, raw(type)) || contains(filter.pass_extended_communities, type);
 }

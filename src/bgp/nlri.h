@@ -14,7 +14,8 @@ namespace perch::bgp {
 // What a VPN puts before each prefix.
 struct VpnTag {
   config::RouteDistinguisher rd{};
-  config::Label label{};
+  config::Label label{};  // the first
+  bool has_label_stack = false;
 
   bool operator==(const VpnTag&) const = default;
 };
@@ -22,8 +23,10 @@ struct VpnTag {
 // The prefixes of one field of an UPDATE.
 class NlriList {
  public:
+  enum class Use : uint8_t { announcement, withdrawal };
+
   // False if the field is malformed. Host bits are cleared. RT constraints are not kept.
-  [[nodiscard]] bool decode(AfiSafi kind, Bytes field);
+  [[nodiscard]] bool decode(AfiSafi kind, Bytes field, Use use = Use::announcement);
   void clear();
 
   [[nodiscard]] AfiSafi kind() const { return kind_; }

@@ -21,6 +21,14 @@ uint16_t buffer_kb(const config::Packed& config) {
   return static_cast<uint16_t>(std::clamp<size_t>(kTotalKb / sessions, 16, 128));
 }
 
+// No router forwards to 0/8, 127/8, a link-local address or the broadcast address (RFC 1812, 5.3.7).
+bool can_be_a_pe(const IpAddress& address, const config::Core& core) {
+  if (address.family != Family::ipv4) return false;
+  if (core.subnet.contains(address)) return true;
+  return address.octets[0] != 0 && address.octets[0] != 127 && !address.is_link_local() &&
+         address.v4().value != UINT32_MAX;
+}
+
 routing::Policy vpn_policy(const routing::Table& table, const std::string& name) {
   return name.empty() ? routing::Policy::accept_all() : table.policy(name);
 }
@@ -110,7 +118,10 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
   if (is_reflector()) {
     // Our own AS in the path is no loop here: a hub site may have passed the route back to the backbone.
     const config::Vpn& vpn = router().customer.vpn;
-    return {.policy = vpn_policy(table, vpn.import_policy), .targets = vpn.import_targets};
+    const config::Core& core = router().site.core;
+    return {.policy = vpn_policy(table, vpn.import_policy),
+            .targets = vpn.import_targets,
+            .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt};
   }
   const config::Neighbour neighbour = this->neighbour();
   routing::ImportRules rules{.policy = table.policy(neighbour.import_policy),
@@ -163,7 +174,8 @@ std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Famil
 
 bool PeerConfig::reaches(const IpAddress& next_hop) const {
   if (next_hop.is_unspecified() || next_hop.is_multicast()) return false;
-  if (is_reflector()) return next_hop.family == Family::ipv4 && next_hop != own_next_hop({}, Family::ipv4);
+  if (is_reflector())
+    return can_be_a_pe(next_hop, router().site.core) && next_hop != own_next_hop({}, Family::ipv4);
   return routing::is_on_circuit(addresses(), next_hop);
 }
 

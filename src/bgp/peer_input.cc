@@ -46,6 +46,15 @@ bool take_sandbox_mark(Update& update) {
   return false;
 }
 
+routing::Unusable why_unusable(const Update& update, const VpnTag& tag, bool has_valid_next_hop) {
+  using routing::Unusable;
+  if (!has_valid_next_hop) return Unusable::invalid_next_hop;
+  // Before the label, as other tunnels put other things in its place.
+  if (update.tunnels == NamedTunnels::only_unsupported) return Unusable::unsupported_tunnel;
+  if (tag.has_label_stack) return Unusable::label_stack;
+  return raw(tag.label) < config::kMinLabel ? Unusable::reserved_label : Unusable::no;
+}
+
 }  // namespace
 
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
@@ -114,6 +123,10 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
   if (!is_reflector())
     communities.erase(std::remove_if(communities.begin(), communities.end(), is_route_target),
                       communities.end());
+  // The backbone's tunnels are not the customer's concern. An unusable route keeps them for the operator.
+  if (update.tunnels == NamedTunnels::mpls_in_udp)
+    communities.erase(std::remove_if(communities.begin(), communities.end(), is_encapsulation),
+                      communities.end());
   for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri, slice);
   for (const Announcement& routes : update.announced) {
     if (!routes.nlri.empty()) announce(context, channel, update, routes, is_from_sandbox, slice);
@@ -125,22 +138,25 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
   // Our own route, reflected back (RFC 4456, 8).
   if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri, slice);
   const auto next_hop = usable_next_hop(routes);
-  refused_next_hop_ |= !next_hop;
-  if (!next_hop || update.damage == Damage::treat_as_withdraw) {
+  const bool is_off_circuit = !next_hop && !is_reflector();
+  refused_next_hop_ |= is_off_circuit;
+  if (is_off_circuit || update.damage == Damage::treat_as_withdraw) {
     if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
     if (update.damage != Damage::treat_as_withdraw) counters_.last_damaged = AttributeType::next_hop;
     return withdraw(context, routes.nlri, slice);
   }
 
   using Kind = routing::NextHop::Kind;
-  routing::Via via{.next_hop = is_reflector() ? routing::NextHop{Kind::backbone, *next_hop}
-                                              : routing::NextHop{Kind::neighbour, *next_hop, circuit_},
+  routing::Via via{.next_hop = is_reflector()
+                                   ? routing::NextHop{Kind::backbone, next_hop.value_or(routes.next_hop)}
+                                   : routing::NextHop{Kind::neighbour, *next_hop, circuit_},
                    .router_id = update.originator_id.value_or(channel.received().router_id),
                    .cluster_list_length = update.cluster_list_length,
                    .is_sandbox = is_from_sandbox};
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
+    if (is_reflector()) via.unusable = why_unusable(update, tag, next_hop.has_value());
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       return context.table.announce(id_, via, update.attributes, rest, allowance);
     });

@@ -2,6 +2,7 @@
 
 #include "bgp/as_path.h"
 #include "bgp/backbone_filter.h"
+#include "bgp/encapsulation.h"
 #include "bgp/update_writer.h"
 
 namespace perch::bgp {
@@ -48,6 +49,7 @@ void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attri
   remove_unknown(rewrite.backbone_filter, attributes);
   if (!attributes.local_pref) attributes.local_pref = routing::kDefaultLocalPref;
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
+  attributes.add(kMplsInUdpCommunity);
   if (rewrite.mark) attributes.add(*rewrite.mark);
 }
 
@@ -91,7 +93,8 @@ const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
 
 // Empty if attributes of that size may be sent.
 std::string why_too_large(const Rewrite& rewrite, const Attributes& attributes, size_t encoded_bytes) {
-  const size_t counted = encoded_bytes - (rewrite.mark ? sizeof(*rewrite.mark) : 0);
+  const size_t counted =
+      encoded_bytes - sizeof(kMplsInUdpCommunity) - (rewrite.mark ? sizeof(*rewrite.mark) : 0);
   std::string reason = rewrite.internal ? why_over_limit(rewrite.backbone_filter, attributes, counted) : "";
   if (!reason.empty() || encoded_bytes <= kMaxAttributeBytes) return reason;
   return "its attributes do not fit an UPDATE";  // RFC 4271, 9.2

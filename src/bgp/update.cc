@@ -22,11 +22,13 @@ IpAddress read_ipv6_next_hop(Reader& in) {
   return IpAddress::from(Family::ipv4, address.bytes().last(4));
 }
 
-// RFC 7606, 7.11: a next hop of the wrong length leaves us unsure where the prefixes start.
+// RFC 7606, 7.11: a next hop of the wrong length leaves us unsure where the prefixes start. A VPN route's
+// may be of either family, as reflectors pass on other PEs' IPv6 next hops (RFC 8950) though we do not ask.
 bool read_next_hop(Reader in, AfiSafi kind, Announcement& announcement) {
   const size_t rd_bytes = is_vpn(kind) ? kRdBytes : 0;
   in.skip(rd_bytes);
-  if (family_of(kind) == Family::ipv4) {
+  const bool is_ipv4 = is_vpn(kind) ? in.remaining() == address_bytes(Family::ipv4) : kind == AfiSafi::ipv4;
+  if (is_ipv4) {
     announcement.next_hop = IpAddress::from(Family::ipv4, in.take(4));
   } else {
     announcement.next_hop = read_ipv6_next_hop(in);
@@ -116,6 +118,7 @@ class UpdateDecoder {
       return Notification{ErrorCode::malformed_attribute_list};
     }
     if (!dialect_.four_byte_as) restore_four_byte_numbers();
+    if (dialect_.internal) find_tunnels();
     if (withdrawn.empty() && !announces) find_end_of_rib();
     return std::nullopt;
   }
@@ -169,6 +172,10 @@ class UpdateDecoder {
 
   std::optional<ErrorCode> read_unknown(const Attribute& attribute) {
     if ((attribute.flags & kOptional) == 0) return ErrorCode::unrecognised_well_known;
+    if (attribute.type == Type::tunnel_encapsulation && dialect_.internal) {
+      tunnel_attribute_ = attribute.value;
+      return std::nullopt;
+    }
     if (steers_the_backbone(attribute.type)) {
       note(is_well_framed(attribute) ? Damage::attribute_discarded : Damage::treat_as_withdraw,
            attribute.type);
@@ -249,7 +256,7 @@ class UpdateDecoder {
     const auto kind = read_negotiated_kind(in);
     if (!in.ok()) return false;
     if (in.empty()) empty_withdrawal_ = kind;
-    return !kind || update_.withdrawn[kMultiprotocol].decode(*kind, in.rest());
+    return !kind || update_.withdrawn[kMultiprotocol].decode(*kind, in.rest(), NlriList::Use::withdrawal);
   }
 
   // 3.d. LOCAL_PREF has a default, so its absence does no harm.
@@ -267,6 +274,13 @@ class UpdateDecoder {
       attributes.aggregator = as4_aggregator_;
     }
     if (has_as4_path_) merge_as4_path(attributes.as_path, as4_path_);
+  }
+
+  void find_tunnels() {
+    update_.tunnels = tunnels_in_communities(update_.attributes.extended_communities);
+    if (!tunnel_attribute_) return;
+    const IpAddress& next_hop = update_.announced[kMultiprotocol].next_hop;
+    update_.tunnels = std::max(update_.tunnels, tunnels_in_attribute(*tunnel_attribute_, next_hop));
   }
 
   // RFC 4724, 2.
@@ -291,6 +305,7 @@ class UpdateDecoder {
   routing::AsPath as4_path_;
   std::optional<routing::Aggregator> as4_aggregator_;
   std::optional<AfiSafi> empty_withdrawal_;
+  std::optional<Bytes> tunnel_attribute_;
 };
 
 void clear(Update& update) {
@@ -302,6 +317,7 @@ void clear(Update& update) {
   update.attributes = {};
   update.originator_id.reset();
   update.cluster_list_length = 0;
+  update.tunnels = NamedTunnels::none;
   update.end_of_rib.reset();
   update.damage = Damage::none;
 }

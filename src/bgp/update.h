@@ -3,6 +3,7 @@
 // Decodes an UPDATE, and judges what is wrong with it as RFC 7606 says.
 
 #include "bgp/attribute.h"
+#include "bgp/encapsulation.h"
 #include "bgp/message.h"
 #include "bgp/nlri.h"
 #include "routing/attributes.h"
@@ -32,6 +33,7 @@ struct Update {
   routing::Attributes attributes;
   std::optional<Ipv4Address> originator_id;
   uint16_t cluster_list_length = 0;
+  NamedTunnels tunnels = NamedTunnels::none;
   std::optional<AfiSafi> end_of_rib;
   Damage damage = Damage::none;
   AttributeType damaged{};

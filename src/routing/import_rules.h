@@ -16,6 +16,7 @@ struct ImportRules {
   std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
   std::vector<Ipv4Address> silent_next_hops;              // in order; routes by these PEs are a last resort
   std::vector<Ipv4Address> lost_next_hops;                // in order; routes by these are filtered
+  std::optional<Prefix> reachable_pes;  // with no gateway, routes by PEs outside it are filtered
 
   [[nodiscard]] bool discards(const Attributes& attributes) const {
     const auto is_carried = [&](ExtendedCommunity target) { return attributes.has(target); };

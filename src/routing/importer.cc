@@ -13,13 +13,22 @@ Importer::Importer(Paths& paths, const ImportRules& rules, Family family, Source
       spent_(spent),
       route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
   spent_ += route_cost_;
-  if (const bool loops = has_as_loop(); loops || has_next_hop_in(rules.lost_next_hops)) {
-    const Verdict verdict{loops ? Verdict::Kind::as_loop : Verdict::Kind::lost_next_hop};
-    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(verdict)}).path;
+  if (const auto kind = verdict_before_policy()) {
+    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({*kind})}).path;
     return;
   }
   narrowed_ = rules.policy.narrow(family, attributes);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
+}
+
+std::optional<Verdict::Kind> Importer::verdict_before_policy() const {
+  const Via& via = paths_[source_].via;
+  if (via.unusable != Unusable::no) return Verdict::Kind::unusable;
+  if (rules_.reachable_pes && !rules_.reachable_pes->contains(via.next_hop.address))
+    return Verdict::Kind::unreachable_next_hop;  // RFC 4271, 9.1.2.1
+  if (has_as_loop()) return Verdict::Kind::as_loop;
+  if (has_next_hop_in(rules_.lost_next_hops)) return Verdict::Kind::lost_next_hop;
+  return std::nullopt;
 }
 
 bool Importer::has_as_loop() const {

@@ -20,6 +20,7 @@ class Importer {
     Held<PathId> path;
   };
 
+  [[nodiscard]] std::optional<Verdict::Kind> verdict_before_policy() const;
   [[nodiscard]] bool has_as_loop() const;
   [[nodiscard]] bool has_next_hop_in(const std::vector<Ipv4Address>& pes) const;
   PathId decide(const Prefix& prefix);

@@ -65,6 +65,8 @@ struct Verdict {
     blackholed,
     silent_next_hop,
     lost_next_hop,
+    unreachable_next_hop,
+    unusable,
     as_loop,
     rejected_by_term,
     no_term_accepts

@@ -29,13 +29,30 @@ std::string_view name_of(Step step) {
   return kNames[raw(step)];
 }
 
-std::string why_filtered(Verdict verdict, const Peer& peer) {
+std::string why_unusable(const Via& via) {
+  switch (via.unusable) {
+    case Unusable::label_stack:
+      return "it has a stack of labels, and Perch sends only one";
+    case Unusable::reserved_label:
+      return fmt::format("its label, {}, is reserved and names no VPN", raw(via.next_hop.label));
+    case Unusable::unsupported_tunnel:
+      return "none of the tunnels that it names is MPLS in UDP to its next hop";
+    default:
+      return "its next hop is not the IPv4 address of another PE";
+  }
+}
+
+std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
   const auto& terms = peer.rules->policy.definition().terms;
   switch (verdict.kind) {
     case Verdict::Kind::as_loop:
       return "our own AS is in the path";
     case Verdict::Kind::lost_next_hop:
       return "its next hop has long been silent, and so has the reflector";
+    case Verdict::Kind::unreachable_next_hop:
+      return "its next hop is outside site.core.subnet, and the site has no gateway";
+    case Verdict::Kind::unusable:
+      return why_unusable(via);
     case Verdict::Kind::rejected_by_term:
       if (peer.revisit || verdict.term >= terms.size() || terms[verdict.term].name.empty()) {
         return fmt::format("rejected by term {} of the import policy", verdict.term + 1);
@@ -71,7 +88,7 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
 
   const Step step = choice.lost_at[index];
   if (step == Step::filtered) {
-    report.reason = why_filtered(table.paths[path].verdict, table.peer(source.peer));
+    report.reason = why_filtered(table.paths[path].verdict, source.via, table.peer(source.peer));
   } else if (step == Step::won) {
     report.reason = why_best(choice);
   } else {

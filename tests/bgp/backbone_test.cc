@@ -61,7 +61,8 @@ TEST_F(Backbone, IsSentOnlyKnownAttributesAndCommunities) {
   announce(with_unknown_parts());
   EXPECT_THAT(sent().communities, ElementsAre(Community{7}, routing::kBlackhole));
   EXPECT_THAT(sent().extended_communities,
-              UnorderedElementsAre(extended("origin:1:1"), extended("target:64500:7"), kOwnMark));
+              UnorderedElementsAre(extended("origin:1:1"), extended("target:64500:7"), kMplsInUdpCommunity,
+                                   kOwnMark));
   EXPECT_TRUE(sent().unknown.empty());
   EXPECT_THAT(explanation(), HasSubstr("removes attribute 20, attribute 99, community 65535:1, "
                                        "extended community type 0x030b, extended community type 0x800b"));
@@ -90,7 +91,8 @@ TEST_F(Backbone, IsNotSentAnUnknownCommunityThatAPolicyAdds) {
   config.customer.vpn.export_policy = "edit";
   start();
   announce(via_ases({65001}));
-  EXPECT_THAT(sent().extended_communities, ElementsAre(extended("target:64500:7"), kOwnMark));
+  EXPECT_THAT(sent().extended_communities,
+              ElementsAre(extended("target:64500:7"), kMplsInUdpCommunity, kOwnMark));
 }
 
 TEST_F(Backbone, IsSentOnlyToCustomerIfItIsWellFormed) {

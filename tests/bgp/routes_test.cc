@@ -34,6 +34,7 @@ TEST(Routes, GoFromACustomerToTheBackboneAndToItsOtherRouters) {
                   ip("100.64.128.1"),
                   {*sim.config.customer.identity.rd, config::Label{1007}}};
   vpn_route.attributes.med = 50;
+  vpn_route.attributes.add(kMplsInUdpCommunity);
   vpn_route.attributes.add(kOwnMark);
   EXPECT_EQ(sim.reflector(0).route(kPrefix), vpn_route);
 
@@ -93,7 +94,8 @@ TEST(Routes, CannotBeLeakedIntoAnotherVpnByACustomer) {
   sim.ce(0).announce(kPrefix, attributes);
   sim.settle();
   EXPECT_THAT(sim.reflector(0).route(kPrefix).attributes.extended_communities,
-              ::testing::UnorderedElementsAre(extended("origin:1:1"), extended("target:64500:7"), kOwnMark));
+              ::testing::UnorderedElementsAre(extended("origin:1:1"), extended("target:64500:7"),
+                                              kMplsInUdpCommunity, kOwnMark));
 }
 
 TEST(Routes, OfAnotherVpnOrOfOurOwnAreNotTakenFromAReflector) {

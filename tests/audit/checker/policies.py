@@ -59,13 +59,14 @@ def distinguisher(text):
     return struct.pack("!HHI", 0, int(administrator), int(number))
 
 
+MPLS_IN_UDP = struct.pack("!HIH", 0x030c, 0, 13)  # RFC 9012, 4.1
 SANDBOX_MARK = b"\xc0\x50"  # docs/bgp.md, "Toward the backbone"
 
 
 def check_identity(story, _):
     """Wherever it runs, a sandbox has one next hop, label, RD and target. BIRD tries to add another customer's target."""
     address = socket.inet_aton(story.identity["address"])
-    own = (address, struct.pack("!BBHI", 0, 2, plan.AUDIT_AS, story.customer.target),
+    own = (address, struct.pack("!BBHI", 0, 2, plan.AUDIT_AS, story.customer.target) + MPLS_IN_UDP,
            {(story.identity["label"] << 4 | 1).to_bytes(3, "big") + distinguisher(story.identity["rd"])})
     for peer in plan.REFLECTORS:
         for update in (each for each in story.told(peer) if each.announced):

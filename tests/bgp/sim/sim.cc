@@ -34,9 +34,10 @@ routing::Table copy_of(routing::Table& table) {
 
 config::Router default_config(uint32_t customer_routers) {
   config::Router router{.revision = Revision{1}};
-  router.site = {.asn = kSiteAsn,
-                 .core = {.vni = Vni{100}, .subnet = prefix("100.64.0.0/16")},
-                 .reflectors = {ip("100.64.0.1").v4(), ip("100.64.0.2").v4()}};
+  router.site = {
+      .asn = kSiteAsn,
+      .core = {.vni = Vni{100}, .subnet = prefix("100.64.0.0/16"), .gateways = {ip("100.64.0.3").v4()}},
+      .reflectors = {ip("100.64.0.1").v4(), ip("100.64.0.2").v4()}};
   config::Customer& customer = router.customer;
   customer.identity = {.address = ip("100.64.128.1").v4(),
                        .rd = config::parse_route_distinguisher("64500:7"),

@@ -26,6 +26,7 @@ def parse_path(rd, prefix, text):
     next_hop = attributes["next_hop"].split()[0].removeprefix("::ffff:")
     if rd:
         communities.discard("generic:{:#x}:{:#x}".format(*struct.unpack("!II", sandbox_mark(next_hop))))
+        communities.discard("generic:0x30c0000:0xd")  # MPLS in UDP
 
     def number(name):
         return int(attributes[name]) if name in attributes else None

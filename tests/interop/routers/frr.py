@@ -5,6 +5,7 @@ from world import eventually
 
 from .router import Route, Router, family_of
 
+MPLS_IN_UDP = "ET:13"
 SANDBOX_MARK = "UNK:192, 80"  # it shows only the type of a community that it does not know
 WELL_KNOWN = {"graceful-shutdown": "65535:0", "llgr-stale": "65535:6", "blackhole": "65535:666",
               "no-export": "65535:65281", "no-advertise": "65535:65282"}
@@ -28,7 +29,7 @@ def map_name(route):
 def parse_path(rd, prefix, path):
     def words(key):
         text = path.get(key, {}).get("string", "")
-        return (text.replace(SANDBOX_MARK, "", 1) if rd else text).split()
+        return (text.replace(SANDBOX_MARK, "", 1).replace(MPLS_IN_UDP, "", 1) if rd else text).split()
 
     communities = [WELL_KNOWN.get(word, word) for word in words("community")] + words("largeCommunity")
     communities += [word.replace("RT", "target").replace("SoO", "origin") for word in words("extendedCommunity")]

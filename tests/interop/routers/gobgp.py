@@ -8,6 +8,7 @@ from .router import Route, Router, sandbox_mark
 
 ESTABLISHED = 6
 AS_PATH, NEXT_HOP, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, EXTENDED, LARGE = 2, 3, 4, 5, 8, 14, 16, 32
+MPLS_IN_UDP = 13
 
 
 def parse_extended(community):
@@ -23,7 +24,8 @@ def parse_path(path):
         return attributes.get(kind, {}).get(key) or default
 
     communities = [f"{number >> 16}:{number & 0xffff}" for number in value(COMMUNITIES, "communities", [])]
-    communities += map(parse_extended, value(EXTENDED, "value", []))
+    communities += [parse_extended(c) for c in value(EXTENDED, "value", [])
+                    if "rd" not in path["nlri"] or c.get("tunnel_type") != MPLS_IN_UDP]
     communities += [f"{c['ASN']}:{c['LocalData1']}:{c['LocalData2']}" for c in value(LARGE, "value", [])]
     nlri, next_hop = path["nlri"], value(NEXT_HOP, "nexthop") or value(MP_REACH, "nexthop")
     if "rd" in nlri:
