@@ -95,7 +95,7 @@ Passage::Outcome Passage::answer(const wire::IpHeader& header, const wire::IcmpM
   Exit exit{in_};
   std::optional<wire::Hop> hop = wire::Hop{frame_.port, interfaces_.mac(), sender_};
   if (tunnelled_) {
-    if (const Outcome drop = route({header}, exit)) return drop;
+    if (const Outcome drop = route_back(header, message, exit)) return drop;
     hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
     if (!hop) return Drop::unresolved;
   }

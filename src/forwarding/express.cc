@@ -30,7 +30,11 @@ Start from_under_label(const Interfaces& interfaces, Start packet) {
 bool shows_its_flow(const wire::IpPacket& packet) {
   if (packet.missing == 0) return true;
   const auto transport = wire::find_transport(packet);
-  return transport && transport->bytes.size() >= 2 * sizeof(uint16_t);
+  if (!transport || transport->bytes.size() < 2 * sizeof(uint16_t)) return false;
+  const Family family = packet.family();
+  const bool is_error =
+      transport->protocol == wire::icmp_protocol(family) && wire::is_icmp_error(family, transport->bytes[0]);
+  return !is_error || icmp_error_hash(family, transport->bytes, 0).has_value();
 }
 
 bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {

@@ -14,7 +14,49 @@ bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& pa
          (!rule.protocol || transport.has(wire::Protocol{*rule.protocol}));
 }
 
+// A quoted packet is cut short, and routers change its header without mending the checksum. So unlike
+// wire::parse_ip(), this checks neither, and reads only what names the flow.
+std::optional<wire::IpPacket> parse_quoted(Family family, Bytes quoted) {
+  wire::IpPacket packet;
+  Reader in(quoted);
+  size_t header_bytes = wire::kIpv6HeaderBytes;
+  if (family == Family::ipv4) {
+    header_bytes = std::max(size_t{4} * (in.u8() & 0xfU), wire::kIpv4HeaderBytes);
+    in.skip(5);  // traffic class, length and identification
+    packet.fragmentation = in.u16();
+    in.skip(1);  // TTL
+    packet.protocol = wire::Protocol{in.u8()};
+    in.skip(2);  // checksum
+  } else {
+    in.skip(6);  // version, traffic class, flow label and length
+    packet.protocol = wire::Protocol{in.u8()};
+    in.skip(1);  // hop limit
+  }
+  packet.source = IpAddress::from(family, in.take(address_bytes(family)));
+  packet.destination = IpAddress::from(family, in.take(address_bytes(family)));
+  in.skip(header_bytes - wire::ip_header_bytes(family));
+  packet.payload = in.rest();
+  return in.ok() ? std::optional(packet) : std::nullopt;
+}
+
 }  // namespace
+
+std::optional<uint64_t> quoted_flow_hash(Family family, Bytes quoted, uint64_t salt) {
+  const auto packet = parse_quoted(family, quoted);
+  const auto transport = packet ? wire::find_transport(*packet) : std::nullopt;
+  if (!transport) return std::nullopt;
+  // Also of a first fragment, as the packets in the other direction are likely to be whole.
+  Reader header(transport->bytes);
+  const uint32_t ports = transport->has_header && has_ports(transport->protocol) ? header.u32() : 0;
+  if (!header.ok()) return std::nullopt;
+  return hash_of(packet->destination, packet->source, std::rotl(ports, 16), salt);
+}
+
+std::optional<uint64_t> icmp_error_hash(Family family, Bytes message, uint64_t salt) {
+  if (message.size() < wire::kIcmpHeaderBytes || !wire::is_icmp_error(family, message[0]))
+    return std::nullopt;
+  return quoted_flow_hash(family, message.subspan(wire::kIcmpHeaderBytes), salt);
+}
 
 // RFC 3704, 2.2 and 2.4. A source that is routed to nowhere fails both checks (RFC 5635).
 bool passes_urpf(const Interface& in, std::span<const routing::NextHop> way_back) {

@@ -5,7 +5,7 @@
 #include "base/random.h"
 #include "forwarding/interfaces.h"
 #include "routing/route.h"
-#include "wire/ip.h"
+#include "wire/icmp.h"
 
 namespace perch::forwarding {
 
@@ -31,15 +31,30 @@ constexpr bool has_ports(wire::Protocol protocol) {
          protocol == wire::Protocol::sctp;
 }
 
-// The same for all packets of a flow. Fragments go by their addresses alone, so that they stay together.
-inline uint64_t flow_hash(const wire::IpPacket& packet, uint64_t salt) {
+inline uint64_t hash_of(const IpAddress& source, const IpAddress& destination, uint32_t ports,
+                        uint64_t salt) {
   const auto fold = [](const IpAddress& address) {
     return load_be<uint64_t>(&address.octets[0]) * 0x9e3779b97f4a7c15 + load_be<uint64_t>(&address.octets[8]);
   };
+  return mix(mix(mix(fold(source) + salt) + fold(destination)) + ports);
+}
+
+// For an ICMP error with that body: the hash of the packets that answer the quoted one. Over equal-cost paths
+// those lead to the machine that sent it (RFC 7690). Nothing if too little is quoted.
+std::optional<uint64_t> quoted_flow_hash(Family family, Bytes quoted, uint64_t salt);
+
+// The same for a whole ICMP message. Nothing unless it is an error.
+std::optional<uint64_t> icmp_error_hash(Family family, Bytes message, uint64_t salt);
+
+// The same for all packets of a flow. Fragments go by their addresses alone, so that they stay together.
+inline uint64_t flow_hash(const wire::IpPacket& packet, uint64_t salt) {
   const auto transport = wire::find_transport(packet);
-  const bool ports = transport && !transport->fragment && has_ports(transport->protocol);
-  const uint64_t hash = mix(mix(fold(packet.source) + salt) + fold(packet.destination));
-  return mix(hash + (ports ? Reader(transport->bytes).u32() : 0));
+  const bool is_whole = transport && !transport->fragment;
+  if (is_whole && transport->protocol == wire::icmp_protocol(packet.family())) [[unlikely]] {
+    if (const auto hash = icmp_error_hash(packet.family(), transport->bytes, salt)) return *hash;
+  }
+  const uint32_t ports = is_whole && has_ports(transport->protocol) ? Reader(transport->bytes).u32() : 0;
+  return hash_of(packet.source, packet.destination, ports, salt);
 }
 
 // Null if none does, and the packet is denied.

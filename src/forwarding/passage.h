@@ -67,6 +67,8 @@ class Passage {
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);
   [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
+  [[nodiscard]] Outcome route_back(const wire::IpHeader& header, const wire::IcmpMessage& message,
+                                   Exit& exit) const;
   [[nodiscard]] Outcome route_onward(const wire::IpPacket& packet, Exit& exit) const;
   Outcome wait_for(const Exit& exit);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);

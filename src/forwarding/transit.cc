@@ -116,6 +116,21 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
                      flow_hash(packet, interfaces_.flow_salt()), exit);
 }
 
+// For our answer to a packet from the backbone. Of equal-cost paths it takes the one to the PE that sent the
+// packet, or else that of the packet's replies, so that it reaches the same machine of an anycast address.
+Passage::Outcome Passage::route_back(const wire::IpHeader& header, const wire::IcmpMessage& message,
+                                     Exit& exit) const {
+  auto next_hops = forwarder_.table_.lookup(header.destination);
+  const auto sender =
+      std::ranges::find(next_hops, IpAddress::from(tunnel_source_), &routing::NextHop::address);
+  if (lead_to_backbone(next_hops) && sender != next_hops.end()) next_hops = {sender, 1};
+  const uint64_t salt = interfaces_.flow_salt();
+  const bool is_error = wire::is_icmp_error(header.family(), message.kind.type);
+  const auto quoted = is_error ? quoted_flow_hash(header.family(), message.body, salt) : std::nullopt;
+  return choose_exit(interfaces_, forwarder_.links_.neighbours(), next_hops, header.destination,
+                     quoted.value_or(flow_hash({header}, salt)), exit);
+}
+
 // For the packet in hand.
 Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit) const {
   const routing::Table& table = forwarder_.table_;

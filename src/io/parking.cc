@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "wire/ethernet.h"
+#include "wire/icmp.h"
 #include "wire/mpls.h"
 
 namespace perch::io {
@@ -110,7 +111,13 @@ size_t head_bytes(Bytes frame, bool from_core) {
   const size_t packet_at = wire::kEthernetHeaderBytes + (from_core ? wire::kMplsInUdpBytes : 0);
   if (frame.size() <= packet_at) return frame.size();
   const Family family = frame[packet_at] >> 4 == 6 ? Family::ipv6 : Family::ipv4;
-  return std::min(frame.size(), packet_at + wire::ip_header_bytes(family) + kPortBytes);
+  const size_t header_bytes = wire::ip_header_bytes(family);
+  if (frame.size() <= packet_at + header_bytes) return frame.size();
+  // An ICMP error takes its path by the ports of the packet that it quotes.
+  const wire::Protocol protocol{frame[packet_at + (family == Family::ipv4 ? 9 : 6)]};
+  const size_t quote_bytes =
+      protocol == wire::icmp_protocol(family) ? wire::kIcmpHeaderBytes + header_bytes : 0;
+  return std::min(frame.size(), packet_at + header_bytes + quote_bytes + kPortBytes);
 }
 
 }  // namespace perch::io
