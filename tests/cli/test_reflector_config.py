@@ -29,6 +29,9 @@ CUSTOMERS = {
     "odd": (FORCED_LONG_AS, [], set()),
     "even": (UNWANTED, [FORCED_LONG_AS], {"odd"}),
 }
+# These announce one target more than they are configured to export.
+THIEVES = {f"thief-{i}": target for i, target in enumerate([SHORT_AS, ADDRESS, LONG_AS, FORCED_LONG_AS])}
+CUSTOMERS |= dict.fromkeys(THIEVES, (UNWANTED, [], set()))
 ADDRESSES = {name: f"100.64.128.{i + 1}" for i, name in enumerate(CUSTOMERS)}
 DAEMONS = {
     "bird": "bird -f -c config -s control",
@@ -64,6 +67,7 @@ def test_openbgpd_accepts_its_config(tmp_path):
     write_config("openbgpd", tmp_path, "--despite-lost-withdrawals")
     parsed = subprocess.run(["bgpd", "-nv", "-f", tmp_path / "config"], capture_output=True, text=True)
     assert parsed.returncode == 0, parsed.stderr
+    assert f"match from {ADDRESSES['hub']} set {{ ext-community delete rt * }}" in parsed.stdout
     assert f"allow to {ADDRESSES['hub']} ext-community rt {LONG_AS}" in parsed.stdout
 
 
@@ -114,10 +118,11 @@ def open_session(name):
             pass
         time.sleep(0.2)
     exported, _, _ = CUSTOMERS[name]
+    targets = TARGETS[exported] + TARGETS.get(THIEVES.get(name), b"")
     session.sendall(message(4))
     for family, route in routes_of(name).items():
         next_hop = bytes(8) + (address if family == VPNV4 else bytes(10) + b"\xff\xff" + address)
-        session.sendall(update(family, next_hop, b"\x70\x00\x01\x01" + route, TARGETS[exported]))
+        session.sendall(update(family, next_hop, b"\x70\x00\x01\x01" + route, targets))
     for family in families:
         session.sendall(end_of_rib(family))
     session.setblocking(False)

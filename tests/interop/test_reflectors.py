@@ -150,6 +150,23 @@ def test_a_customer_that_leaves_a_vpn_is_gone_from_it(backbone):
     backbone.assert_no_reset()
 
 
+@as_reflector("holds a sandbox to its export targets", short=4)
+def test_a_target_that_the_reflector_was_not_told_of_reaches_no_vpn(backbone):
+    add_site(backbone, "near", B)
+    add_site(backbone, "thief", A, A6, imports=["64500:11"], exports=["64500:11"])
+    far = add_site(backbone, "far")
+    backbone.start()
+    backbone.expect_prefixes(backbone.reflector, A, A6, B)
+    thief = backbone.customers[1].config
+    thief["policies"].append({"name": "in", "terms": [{"set": {"add_communities": [f"target:{TARGET}"]}}]})
+    thief["vpn"] |= {"export_policy": "in", "shared_targets": [{"target": TARGET, "with": ["*"]}]}
+    backbone.apply()
+    backbone.expect_prefixes(far.router, B)
+    backbone.configure_reflector()
+    backbone.expect_prefixes(far.router, A, A6, B)
+    backbone.assert_no_reset()
+
+
 @as_reflector("route refresh, when the filters came first")
 def test_a_sandbox_asks_again_for_routes_that_it_had_no_use_for(backbone):
     """A reflector that ignores the request needs the workaround of docs/interop.md."""

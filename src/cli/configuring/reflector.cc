@@ -2,9 +2,11 @@
 
 #include <map>
 
+#include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
 #include "cli/failure.h"
+#include "config/route_targets.h"
 #include "config/text.h"
 
 namespace perch::cli {
@@ -18,13 +20,20 @@ constexpr int kDeferralS = 60;
 
 constexpr uint64_t kFourByteAsType = 2;  // RFC 5668
 
+struct Targets {
+  std::vector<std::string> plain;  // as "64500:7"
+  // As 64500L:7, with a short AS number in a four-byte field. No daemon has a notation for these.
+  std::vector<config::ExtendedCommunity> padded;
+  std::vector<config::ExtendedCommunity> all;
+};
+
+// A sandbox lets in the tunnels of any PE whose routes it imports. So a reflector must hold each client to
+// its own export targets, or a stolen host could announce its way into any VPN.
 struct Sandbox {
   std::string name;
   Ipv4Address address;
-  std::vector<std::string> targets;  // as "64500:7"
-  // As 64500L:7, with a short AS number in a four-byte field. No daemon has a notation for these.
-  std::vector<config::ExtendedCommunity> padded_targets;
-  std::vector<config::ExtendedCommunity> all_targets;
+  Targets imported;
+  Targets exported;  // with those that its policies add
 };
 
 struct Reflector {
@@ -32,6 +41,25 @@ struct Reflector {
   Ipv4Address address;
   std::vector<Sandbox> clients;
 };
+
+std::string value_of(config::ExtendedCommunity target) {
+  const std::string text = config::to_string(target);
+  return text.substr(text.find(':') + 1);
+}
+
+std::vector<std::string> in_birds_notation(const Targets& targets) {
+  std::vector<std::string> written;
+  for (std::string target : targets.plain)
+    written.push_back(fmt::format("(rt, {})", target.replace(target.find(':'), 1, ", ")));
+  for (const config::ExtendedCommunity target : targets.padded)
+    written.push_back(fmt::format("(generic, {:#x}, {:#x})", raw(target) >> 32, raw(target) & UINT32_MAX));
+  return written;
+}
+
+// FRR prints a padded target like the plain one with the same numbers.
+std::string frr_value_of_padded(config::ExtendedCommunity target) {
+  return fmt::format("{}:{}", raw(target) >> 16 & UINT32_MAX, raw(target) & UINT16_MAX);
+}
 
 // These let the provider's own AS stand in a path: `allowas_in` admits such routes, and a hub site that
 // passes routes back to the backbone makes them. GoBGP can be told to accept them, but never passes them on.
@@ -44,6 +72,16 @@ vpn6 table perch6;
 protocol device {{}}
 protocol direct {{ ipv4; }}  # resolves the sandboxes as next hops
 
+# Removes the route targets that a sandbox is not configured to export.
+function keep_targets(eclist own)
+{{
+  for ec c in bgp_ext_community do
+    if (c >= (generic, 0x00020000, 0) && c < (generic, 0x00030000, 0)) ||
+       (c >= (generic, 0x01020000, 0) && c < (generic, 0x01030000, 0)) ||
+       (c >= (generic, 0x02020000, 0) && c < (generic, 0x02030000, 0)) then
+      if c !~ own then bgp_ext_community.delete(c);
+}}
+
 template bgp perch {{
   local {0} as {1};
   rr client;
@@ -53,35 +91,55 @@ template bgp perch {{
   graceful restart on;
   long lived graceful restart on;
   long lived stale time {2};
-  vpn4 mpls {{ table perch4; import all; }};
-  vpn6 mpls {{ table perch6; import all; extended next hop on; }};
+  vpn4 mpls {{ table perch4; }};
+  vpn6 mpls {{ table perch6; extended next hop on; }};
 }}
 )",
                                 reflector.address, reflector.asn, kStaleS, kDeferralS);
   for (const Sandbox& client : reflector.clients) {
     std::string accept;
-    for (std::string target : client.targets)
-      accept += fmt::format("  if (rt, {}) ~ bgp_ext_community then accept;\n",
-                            target.replace(target.find(':'), 1, ", "));
-    for (const config::ExtendedCommunity target : client.padded_targets)
-      accept += fmt::format("  if (generic, {:#x}, {:#x}) ~ bgp_ext_community then accept;\n",
-                            raw(target) >> 32, raw(target) & UINT32_MAX);
+    for (const std::string& target : in_birds_notation(client.imported))
+      accept += fmt::format("  if {} ~ bgp_ext_community then accept;\n", target);
+    std::string own;
+    for (const std::string& target : in_birds_notation(client.exported))
+      own += fmt::format("  own = add(own, {});\n", target);
     std::string id = to_string(client.address);
     std::ranges::replace(id, '.', '_');
     out += fmt::format(R"(
 filter to_{0} {{
 {1}  reject;
 }}
+filter from_{0} {{
+  eclist own = --empty--;
+{5}  keep_targets(own);
+  accept;
+}}
 protocol bgp perch_{0} from perch {{
   description "{2}";
   neighbor {3} as {4};
-  vpn4 mpls {{ export filter to_{0}; }};
-  vpn6 mpls {{ export filter to_{0}; }};
+  vpn4 mpls {{ import filter from_{0}; export filter to_{0}; }};
+  vpn6 mpls {{ import filter from_{0}; export filter to_{0}; }};
 }}
 )",
-                       id, accept, client.name, client.address, reflector.asn);
+                       id, accept, client.name, client.address, reflector.asn, own);
   }
   return out;
+}
+
+// Version 8.4 cannot remove single targets, so a route with a foreign one is refused whole. The pattern is
+// for all of a route's extended communities, as words, of which only targets begin with an R.
+std::string frr_input_filter(const Sandbox& client) {
+  std::string words = "[^R ][^ ]*";
+  for (const std::string& target : client.exported.plain)
+    words += "|RT:" + absl::StrReplaceAll(target, {{".", "[.]"}});
+  for (const config::ExtendedCommunity target : client.exported.padded)
+    words += "|RT:" + frr_value_of_padded(target);
+  return fmt::format(R"(bgp extcommunity-list expanded from-{0} seq 5 permit ^(({1})( +|$))*$
+route-map from-{0} permit 10
+ match extcommunity from-{0}
+exit
+)",
+                     client.address, words);
 }
 
 // A sandbox keeps FRR's routes through FRR's restart only if FRR then sets an F bit. It does so for
@@ -94,22 +152,24 @@ std::string for_frr(const Reflector& reflector) {
   std::string neighbours;
   std::string bindings;
   for (const Sandbox& client : reflector.clients) {
-    for (const std::string& target : client.targets)
+    for (const std::string& target : client.imported.plain)
       filters += fmt::format("bgp extcommunity-list standard to-{} permit rt {}\n", client.address, target);
     filters +=
-        client.targets.empty()
+        client.imported.plain.empty()
             ? fmt::format("route-map to-{} deny 10\nexit\n", client.address)
             : fmt::format("route-map to-{0} permit 10\n match extcommunity to-{0}\nexit\n", client.address);
     // FRR prints both kinds of target alike, so this passes both. The sandbox drops what it does not import.
-    for (const config::ExtendedCommunity target : client.padded_targets)
-      filters += fmt::format("bgp extcommunity-list expanded like-{} permit RT:{}:{}_\n", client.address,
-                             raw(target) >> 16 & UINT32_MAX, raw(target) & UINT16_MAX);
-    if (!client.padded_targets.empty())
+    for (const config::ExtendedCommunity target : client.imported.padded)
+      filters += fmt::format("bgp extcommunity-list expanded like-{} permit RT:{}_\n", client.address,
+                             frr_value_of_padded(target));
+    if (!client.imported.padded.empty())
       filters +=
           fmt::format("route-map to-{0} permit 5\n match extcommunity like-{0}\nexit\n", client.address);
+    filters += frr_input_filter(client);
     neighbours += fmt::format(" neighbor {0} peer-group perch\n neighbor {0} description {1}\n",
                               client.address, client.name);
-    bindings += fmt::format("  neighbor {0} route-map to-{0} out\n", client.address);
+    bindings += fmt::format("  neighbor {0} route-map from-{0} in\n  neighbor {0} route-map to-{0} out\n",
+                            client.address);
   }
   std::string out = fmt::format(R"(bgp route-map delay-timer 1
 {0}router bgp {1}
@@ -137,14 +197,37 @@ std::string for_frr(const Reflector& reflector) {
   return out + "exit\n";
 }
 
+// A rule cannot match "any target but these". So the client's own are noted in large communities of AS 0,
+// which nobody may use (RFC 7607), and put back once all targets have been removed.
+std::string openbgpd_input_filter(const Sandbox& client) {
+  if (!client.exported.padded.empty())
+    return fmt::format("# {} is not filtered: it exports a target that cannot be written here\n",
+                       client.address);
+  std::string note;
+  std::string restore;
+  for (size_t number = 0; const std::string& target : client.exported.plain) {
+    ++number;
+    note += fmt::format("match from {} ext-community rt {} set large-community 0:0:{}\n", client.address,
+                        target, number);
+    restore += fmt::format("match from {} large-community 0:0:{} set ext-community rt {}\n", client.address,
+                           number, target);
+  }
+  return fmt::format(R"(match from {0} set large-community delete 0:0:*
+{1}match from {0} set ext-community delete rt *
+{2}match from {0} set large-community delete 0:0:*
+)",
+                     client.address, note, restore);
+}
+
 std::string for_openbgpd(const Reflector& reflector) {
   std::string neighbours;
   std::string filters;
   for (const Sandbox& client : reflector.clients) {
     neighbours += fmt::format("  neighbor {}  # {}\n", client.address, client.name);
-    for (const std::string& target : client.targets)
+    filters += openbgpd_input_filter(client);
+    for (const std::string& target : client.imported.plain)
       filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
-    if (!client.padded_targets.empty())
+    if (!client.imported.padded.empty())
       filters += fmt::format("allow to {}  # imports a target that cannot be written here\n", client.address);
   }
   return fmt::format(R"(# WARNING: OpenBGPD 7.7, which Debian 12 has, ignores every withdrawal of a VPN route,
@@ -172,13 +255,54 @@ deny to group perch
 }
 
 // GoBGP matches a target as it prints it, which for an AS number of four bytes is with a dot.
-std::string gobgp_pattern(config::ExtendedCommunity target) {
+std::string gobgp_value_of(config::ExtendedCommunity target) {
   const uint64_t bits = raw(target);
-  if (bits >> 56 == kFourByteAsType)
-    return fmt::format("'rt:^{}[.]{}:{}$'", bits >> 32 & UINT16_MAX, bits >> 16 & UINT16_MAX,
-                       bits & UINT16_MAX);
-  const std::string text = config::to_string(target);
-  return fmt::format("'rt:^{}$'", text.substr(text.find(':') + 1));
+  if (bits >> 56 != kFourByteAsType) return value_of(target);
+  return fmt::format("{}.{}:{}", bits >> 32 & UINT16_MAX, bits >> 16 & UINT16_MAX, bits & UINT16_MAX);
+}
+
+std::string gobgp_pattern(config::ExtendedCommunity target) {
+  return fmt::format("'rt:^{}$'", absl::StrReplaceAll(gobgp_value_of(target), {{".", "[.]"}}));
+}
+
+// A pattern for the start of any text but these, which hold only digits, dots and colons. Go's patterns have
+// no negation, so this lists the ways to leave them: by ending early, or by another character.
+std::string pattern_for_all_but(const std::vector<std::string>& texts) {
+  std::map<char, std::vector<std::string>> rests;
+  for (const std::string& text : texts) {
+    if (!text.empty()) rests[text.front()].push_back(text.substr(1));
+  }
+  std::string firsts;
+  std::string pattern = std::ranges::count(texts, std::string()) == 0 ? "$|" : "";
+  for (const auto& [first, rest] : rests) {
+    firsts += first;
+    pattern += fmt::format("[{}]({})|", first, pattern_for_all_but(rest));
+  }
+  return pattern + (firsts.empty() ? "." : fmt::format("[^{}]", firsts));
+}
+
+// A route with a foreign target is refused whole. To remove the target, version 3.10 would remove every
+// community that is not transitive too, such as the sandbox's mark.
+std::string gobgp_input_filters(const std::vector<Sandbox>& clients) {
+  std::string sets;
+  std::string statements;
+  for (const Sandbox& client : clients) {
+    std::vector<std::string> own;
+    std::ranges::transform(client.exported.all, std::back_inserter(own), gobgp_value_of);
+    sets += fmt::format(R"(
+[[defined-sets.bgp-defined-sets.ext-community-sets]]  # any target but: {2}
+ext-community-set-name = "foreign-to-{0}"
+ext-community-list = ['rt:^({1})']
+)",
+                        client.address, pattern_for_all_but(own), fmt::join(own, " "));
+    statements += fmt::format(R"([[policy-definitions.statements]]
+conditions.match-neighbor-set.neighbor-set = "{0}"
+conditions.bgp-conditions.match-ext-community-set.ext-community-set = "foreign-to-{0}"
+actions.route-disposition = "reject-route"
+)",
+                              client.address);
+  }
+  return sets + "\n[[policy-definitions]]\nname = \"from-perch\"\n" + statements;
 }
 
 // A policy of a neighbour's own is only for clients of a route server, so all go into one. An inverted match
@@ -197,9 +321,9 @@ neighbor-info-list = ["{0}"]
 conditions.match-neighbor-set.neighbor-set = "{}"
 )",
                                               client.address);
-    if (!client.all_targets.empty()) {
+    if (!client.imported.all.empty()) {
       std::vector<std::string> patterns;
-      std::ranges::transform(client.all_targets, std::back_inserter(patterns), gobgp_pattern);
+      std::ranges::transform(client.imported.all, std::back_inserter(patterns), gobgp_pattern);
       sets += fmt::format(R"([[defined-sets.bgp-defined-sets.ext-community-sets]]
 ext-community-set-name = "{}"
 ext-community-list = [{}]
@@ -234,7 +358,7 @@ long-lived-graceful-restart.config = {{enabled = true, restart-time = {}}}
 # After loading new filters, run `gobgp neighbor all softresetout`.
 [global]
 config = {{as = {0}, router-id = "{1}", local-address-list = ["{1}"]}}
-apply-policy.config = {{export-policy-list = ["to-perch"], default-export-policy = "accept-route"}}
+apply-policy.config = {{import-policy-list = ["from-perch"], default-import-policy = "accept-route", export-policy-list = ["to-perch"], default-export-policy = "accept-route"}}
 
 [[peer-groups]]
 config = {{peer-group-name = "perch", peer-as = {0}}}
@@ -249,27 +373,33 @@ graceful-restart.config = {{enabled = true, notification-enabled = true, long-li
         "\"{}\"}}\n",
         client.address, client.name);
   }
-  return out + gobgp_filters(reflector.clients);
+  return out + gobgp_filters(reflector.clients) + gobgp_input_filters(reflector.clients);
 }
 
 const std::map<std::string_view, std::string (*)(const Reflector&)> kWriters{
     {"bird", for_bird}, {"frr", for_frr}, {"gobgp", for_gobgp}, {"openbgpd", for_openbgpd}};
 
-Sandbox sandbox_of(const config::Customer& customer) {
+Targets sort_by_notation(const std::vector<config::ExtendedCommunity>& all) {
+  Targets targets{.all = all};
+  for (const config::ExtendedCommunity target : all) {
+    const std::string text = value_of(target);
+    if (text.find('L') != std::string::npos) {
+      targets.padded.push_back(target);
+    } else {
+      targets.plain.push_back(text);
+    }
+  }
+  return targets;
+}
+
+Sandbox sandbox_of(config::Customer customer) {
   if (!customer.identity.address)
     give_up(Cause::bad_input, "customer {} has no identity yet; use what `perch get config` prints",
             customer.name);
-  Sandbox sandbox{customer.name, *customer.identity.address};
-  for (const config::ExtendedCommunity target : customer.vpn.import_targets) {
-    sandbox.all_targets.push_back(target);
-    const std::string text = config::to_string(target);
-    if (text.find('L') != std::string::npos) {
-      sandbox.padded_targets.push_back(target);
-    } else {
-      sandbox.targets.push_back(text.substr(text.find(':') + 1));
-    }
-  }
-  return sandbox;
+  const Targets imported = sort_by_notation(std::exchange(customer.vpn.import_targets, {}));
+  std::vector<config::ExtendedCommunity> exported;
+  for (const auto& used : config::targets_used_by(customer)) exported.push_back(used.target);
+  return {customer.name, *customer.identity.address, imported, sort_by_notation(exported)};
 }
 
 }  // namespace
