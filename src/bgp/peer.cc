@@ -64,6 +64,7 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
 // One that has not may have died with them.
 routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   routing::ImportRules rules = config_.import_rules(context.table);
+  rules.bfd_down = bfd_down_in_restart_;
   if (!is_reflector()) return rules;
   const Channel* channel = session_.established();
   const bool is_in_step =
@@ -153,9 +154,15 @@ void Peer::resume(Time now, Duration outage) {
   last_update_ = now;
 }
 
-// Routes that are stale already stay: the BFD of a peer that restarts may fail with its BGP (RFC 5882, 4.3).
+// The BFD of a peer that restarts may fail with its BGP while it goes on forwarding (RFC 5882, 4.3). So
+// routes that are stale already are not flushed, but lose to any other path. They go if ARP fails too.
 void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
-  if (session_.established() == nullptr) return;
+  if (session_.established() == nullptr) {
+    // After a restart of our own, a peer that says Down is only telling us of our outage.
+    const bool is_our_outage = by_packet && stale_.phase() == StaleRoutes::Phase::inherited;
+    if (stale_.phase() != StaleRoutes::Phase::none && !is_our_outage) set_bfd_down_in_restart(context, true);
+    return;
+  }
   if (by_packet && context.now - session_.changed_at() < kLateBfdNews) return;
   stop(context, {ErrorCode::bfd_down}, context.now + kWaitForBfd);
   awaits_bfd_ = true;
@@ -163,6 +170,16 @@ void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
 
 void Peer::on_bfd_up(Time now) {
   if (std::exchange(awaits_bfd_, false) && now < session_.idle_until()) session_.release(now);
+}
+
+void Peer::on_adjacency_dead(PeerContext& context) {
+  if (bfd_down_in_restart_) stale_.flush_stale(routes(context));
+}
+
+void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {
+  if (down == bfd_down_in_restart_) return;
+  bfd_down_in_restart_ = down;
+  if (!retired()) context.table.set_import_rules(id_, import_rules(context));
 }
 
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
@@ -227,6 +244,7 @@ void Peer::stop(PeerContext& context, const Notification& why, Time until) {
 
 void Peer::on_established(PeerContext& context, const Channel& channel) {
   stale_.on_established(context.now, routes(context), channel);
+  set_bfd_down_in_restart(context, false);
   awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
   last_update_ = context.now;
   owes_end_of_rib_ = true;

@@ -75,6 +75,8 @@ class Peer {
   void resume(Time now, Duration outage);
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now);
+  // It has stopped answering ARP or neighbour discovery.
+  void on_adjacency_dead(PeerContext& context);
   void retransmit_now() { session_.retransmit_now(); }
   void flush_stale(PeerContext& context, Family family) { stale_.flush_stale(routes(context), family); }
   bool drop_old_connections() { return session_.drop_old_connections(); }
@@ -127,7 +129,7 @@ class Peer {
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, stale_there_until_,
             resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_,
-            awaits_bfd_, refused_next_hop_, overstepped_, has_sent_table_, told_);
+            awaits_bfd_, bfd_down_in_restart_, refused_next_hop_, overstepped_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -139,6 +141,7 @@ class Peer {
   void on_established(PeerContext& context, const Channel& channel);
   void on_down(PeerContext& context, const Channel& channel, bool graceful);
   void note_stale_since(const PeerContext& context, const Channel& channel);
+  void set_bfd_down_in_restart(PeerContext& context, bool down);
   void stop_export(routing::Table& table);
 
   // peer_input.cc
@@ -185,7 +188,8 @@ class Peer {
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
   bool awaits_bfd_ = false;
-  bool refused_next_hop_ = false;  // in this session
+  bool bfd_down_in_restart_ = false;  // until the next OPEN says whether the peer kept forwarding
+  bool refused_next_hop_ = false;     // in this session
   bool overstepped_ = false;
   bool has_sent_table_ = false;  // since our restart
   bool told_ = false;            // it has acknowledged an End-of-RIB since our restart

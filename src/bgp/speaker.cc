@@ -78,6 +78,17 @@ void Speaker::on_bfd(Time now, const PeerKey& key, bool up, bool by_packet) {
   glance_at(*index);
 }
 
+void Speaker::set_dead_next_hops(Time now, std::vector<routing::DeadNextHop> dead) {
+  PeerContext context = context_at(now);
+  for (const routing::DeadNextHop& each : dead) {
+    const auto index = find({each.adjacency.circuit, each.adjacency.address});
+    if (!index) continue;
+    peers_[*index].on_adjacency_dead(context);
+    glance_at(*index);
+  }
+  table_.set_dead_next_hops(std::move(dead));
+}
+
 void Speaker::on_resolved(const PeerKey& key) {
   if (monitor_ && key.circuit == config_->outline().site.core.vni) monitor_->retransmit_now();
   const auto index = find(key);

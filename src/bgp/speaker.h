@@ -69,6 +69,9 @@ class Speaker {
   // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
   void on_resolved(const PeerKey& key);
 
+  // All on the customer's circuits that have stopped answering ARP or neighbour discovery, by adjacency.
+  void set_dead_next_hops(Time now, std::vector<routing::DeadNextHop> dead);
+
   // The other PEs that have stopped answering, and those that have restarted, each in order. Call it every
   // few seconds while there are any.
   void set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector<RestartedPe> restarted = {});

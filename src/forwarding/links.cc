@@ -3,15 +3,6 @@
 #include "forwarding/meters.h"
 
 namespace perch::forwarding {
-namespace {
-
-void report(BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener,
-            bool by_packet = false) {
-  if (change != BfdSession::Change::none)
-    listener.on_bfd(neighbour, change == BfdSession::Change::up, by_packet);
-}
-
-}  // namespace
 
 Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
     : interfaces_(std::make_shared<Interfaces>(std::move(config))),
@@ -50,6 +41,7 @@ void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, L
   const Interface* in = interfaces_->find(frame.port.vni);
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   if (!started_ || in == nullptr || !ethernet) return;
+  neighbours_.note_frame(now);
   if (ethernet->payload.empty()) {
     neighbours_.follow(*in, ethernet->source, frame.port.via);
   } else if (const auto packet = wire::parse_ip(*ethernet)) {
@@ -79,8 +71,18 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   BfdSession* session = find_bfd(packet.source);
   const auto control = wire::parse_bfd(packet);
   if (session == nullptr || !control || interfaces_->facing(packet.source) != &in) return;
-  report(session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
+  report_bfd(now, session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
+}
+
+void Links::report_bfd(Time now, BfdSession::Change change, const IpAddress& neighbour,
+                       LinkListener& listener, bool by_packet) {
+  if (change == BfdSession::Change::none) return;
+  // A neighbour that reports the failure itself is alive.
+  const Interface* on = interfaces_->facing(neighbour);
+  if (change == BfdSession::Change::failed && !by_packet && on != nullptr)
+    neighbours_.verify_after_bfd_failure(now, *on, neighbour);
+  listener.on_bfd(neighbour, change == BfdSession::Change::up, by_packet);
 }
 
 void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
@@ -99,14 +101,14 @@ void Links::resolve(Time now, Vni circuit, const IpAddress& address) {
 
 void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
   if (!started_) return;
-  neighbours_.poll(now, out);
+  neighbours_.poll(now, out, [&](const routing::Adjacency& each) { return listener.is_bgp_next_hop(each); });
   if (bfd_at_ <= now) poll_bfd(now, out, listener);
 }
 
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
   for (auto& [address, session] : bfd_) {
-    report(session.expire(now), address, listener);
+    report_bfd(now, session.expire(now), address, listener, /*by_packet=*/false);
     while (const auto packet = session.poll_output(now)) send_bfd(address, *packet, out);
     bfd_at_ = std::min(bfd_at_, session.next_deadline());
   }

@@ -17,6 +17,8 @@ class LinkListener {
   virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
   // `by_packet`: the neighbour said so, as opposed to falling silent.
   virtual void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) = 0;
+  // Whether a BGP route has it as a third-party next hop.
+  [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
 };
 
 class Links {
@@ -33,6 +35,11 @@ class Links {
   void resolve(Time now, Vni circuit, const IpAddress& address);
   void poll(Time now, wire::FrameSink& out, LinkListener& listener);
   [[nodiscard]] Time next_deadline() const;
+
+  // After poll(). As in Neighbours.
+  std::optional<std::vector<routing::DeadNextHop>> take_dead_next_hops() {
+    return neighbours_.take_dead_next_hops();
+  }
 
   // When pes() has a deadline.
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
@@ -74,6 +81,8 @@ class Links {
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
   void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                    LinkListener& listener);
+  void report_bfd(Time now, BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener,
+                  bool by_packet);
   void configure_bfd(Time now);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
   void send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const;

@@ -2,14 +2,16 @@
 
 #include <numeric>
 
+#include <absl/container/flat_hash_map.h>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 namespace perch::forwarding {
 namespace {
 
 constexpr Duration kRefresh = 60s;
-constexpr Duration kCoreRefresh = 10s;  // in case the gate's word of a dead gateway does not come
-constexpr Duration kRetry = 1s;         // RFC 1122, 2.3.2.1; RFC 4861, 10
+// For a next hop that no BGP session watches, and in case the gate's word of a dead gateway does not come.
+constexpr Duration kNextHopRefresh = 10s;
+constexpr Duration kRetry = 1s;  // RFC 1122, 2.3.2.1; RFC 4861, 10
 constexpr Duration kSlowRetry = 4s;
 constexpr uint8_t kTries = 3;  // directly, and then as many by broadcast
 
@@ -46,7 +48,11 @@ bool is_news_for_neighbours(const Interface* old, const Interface& interface) {
 
 bool Neighbour::is_silent() const { return unanswered > kTries; }
 
-bool Neighbour::is_past_asking() const { return !configured && !resolved && unanswered >= kTries; }
+bool Neighbour::is_dead() const { return missed > kTries; }
+
+bool Neighbour::is_past_asking() const {
+  return !configured && !is_next_hop && !resolved && unanswered >= kTries;
+}
 
 Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
     : interfaces_(&interfaces),
@@ -56,6 +62,7 @@ Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
 
 void Neighbours::configure(Time now, const Interfaces& interfaces) {
   ++version_;
+  liveness_changed_ = true;
   announce_changes(now, interfaces);
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
@@ -64,6 +71,12 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   const auto name = [&](const Interface* on, const IpAddress& address) {
     if (on != nullptr) named[on->index].push_back(address);
   };
+  const auto add_named = [&](bool are_next_hops) {
+    for (const Interface& interface : interfaces.all()) {
+      add_configured(now, interface, named[interface.index], are_next_hops);
+      named[interface.index].clear();
+    }
+  };
   const config::Router& config = interfaces.config().outline();
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
     for (const Ipv4Address address : *addresses) name(&interfaces.core(), IpAddress::from(address));
@@ -71,10 +84,11 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   if (config.site.bmp) name(&interfaces.core(), IpAddress::from(config.site.bmp->address));
   for (const config::Neighbour& peer : interfaces.config().neighbours())
     name(interfaces.facing(peer.address), peer.address);
+  add_named(/*are_next_hops=*/false);
   for (const config::StaticRoute& route : interfaces.config().static_routes()) {
     for (const IpAddress& via : route.via) name(interfaces.facing(via), via);
   }
-  for (const Interface& interface : interfaces.all()) add_configured(now, interface, named[interface.index]);
+  add_named(/*are_next_hops=*/true);
 
   learned_on_.clear();
   for (const auto& table : tables_)
@@ -90,6 +104,7 @@ void Neighbours::review(Time now, const Interface& interface) {
   std::erase_if(table,
                 [&](const Neighbour& neighbour) { return !can_be_neighbour(interface, neighbour.address); });
   for (Neighbour& neighbour : table) {
+    if (neighbour.configured) neighbour.is_next_hop = false;
     neighbour.configured = false;
     if (!neighbour.resolved || interface.has_switch(neighbour.via)) continue;
     neighbour.via = {};
@@ -98,15 +113,20 @@ void Neighbours::review(Time now, const Interface& interface) {
 }
 
 // All at once, as each insertion would move half the table.
-void Neighbours::add_configured(Time now, const Interface& on, std::span<IpAddress> addresses) {
+void Neighbours::add_configured(Time now, const Interface& on, std::span<IpAddress> addresses,
+                                bool are_next_hops) {
   boost::sort::pdqsort(addresses.begin(), addresses.end(), AddressOrder{});
   std::vector<Neighbour> added;
   for (const IpAddress& address :
        std::span(addresses.begin(), std::unique(addresses.begin(), addresses.end()))) {
     if (Neighbour* known = find_mutable(on, address)) {
       known->configured = true;
+      known->is_next_hop = are_next_hops;
+      if (are_next_hops) schedule(*known, std::min(known->ask_at, round_up(now + kNextHopRefresh)));
     } else {
-      schedule(added.emplace_back(Neighbour{.address = address, .configured = true}), now);
+      schedule(
+          added.emplace_back(Neighbour{.address = address, .configured = true, .is_next_hop = are_next_hops}),
+          now);
     }
   }
   std::vector<Neighbour>& table = tables_[on.index];
@@ -152,13 +172,29 @@ void Neighbours::schedule(Neighbour& neighbour, Time at) {
   ask_at_ = std::min(ask_at_, at);
 }
 
+Duration Neighbours::refresh_interval(const Interface& on, const Neighbour& neighbour) const {
+  // Such as the IPv6 next hop of a router whose session runs over IPv4.
+  const auto has_configured_alias = [&] {
+    return std::ranges::any_of(tables_[on.index], [&](const Neighbour& other) {
+      return other.configured && other.mac == neighbour.mac;
+    });
+  };
+  if (on.core || (neighbour.is_next_hop && (neighbour.configured || !has_configured_alias())))
+    return kNextHopRefresh;
+  return kRefresh;
+}
+
 std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour,
                                            const MacAddress& mac, Ipv4Address via) {
   if (neighbour == nullptr) return std::nullopt;
   neighbour->mac = mac;
   neighbour->via = via;
-  neighbour->unanswered = 0;
-  const Duration refresh = on.core ? kCoreRefresh : kRefresh;
+  if (neighbour->is_dead()) {
+    liveness_changed_ = true;
+    ask_at_ = now;  // for the poll after which that is taken
+  }
+  neighbour->unanswered = neighbour->missed = 0;
+  const Duration refresh = refresh_interval(on, *neighbour);
   schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
   if (std::exchange(neighbour->resolved, true)) return std::nullopt;
   ++version_;
@@ -242,10 +278,41 @@ void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) 
   schedule(*neighbour, now);
 }
 
+void Neighbours::verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address) {
+  const Neighbour* router = find(on, address);
+  if (router == nullptr || !router->resolved) return;
+  for (Neighbour& neighbour : tables_[on.index]) {
+    if (neighbour.mac != router->mac || neighbour.is_dead()) continue;
+    neighbour.unanswered = neighbour.missed = kTries;
+    schedule(neighbour, now);
+  }
+}
+
+std::optional<std::vector<routing::DeadNextHop>> Neighbours::take_dead_next_hops() {
+  if (!liveness_changed_) return std::nullopt;
+  liveness_changed_ = false;
+  std::vector<routing::DeadNextHop> dead;
+  for (const Interface& interface : interfaces_->all()) {
+    if (interface.core || std::ranges::none_of(on(interface), &Neighbour::is_dead)) continue;
+    absl::flat_hash_map<MacAddress, IpAddress> configured_routers;
+    for (const Neighbour& each : on(interface)) {
+      if (each.configured && each.resolved) configured_routers.try_emplace(each.mac, each.address);
+    }
+    for (const Neighbour& each : on(interface)) {
+      if (!each.is_dead()) continue;
+      const auto alias = each.configured ? configured_routers.end() : configured_routers.find(each.mac);
+      dead.push_back(
+          {{interface.vni, each.address}, alias == configured_routers.end() ? each.address : alias->second});
+    }
+  }
+  return dead;
+}
+
 void Neighbours::restart(Time now) {
   for (auto& table : tables_) {
     for (Neighbour& neighbour : table) {
       neighbour.unanswered = 0;
+      if (!neighbour.is_dead()) neighbour.missed = 0;
       schedule(neighbour, now);
     }
   }
@@ -275,32 +342,56 @@ void Neighbours::announce_changes(Time now, const Interfaces& after) {
   changed_ = std::move(circuits);
 }
 
-void Neighbours::poll(Time now, wire::FrameSink& out) {
+void Neighbours::poll(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop) {
   if (announce_at_ <= now) announce_slice(now, out);
-  if (ask_at_ <= now) ask_those_due(now, out);
+  if (ask_at_ <= now) ask_those_due(now, out, is_bgp_next_hop);
 }
 
-void Neighbours::ask_those_due(Time now, wire::FrameSink& out) {
+void Neighbours::ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop) {
   size_t asked = 0;
   ask_at_ = kNever;
   for (const Interface& interface : interfaces_->all()) {
-    const size_t forgotten = std::erase_if(tables_[interface.index], [&](const Neighbour& neighbour) {
-      const int tries = neighbour.resolved ? 2 * kTries : kTries;
-      return !neighbour.configured && neighbour.ask_at <= now && neighbour.unanswered >= tries;
-    });
-    learned_on_[interface.index] -= static_cast<uint32_t>(forgotten);
-    learned_ -= forgotten;
-    version_ += forgotten;
+    forget_unanswering(now, interface, is_bgp_next_hop);
     for (Neighbour& neighbour : tables_[interface.index]) {
       if (neighbour.ask_at <= now && asked++ < kMaxAskedPerPoll) {
+        if (!neighbour.configured)
+          neighbour.is_next_hop = is_bgp_next_hop({interface.vni, neighbour.address});
         ask(interface, neighbour, out);
-        const bool patient = neighbour.unanswered >= 2 * kTries;
-        if (!patient) ++neighbour.unanswered;
-        neighbour.ask_at = round_up(now + (patient ? kSlowRetry : kRetry));
+        count_request(now, neighbour);
       }
       ask_at_ = std::min(ask_at_, neighbour.ask_at);
     }
   }
+}
+
+// A dead next hop stays for as long as a route names it, as only our requests can find it alive again.
+void Neighbours::forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop) {
+  const size_t forgotten = std::erase_if(tables_[on.index], [&](const Neighbour& neighbour) {
+    const int tries = neighbour.resolved ? 2 * kTries : kTries;
+    if (neighbour.configured || neighbour.is_next_hop || neighbour.ask_at > now ||
+        neighbour.unanswered < tries || is_bgp_next_hop({on.vni, neighbour.address}))
+      return false;
+    liveness_changed_ |= neighbour.is_dead();
+    return true;
+  });
+  learned_on_[on.index] -= static_cast<uint32_t>(forgotten);
+  learned_ -= forgotten;
+  version_ += forgotten;
+}
+
+// A sandbox that is cut off hears no answers either, and must not withdraw routes for that. So a request
+// counts against the neighbour only if some frame has come within the time that the direct requests took.
+void Neighbours::count_request(Time now, Neighbour& neighbour) {
+  if (neighbour.missed == kTries && neighbour.is_silent()) {  // the last of them has had its time
+    ++neighbour.missed;
+    liveness_changed_ = true;
+  }
+  const bool hears_others = now - last_frame_at_ < kTries * kRetry;
+  if (hears_others && neighbour.unanswered >= kTries && neighbour.missed < kTries) ++neighbour.missed;
+  const bool patient = neighbour.unanswered >= 2 * kTries;
+  if (!patient) ++neighbour.unanswered;
+  const bool is_being_judged = neighbour.missed > 0 && !neighbour.is_dead();
+  neighbour.ask_at = round_up(now + (patient && !is_being_judged ? kSlowRetry : kRetry));
 }
 
 void Neighbours::ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const {

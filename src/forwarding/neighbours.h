@@ -4,13 +4,16 @@
 //
 // Forwarding must not wait for either, and cannot tell us which entries it uses. So whoever the config names
 // (BGP neighbours, static next hops, reflectors, gateways) is asked for from the start, and every entry is
-// asked again each minute while it stays in use: first directly, then by broadcast in case it has moved. A
-// configured neighbour that does not answer keeps its last known MAC; any other is forgotten.
+// asked again and again: first directly, then by broadcast in case it has moved. A configured neighbour or a
+// next hop that does not answer keeps its last known MAC, and is reported dead; any other is forgotten.
+
+#include <absl/functional/function_ref.h>
 
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "forwarding/interfaces.h"
+#include "routing/route.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
 
@@ -21,11 +24,14 @@ struct Neighbour {
   MacAddress mac;
   bool resolved = false;
   bool configured = false;
-  uint8_t unanswered = 0;  // requests since it was last heard
-  Ipv4Address via;         // the switch that it was heard on
+  bool is_next_hop = false;  // of a static route or, if it is not configured, of a BGP route
+  uint8_t unanswered = 0;    // requests since it was last heard
+  uint8_t missed = 0;        // broadcast requests since then that went out while we heard others
+  Ipv4Address via;           // the switch that it was heard on
   Time ask_at{};
 
   [[nodiscard]] bool is_silent() const;       // it has missed enough requests to be thought gone
+  [[nodiscard]] bool is_dead() const;         // and that is not because we are cut off ourselves
   [[nodiscard]] bool is_past_asking() const;  // it never answered, and the last request has gone out
 };
 
@@ -60,13 +66,23 @@ class Neighbours {
   // Takes a neighbour for silent until it answers, and asks for it at once.
   void doubt(Time now, const Interface& on, const IpAddress& address);
 
+  // BFD says that the neighbour is gone. Asks for it at once, and takes it for dead if that has no answer.
+  void verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address);
+
+  // Some frame has arrived, on any circuit, so the sandbox is not cut off.
+  void note_frame(Time now) { last_frame_at_ = now; }
+
+  // All that are dead on the customer's circuits, by adjacency, if that has changed since the last call.
+  std::optional<std::vector<routing::DeadNextHop>> take_dead_next_hops();
+
   // Asks for every neighbour again, as the table may be old, and announces our addresses.
   void restart(Time now);
 
   // Sends gratuitous ARP and unsolicited advertisements on every circuit, several times.
   void announce(Time now);
 
-  void poll(Time now, wire::FrameSink& out);
+  using IsBgpNextHop = absl::FunctionRef<bool(const routing::Adjacency&)>;
+  void poll(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   [[nodiscard]] Time next_deadline() const { return std::min(ask_at_, announce_at_); }
 
   [[nodiscard]] const Neighbour* find(const Interface& on, const IpAddress& address) const {
@@ -106,7 +122,8 @@ class Neighbours {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, changed_, random_);
+    a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, changed_, random_,
+      last_frame_at_, liveness_changed_);
     a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
@@ -116,13 +133,16 @@ class Neighbours {
   Neighbour* find_or_learn(const Interface& on, const IpAddress& address);
   [[nodiscard]] bool has_room_on(const Interface& on) const;
   [[nodiscard]] bool can_be_neighbour(const Interface& on, const IpAddress& address) const;
-  void add_configured(Time now, const Interface& on, std::span<IpAddress> addresses);
+  void add_configured(Time now, const Interface& on, std::span<IpAddress> addresses, bool are_next_hops);
   void review(Time now, const Interface& interface);
   void schedule(Neighbour& neighbour, Time at);
   std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac,
                                  Ipv4Address via);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
-  void ask_those_due(Time now, wire::FrameSink& out);
+  void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
+  void forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop);
+  void count_request(Time now, Neighbour& neighbour);
+  [[nodiscard]] Duration refresh_interval(const Interface& on, const Neighbour& neighbour) const;
   void announce_changes(Time now, const Interfaces& after);
   void announce_slice(Time now, wire::FrameSink& out);
   void announce_on(const Interface& interface, const IpAddress& address, wire::FrameSink& out) const;
@@ -137,6 +157,8 @@ class Neighbours {
   uint8_t announcements_ = 0;  // slices of them, that have been sent
   std::vector<Vni> changed_;   // in order; if there are any, only these circuits are being announced
   Random random_;
+  Time last_frame_at_{};
+  bool liveness_changed_ = false;  // since take_dead_next_hops()
   uint64_t version_ = 0;
 };
 

@@ -171,7 +171,8 @@ class TableReceiver::Stream {
                     in_.get<Verdict>()};
     if (path.source == SourceId{} || path.received == AttributesId{}) return {};
     if (path.verdict.kind > Verdict::Kind::no_term_accepts) return {};
-    if (!path.verdict.accepted() && paths()[path.source].peer == kNoPeer) return {};
+    const bool needs_peer = !path.verdict.accepted() && path.verdict.kind != Verdict::Kind::dead_next_hop;
+    if (needs_peer && paths()[path.source].peer == kNoPeer) return {};
     return unpack(path.received) ? paths().intern(path, *unpacked_) : Held<PathId>();
   }
 
@@ -332,6 +333,7 @@ class TableReceiver::Stream {
         Inbound& in = counted[raw(source.peer)][family];
         if (tally.received > 0 && source.generation > in.generation) return false;
         in.tally_of(source.generation).add(tally);
+        table_->next_hops.count_paths(source, tally.received);
         table_->routes += tally.received;
         table_->count_next_hop(source.via, tally.received, tally.accepted);
       }

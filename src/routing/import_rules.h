@@ -12,6 +12,7 @@ struct ImportRules {
   uint8_t allowas_in = 0;
   bool graceful_shutdown = false;  // treat every route as if it carried GRACEFUL_SHUTDOWN: local preference 0
   bool blackhole = false;          // discard packets to routes that carry BLACKHOLE, and add NO_EXPORT
+  bool bfd_down = false;  // BFD failed during the peer's graceful restart, so its routes are a last resort
   std::optional<ExtendedCommunity> site_of_origin;        // added to every route
   std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
   std::vector<Ipv4Address> silent_next_hops;              // in order; routes by these PEs are a last resort

@@ -2,10 +2,10 @@
 
 namespace perch::routing {
 
-Importer::Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source,
-
-                   AttributesId received, const Attributes& attributes, Cost& spent)
+Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
+                   SourceId source, AttributesId received, const Attributes& attributes, Cost& spent)
     : paths_(paths),
+      next_hops_(next_hops),
       rules_(rules),
       source_(source),
       received_(received),
@@ -57,7 +57,7 @@ PathId Importer::decide(const Prefix& prefix) {
 }
 
 Held<PathId> Importer::accept(config::Set edit) {
-  Verdict verdict;
+  Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down)};
   if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.

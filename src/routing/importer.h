@@ -1,15 +1,15 @@
 #pragma once
 
 #include "routing/import_rules.h"
-#include "routing/paths.h"
+#include "routing/next_hop_tracker.h"
 
 namespace perch::routing {
 
 // Takes one set of attributes through a peer's import rules, for any number of prefixes.
 class Importer {
  public:
-  Importer(Paths& paths, const ImportRules& rules, Family family, SourceId source, AttributesId received,
-           const Attributes& attributes, Cost& spent);
+  Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
+           SourceId source, AttributesId received, const Attributes& attributes, Cost& spent);
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
@@ -28,6 +28,7 @@ class Importer {
   Held<PathId> reject(Verdict verdict);
 
   Paths& paths_;
+  const NextHopTracker& next_hops_;
   const ImportRules& rules_;
   SourceId source_;
   AttributesId received_;

@@ -6,6 +6,7 @@
 
 #include "base/archive.h"
 #include "routing/known_pes.h"
+#include "routing/next_hop_tracker.h"
 #include "routing/paths.h"
 #include "routing/peer.h"
 
@@ -31,6 +32,7 @@ struct Ledger {
   std::vector<std::pair<std::string, Policy>> policies;
   std::vector<Prefix> local_prefixes;  // that the config has routes for
   LocalRoutes unwritten_routes;        // yet to be put in the table; a prefix with none is to lose its own
+  NextHopTracker next_hops;
   uint8_t max_paths = 1;
   std::optional<Upkeep> upkeep;
   uint8_t laps_owed =

@@ -118,7 +118,9 @@ void write(TableState& table, RouteWriter& writer, const Prefix& prefix, std::sp
   while (!paths.empty() && table.paths.source_of(paths.back()).peer == kNoPeer) paths.pop_back();
   absl::InlinedVector<Held<PathId>, 4> held;
   for (const Source& source : sources) {
-    held.push_back(table.paths.intern(Path{*table.paths.intern(source), *received}, attributes));
+    const Verdict verdict{table.next_hops.verdict_for(source, /*peer_bfd_down=*/false)};
+    held.push_back(
+        table.paths.intern(Path{*table.paths.intern(source), *received, EditId{}, verdict}, attributes));
     paths.push_back(*held.back());
   }
   table.spent += kLocalPathCost * sources.size();

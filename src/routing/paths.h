@@ -68,6 +68,7 @@ struct Verdict {
     unreachable_next_hop,
     unusable,
     as_loop,
+    dead_next_hop,
     rejected_by_term,
     no_term_accepts
   };

@@ -87,7 +87,12 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
   }
 
   const Step step = choice.lost_at[index];
-  if (step == Step::filtered) {
+  if (table.paths[path].verdict.kind == Verdict::Kind::dead_next_hop) {
+    report.reason = family == Family::ipv4 ? "its next hop does not answer ARP"
+                                           : "its next hop does not answer neighbour discovery";
+  } else if (source.protocol == Protocol::static_route && choice.forwards[index] && choice.hops.size() > 1) {
+    report.reason = fmt::format("one of {} equal next hops of the static route", choice.hops.size());
+  } else if (step == Step::filtered) {
     report.reason = why_filtered(table.paths[path].verdict, source.via, table.peer(source.peer));
   } else if (step == Step::won) {
     report.reason = why_best(choice);

@@ -85,6 +85,22 @@ struct PathName {
   auto operator<=>(const PathName&) const = default;
 };
 
+// An address on one of the customer's circuits.
+struct Adjacency {
+  Vni circuit{};
+  IpAddress address;
+
+  auto operator<=>(const Adjacency&) const = default;
+};
+
+// A next hop that has stopped answering ARP or neighbour discovery.
+struct DeadNextHop {
+  Adjacency adjacency;
+  IpAddress router;  // the address by which the config names the same MAC, or else the next hop itself
+
+  bool operator==(const DeadNextHop&) const = default;
+};
+
 // Another PE that ought to answer our probes, and does not.
 struct SilentPe {
   Ipv4Address address;

@@ -70,6 +70,7 @@ void RouteWriter::count(Entry entry, Family family, int sign) {
     const Path& path = table_.paths[id];
     const Source& source = table_.paths[path.source];
     if (source.peer == kNoPeer) return;
+    table_.next_hops.count_paths(source, sign);
     Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
     tally.received += sign;
     const int accepted = path.verdict.accepted() ? sign : 0;

@@ -146,7 +146,8 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
 
   for (CopyProgress* copy : state_->copies) copy->note_attributes(paths[*received].bytes().size());
 
-  Importer importer(paths, *peer.rules, family, *source, *received, attributes, state_->spent);
+  Importer importer(paths, state_->next_hops, *peer.rules, family, *source, *received, attributes,
+                    state_->spent);
 
   RouteWriter writer(*state_);
   return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
@@ -217,6 +218,14 @@ void Table::retain_stale(PeerId id, Family family) {
 void Table::withhold_received() {
   state_->paths.withhold_received();
   for (CopyProgress* copy : state_->copies) copy->spoil();
+}
+
+bool Table::is_third_party_next_hop(const Adjacency& adjacency) const {
+  return state_->next_hops.is_third_party(adjacency);
+}
+
+void Table::set_dead_next_hops(std::vector<DeadNextHop> dead) {
+  if (state_->next_hops.set_dead(std::move(dead))) request_revisit(*state_);
 }
 
 void Table::set_export_view(PeerId peer, ExportView view) {
@@ -358,6 +367,7 @@ bool Table::dismantle() { return state_->dismantle(); }
 bool TableState::dismantle() {
   size_t budget = PrefixMap::kDismantleBudget;
   return entries.dismantle(budget) && log.dismantle() && paths.dismantle() && feeds.order.dismantle() &&
+         next_hops.dismantle() &&
          std::ranges::all_of(feeds.of, [&](auto& each) { return each.second.early.dismantle(budget); }) &&
          std::ranges::all_of(peers, [&](Peer& peer) { return peer.backlog.dismantle(budget); });
 }
@@ -417,7 +427,8 @@ uint64_t Table::allocated_bytes() const {
   return allocated_size(sizeof(TableState)) + table.entries.allocated_bytes() +
          table.paths.allocated_bytes() + table.log.memory_bytes() + table.backlog_bytes + table.policy_bytes +
          allocated_size_of(table.peers) + allocated_size_of(table.local_prefixes) +
-         allocated_size_of(table.unwritten_routes) + table.known_pes.allocated_bytes() + overhead_bytes();
+         allocated_size_of(table.unwritten_routes) + table.known_pes.allocated_bytes() +
+         table.next_hops.allocated_bytes() + overhead_bytes();
 }
 
 uint64_t Table::feed_index_bytes() const { return FeedOrder::kPrefixBytes * prefixes(); }

@@ -94,6 +94,13 @@ class Table {
   // flushed, and no peer may have an export view. It spoils the copies that are under way.
   void withhold_received();
 
+  // --- Next hops on the customer's circuits
+
+  // Whether some peer has given it as the next hop of a route, in place of its own address.
+  [[nodiscard]] bool is_third_party_next_hop(const Adjacency& adjacency) const;
+  // All of them, by adjacency. work() takes their paths out of use, and restores those of the others.
+  void set_dead_next_hops(std::vector<DeadNextHop> dead);
+
   // --- Routes out
 
   // Starts the first feed. Later calls, if the view differs, send what differs.

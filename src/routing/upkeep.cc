@@ -16,10 +16,15 @@ enum class Care : uint8_t { none, flush, revisit };
 
 Care care_for(TableState& table, PathId path, Family family) {
   const Source& source = table.paths.source_of(path);
-  if (source.peer == kNoPeer) return Care::none;
+  const auto care_for_next_hop = [&](bool peer_bfd_down) {
+    const bool is_outdated = table.upkeep->thorough &&
+                             table.next_hops.is_outdated(table.paths[path].verdict, source, peer_bfd_down);
+    return is_outdated ? Care::revisit : Care::none;
+  };
+  if (source.peer == kNoPeer) return care_for_next_hop(false);
   const Peer& peer = table.peer(source.peer);
   if (source.generation < peer.in[family].flush_below) return Care::flush;
-  return peer.revisit ? Care::revisit : Care::none;
+  return peer.revisit ? Care::revisit : care_for_next_hop(peer.rules->bfd_down);
 }
 
 bool needs_care(TableState& table, Entry entry, Family family) {
@@ -29,10 +34,16 @@ bool needs_care(TableState& table, Entry entry, Family family) {
   return needed;
 }
 
+Held<PathId> revisit_static(TableState& table, Path path) {
+  path.verdict = {table.next_hops.verdict_for(table.paths[path.source], /*peer_bfd_down=*/false)};
+  return table.paths.intern(path, Attributes());
+}
+
 // The path as it would be if it came in now; none if it is not to be kept.
 Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   Paths& paths = table.paths;
   const Path path = paths[id];
+  if (paths[path.source].peer == kNoPeer) return revisit_static(table, path);
   const Peer& peer = table.peer(paths[path.source].peer);
   if (!peer.addresses.empty() && !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
     return {};
@@ -45,7 +56,8 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
     attributes.add(kLlgrStale);
     received = paths.intern(PackedAttributes(attributes));
   }
-  Importer importer(paths, *peer.rules, prefix.family(), path.source, *received, attributes, table.spent);
+  Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), path.source, *received, attributes,
+                    table.spent);
   return paths.hold(importer.path_for(prefix));
 }
 

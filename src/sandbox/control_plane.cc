@@ -30,7 +30,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(const input::Resolve& wanted) {
     links_.resolve(now_, wanted.circuit, wanted.address);
-    links_.poll(now_, *this, *this);
+    poll_links();
   }
 
   void on(const input::Configure& change) {
@@ -90,8 +90,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
       links_.probe_pes(now_, in_table, *this);
       speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
     }
-    links_.poll(now_, *this, *this);
+    poll_links();
     speaker_.poll(now_, *this);
+  }
+
+  void poll_links() {
+    links_.poll(now_, *this, *this);
+    if (auto dead = links_.take_dead_next_hops()) speaker_.set_dead_next_hops(now_, *std::move(dead));
   }
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {
@@ -104,6 +109,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
     if (const forwarding::Interface* on = links_.interfaces()->facing(neighbour))
       speaker_.on_bfd(now_, {on->vni, neighbour}, up, by_packet);
+  }
+
+  [[nodiscard]] bool is_bgp_next_hop(const routing::Adjacency& adjacency) const override {
+    return plane_.table_.is_third_party_next_hop(adjacency);
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
