@@ -144,11 +144,11 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   view.rewrite = {.internal = is_reflector(),
                   .four_byte_as = channel.received().four_byte_as,
                   .long_lived_stale = channel.received().long_lived.has_value(),
-                  .remove_private_as = neighbour.remove_private_as,
                   .graceful_shutdown = neighbour.graceful_shutdown,
                   .asn = router().site.asn,
                   .local_as = neighbour.local_as};
   if (neighbour.as_override) view.rewrite.as_override = neighbour.asn;
+  if (neighbour.remove_private_as) view.rewrite.remove_private_as = neighbour.asn;
   if (is_reflector()) {
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;

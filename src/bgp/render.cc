@@ -25,7 +25,9 @@ void rewrite_path(const Rewrite& rewrite, config::Asn ours, routing::AsPath& pat
   for (routing::AsSegment& segment : path.segments) {
     if (rewrite.as_override) std::ranges::replace(segment.asns, *rewrite.as_override, ours);
     if (rewrite.remove_private_as) {
-      erase_if(segment.asns, [&](config::Asn asn) { return is_private(asn) && asn != ours; });
+      erase_if(segment.asns, [&](config::Asn asn) {
+        return is_private(asn) && asn != ours && asn != *rewrite.remove_private_as;
+      });
     }
   }
   erase_if(path.segments, [](const routing::AsSegment& segment) { return segment.asns.empty(); });

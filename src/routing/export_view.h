@@ -18,11 +18,11 @@ struct Rewrite {
   bool internal = false;
   bool four_byte_as = true;
   bool long_lived_stale = false;  // the peer may be sent LLGR_STALE routes
-  bool remove_private_as = false;
   bool graceful_shutdown = false;
   Asn asn = 0;
   std::optional<Asn> local_as;
-  std::optional<Asn> as_override;  // the peer's AS, to be replaced by ours
+  std::optional<Asn> as_override;        // the peer's AS, to be replaced by ours
+  std::optional<Asn> remove_private_as;  // the peer's AS, which stays so that the peer can see a loop
   std::vector<ExtendedCommunity> targets;
   std::optional<ExtendedCommunity> mark;   // of a sandbox; added like a target
   config::BackboneFilter backbone_filter;  // applies if `internal`

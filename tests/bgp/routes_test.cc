@@ -218,6 +218,18 @@ TEST(Routes, ThroughOurOwnAsNeedAllowasIn) {
   EXPECT_TRUE(sim.routes(kHost));
 }
 
+TEST(Routes, KeepTheNeighboursOwnPrivateAsUnlessItIsOverridden) {
+  Sim sim;
+  sim.neighbour(2).remove_private_as = true;
+  sim.start();
+  sim.ce(0).announce(kPrefix, via_ases({65001, 65003}));
+  sim.settle();
+  EXPECT_EQ(sim.ce(2).route(kPrefix).path(), "64500 65003");
+  sim.neighbour(2).as_override = true;
+  sim.reconfigure();
+  EXPECT_EQ(sim.ce(2).route(kPrefix).path(), "64500 64500");
+}
+
 TEST(Routes, ShowOnlyTheLocalAsAndNoPrivateOnesWhereAsked) {
   Sim sim;
   sim.neighbour(1).local_as = 200'000;
