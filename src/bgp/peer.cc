@@ -244,6 +244,10 @@ void Peer::stop(PeerContext& context, const Notification& why, Time until) {
 
 void Peer::on_established(PeerContext& context, const Channel& channel) {
   stale_.on_established(context.now, routes(context), channel);
+  // After so long an outage, the reflector's first table lacks the live routes of a sandbox whose restart
+  // time has run out there, and which has yet to reconnect.
+  if (is_reflector() && context.now - stale_since_ >= Recovery::kShortestRestartTime)
+    stale_.expect_late_clients();
   set_bfd_down_in_restart(context, false);
   awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
   last_update_ = context.now;

@@ -115,6 +115,9 @@ class Peer {
   [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
+  [[nodiscard]] bool is_refreshing_stale_routes() const {
+    return stale_.phase() == StaleRoutes::Phase::refreshing;
+  }
   [[nodiscard]] bool is_told() const { return told_; }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
   [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }

@@ -16,6 +16,7 @@ constexpr Duration kPromise = 120s;
 constexpr Retention kWholeRetention{110s, 90s};
 // While the peer still holds a predecessor's routes. An OPEN cannot be amended, so the session keeps it.
 constexpr Retention kShortRetention{30s, 15s};
+static_assert(kShortRetention.total - kShortRetention.longest_hold == Recovery::kShortestRestartTime);
 
 constexpr Duration kEndOfRibAfter = kWholeRetention.total - kShortRetention.total;
 // Leaves time to send our own withdrawals before End-of-RIB is forced.

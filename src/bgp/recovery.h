@@ -16,6 +16,9 @@ namespace perch::bgp {
 
 class Recovery {
  public:
+  // The least restart time that any sandbox offers its peers.
+  static constexpr Duration kShortestRestartTime = 15s;
+
   // What the peers have done since the restart.
   struct Progress {
     bool feeding = false;   // a table is still coming in, or stale routes are being swept

@@ -143,7 +143,6 @@ TEST(Helper, DropsTheStaleRoutesThatAChangeOfConfigRulesOut) {
 }
 
 TEST(Helper, KeepsTheRoutesOfASandboxThatIsLaterBackFromAPartition) {
-  const KnownBug bug("R43", "withdrawn");
   Sim sim;
   for (const size_t n : {0, 1}) sim.reflector(n).open.graceful_restart->restart_s = 120;
   start_with_routes(sim);
@@ -155,6 +154,22 @@ TEST(Helper, KeepsTheRoutesOfASandboxThatIsLaterBackFromAPartition) {
   sim.reflector(0).announce(kRemote, from_backbone());
   sim.settle();
   EXPECT_EQ(sim.ce(0).withdrawn, 0);
+}
+
+TEST(Helper, DropsWhatNoSandboxBringsBackAfterAPartitionWithinThePromise) {
+  for (const auto& [away, kept_for] : {std::pair(45s, 10s), std::pair(110s, 5s)}) {
+    Sim sim;
+    for (const size_t n : {0, 1}) sim.reflector(n).open.graceful_restart->restart_s = 120;
+    start_with_routes(sim);
+    for (const size_t n : {0, 1}) go_away(sim, sim.reflector(n));
+    sim.run_for(away);
+    come_back(sim, sim.reflector(0));
+    sim.reflector(0).send_end_of_rib();
+    sim.settle();
+    sim.move();
+    sim.run_for(kept_for);
+    EXPECT_FALSE(sim.ce(0).has(kRemote)) << away.count();
+  }
 }
 
 TEST(Helper, KeepsLongLivedRoutesAsALastResort) {
