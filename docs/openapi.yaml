@@ -769,6 +769,11 @@ components:
         stale: *count
         advertised: *count
         last_error: *text
+        last_error_age_s: *number
+        bfd:
+          type: object
+          description: "Only if BFD is configured. It watches the peer only while it is up"
+          properties: {state: {enum: [admin_down, down, init, up]}, interval_ms: *count, detection_ms: *count}
         counters: *counts
         options: {type: object, description: "Those in effect, by their config keys"}
         session: {$ref: "#/components/schemas/Session"}

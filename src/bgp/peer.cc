@@ -185,11 +185,15 @@ void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
   if (session_.settings().ttl_security && ttl != kDirectTtl) {
     ++counters_.bad_ttls;
+    session_.note_failure(context.now, {Ending::Cause::bad_ttl});
     return true;
   }
   Listener listener(*this, context);
   const Session::Reception reception = session_.on_segment(listener.lend(), segment);
-  if (reception == Session::Reception::bad_signature) ++counters_.bad_signatures;
+  if (reception == Session::Reception::bad_signature) {
+    ++counters_.bad_signatures;
+    session_.note_failure(context.now, {Ending::Cause::bad_signature});
+  }
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   if (const Channel* channel = session_.established();
       channel != nullptr && channel->has_delivered_end_of_rib()) {

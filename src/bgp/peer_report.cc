@@ -90,7 +90,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
   const SessionSettings& settings = session_.settings();
   const routing::PeerCounts ipv4 = table.counts(id_, Family::ipv4);
   const routing::PeerCounts ipv6 = table.counts(id_, Family::ipv6);
-  const Ending* ending = session_.last_ending();
+  const Ending* ending = session_.last_error();
   json row{{"peer", to_string(settings.remote)},
            {"role", is_reflector() ? "reflector" : "customer"},
            {"vni", raw(circuit_)},
@@ -106,6 +106,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
            {"advertised", ipv4.advertised + ipv6.advertised},
            {"last_error", ending != nullptr ? to_string(*ending) : ""},
            {"counters", describe_counters(counters_)}};
+  if (ending != nullptr) row["last_error_age_s"] = to_seconds(now - ending->at);
   if (!is_reflector()) row["options"] = describe_options(config_.neighbour());
   if (const Channel* channel = session_.established()) {
     row["session"] = describe_channel(*channel);

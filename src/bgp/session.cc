@@ -22,10 +22,12 @@ bool needs_reset(const SessionSettings& before, const SessionSettings& after) {
          before.families != after.families || before.md5_password->empty() != after.md5_password->empty();
 }
 
+bool is_notification(const Ending& ending) {
+  return ending.cause == Ending::Cause::sent || ending.cause == Ending::Cause::received;
+}
+
 bool keeps_routes(const Channel& channel, const Ending& ending) {
-  if (ending.cause != Ending::Cause::sent && ending.cause != Ending::Cause::received) {
-    return channel.graceful();
-  }
+  if (!is_notification(ending)) return channel.graceful();
   // BIRD has no N bit, but with long-lived restart it keeps our routes through the same silence.
   if (ending.notification.code == ErrorCode::hold_timer_expired && channel.internal() && channel.graceful() &&
       channel.received().long_lived) {
@@ -38,6 +40,17 @@ bool keeps_routes(const Channel& channel, const Ending& ending) {
 bool is_kept_only_unsaid(const Channel& channel, ErrorCode expired) {
   return channel.phase() == Channel::Phase::established && !channel.graceful_notification() &&
          keeps_routes(channel, {Ending::Cause::sent, {expired}});
+}
+
+bool is_dropped_segment(const Ending& ending) {
+  return ending.cause == Ending::Cause::bad_signature || ending.cause == Ending::Cause::bad_ttl;
+}
+
+// Whether a failure is only a symptom of the one before. A peer refuses connections for a while after a
+// NOTIFICATION, and connections time out while their segments are dropped.
+bool follows_from(const Ending& earlier, const Ending& failure) {
+  if (is_notification(failure) || is_dropped_segment(failure)) return false;
+  return failure.cause == Ending::Cause::timed_out ? is_dropped_segment(earlier) : is_notification(earlier);
 }
 
 }  // namespace
@@ -65,6 +78,10 @@ std::string to_string(const Ending& ending) {
       return "the peer restarted";
     case Ending::Cause::restarted:
       return "the sandbox restarted";
+    case Ending::Cause::bad_signature:
+      return "the peer's MD5 password differs";
+    case Ending::Cause::bad_ttl:
+      return "the peer's TTL fails ttl_security";
   }
   return {};
 }
@@ -72,7 +89,7 @@ std::string to_string(const Ending& ending) {
 void Session::start(Time now) {
   if (established() != nullptr) {
     ++resets_;
-    last_ending_ = std::make_unique<Ending>(Ending{Ending::Cause::restarted});
+    last_ending_ = std::make_unique<Ending>(Ending{.cause = Ending::Cause::restarted, .at = now});
   }
   channels_.clear();
   changed_at_ = now;
@@ -107,7 +124,23 @@ void Session::configure(const SessionContext& context, SessionSettings settings)
     channel.tcp().change_md5_key(*settings.md5_password);
     channel.tcp().limit_mss(settings.mss);
   }
+  if (retry_at_once || settings.md5_password != settings_.md5_password ||
+      settings.ttl_security != settings_.ttl_security)
+    last_failure_.reset();
   settings_ = std::move(settings);
+}
+
+void Session::note_failure(Time now, Ending failure) {
+  if (established() != nullptr || (last_failure_ && follows_from(*last_failure_, failure))) return;
+  failure.at = now;
+  last_failure_ = std::make_unique<Ending>(std::move(failure));
+}
+
+// Why the session went down tells an operator more than how the attempts since have fared in TCP.
+const Ending* Session::last_error() const {
+  const bool names_a_cause =
+      last_failure_ && (is_notification(*last_failure_) || is_dropped_segment(*last_failure_));
+  return names_a_cause || !last_ending_ ? last_failure_.get() : last_ending_.get();
 }
 
 void Session::release(Time now) {
@@ -188,8 +221,9 @@ Duration Session::overdue_silence(Time now) const {
 }
 
 bool Session::was_refused_its_hold_time() const {
-  return last_ending_ && last_ending_->cause == Ending::Cause::received &&
-         last_ending_->notification.code == ErrorCode::unacceptable_hold_time;
+  const Ending* error = last_error();
+  return error != nullptr && error->cause == Ending::Cause::received &&
+         error->notification.code == ErrorCode::unacceptable_hold_time;
 }
 
 bool Session::has_said_all() const {
@@ -257,11 +291,11 @@ void Session::end(const SessionContext& context, Channel& channel, Ending ending
     context.listener.on_down(channel, keeps_routes(channel, ending));
   }
   schedule_connect(context);
-  // Why the session went down tells an operator more than how the attempts since have fared in TCP.
-  const bool notified = tell_peer || ending.cause == Ending::Cause::received;
-  const bool telling = notified ? ending.notification.code != ErrorCode::collision : !last_ending_;
-  if (was_established || (telling && established() == nullptr)) {
+  if (was_established) {
+    ending.at = context.now;
     last_ending_ = std::make_unique<Ending>(std::move(ending));
+  } else if (!is_notification(ending) || ending.notification.code != ErrorCode::collision) {
+    note_failure(context.now, std::move(ending));
   }
 }
 

@@ -39,10 +39,22 @@ struct SessionSettings {
 
 // Why a session, or an attempt at one, last ended.
 struct Ending {
-  enum class Cause : uint8_t { sent, received, closed, refused, reset, timed_out, replaced, restarted };
+  enum class Cause : uint8_t {
+    sent,
+    received,
+    closed,
+    refused,
+    reset,
+    timed_out,
+    replaced,
+    restarted,
+    bad_signature,
+    bad_ttl
+  };
 
   Cause cause{};
   Notification notification;  // if one was sent or received
+  Time at{};
 };
 
 std::string to_string(const Ending& ending);
@@ -89,6 +101,8 @@ class Session {
   void release(Time now);
   void resume(Time now, Duration outage);
   void retransmit_now();
+  // An attempt at a session has failed. It is ignored while another connection is Established.
+  void note_failure(Time now, Ending failure);
 
   // While Established, forgets the connections of earlier sessions. False if there were none.
   bool drop_old_connections();
@@ -112,14 +126,18 @@ class Session {
   [[nodiscard]] bool has_said_all() const;
   [[nodiscard]] size_t allocated_bytes() const;
   [[nodiscard]] const SessionSettings& settings() const { return settings_; }
+  // Why it last left Established.
   [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }
+  // That, or why it has not come up since, whichever tells an operator more.
+  [[nodiscard]] const Ending* last_error() const;
   [[nodiscard]] bool was_refused_its_hold_time() const;
   [[nodiscard]] Time changed_at() const { return changed_at_; }
   [[nodiscard]] uint32_t resets() const { return resets_; }
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(settings_, channels_, last_ending_, idle_until_, connect_at_, changed_at_, resets_, failures_);
+    archive(settings_, channels_, last_ending_, last_failure_, idle_until_, connect_at_, changed_at_, resets_,
+            failures_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
   }
@@ -152,6 +170,7 @@ class Session {
   SessionSettings settings_;
   absl::InlinedVector<Channel, 1> channels_;
   std::unique_ptr<Ending> last_ending_;
+  std::unique_ptr<Ending> last_failure_;  // of an attempt since then, under the present settings
   Time idle_until_ = kNever;
   Time connect_at_{};
   Time changed_at_{};  // into or out of Established

@@ -122,10 +122,8 @@ bool Session::resolve_collision(const SessionContext& context, Channel& channel,
 void Session::establish(const SessionContext& context, Channel& channel) {
   channel.establish();
   changed_at_ = context.now;
-  if (resets_ == 0) {
-    last_ending_.reset();
-    failures_ = 0;
-  }
+  last_failure_.reset();
+  if (resets_ == 0) failures_ = 0;
   context.listener.on_established(channel);
 }
 

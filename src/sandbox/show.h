@@ -31,7 +31,8 @@ struct Question {
   [[nodiscard]] Error bad_cursor() const;
 };
 
-Result<nlohmann::json> show_peers(Time now, const bgp::Speaker& speaker, const Question& question);
+Result<nlohmann::json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
+                                  const Question& question);
 
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);

@@ -85,11 +85,18 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
 
 }  // namespace
 
-Result<json> show_peers(Time now, const bgp::Speaker& speaker, const Question& question) {
+Result<json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
+                        const Question& question) {
   constexpr size_t kSlicePeers = 8;  // their rows are long
   const auto first = question.first_row();
   if (!first) return first.error();
-  return speaker.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
+  json page = speaker.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
+  for (json& row : page["peers"]) {
+    if (row["role"] != "customer") continue;
+    const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
+    if (const forwarding::BfdSession* session = links.bfd(peer)) row["bfd"] = bfd_json(*session);
+  }
+  return page;
 }
 
 Result<json> show_circuits(const forwarding::Interfaces& interfaces, const forwarding::Meters& meters,

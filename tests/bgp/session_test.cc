@@ -199,6 +199,33 @@ TEST(Session, NeedsTheRightMd5Password) {
   EXPECT_EQ(sim.peer(sim.ce(1))["counters"]["bad_signatures"], 1);
 }
 
+TEST(Session, ShowsALastErrorWithItsAgeAndOnlyWhileItIsTheCause) {
+  Sim sim;
+  FakeRouter& router = sim.ce(0);
+  sim.start();
+  router.notify({ErrorCode::administrative_reset});
+  router.open.asn = 65099;
+  sim.run_for(20s);
+  EXPECT_EQ(sim.peer(router)["last_error"], "sent: bad peer AS");
+
+  sim.neighbour(0).asn = 65099;
+  sim.neighbour(0).md5_password = "secret";
+  router.md5_password = "guess";
+  sim.reconfigure();
+  EXPECT_NE(sim.peer(router)["last_error"], "sent: bad peer AS");
+  router.connect();
+  sim.run_for(40s);
+  EXPECT_EQ(sim.peer(router)["last_error"], "the peer's MD5 password differs");
+
+  router.md5_password = "secret";
+  router.connect();
+  sim.settle();
+  sim.move();
+  ASSERT_TRUE(router.established);
+  EXPECT_EQ(sim.peer(router)["last_error"], "received: administrative reset");
+  EXPECT_NEAR(sim.peer(router).value("last_error_age_s", 0.0), 60, 1);
+}
+
 TEST(Session, WithTtlSecurityHearsOnlyADirectNeighbour) {
   Sim sim;
   sim.neighbour(0).ttl_security = sim.neighbour(1).ttl_security = true;
@@ -208,6 +235,7 @@ TEST(Session, WithTtlSecurityHearsOnlyADirectNeighbour) {
   EXPECT_FALSE(sim.ce(1).established);
   EXPECT_TRUE(sim.ce(2).established);
   EXPECT_GT(sim.peer(sim.ce(1))["counters"]["bad_ttls"], 0);
+  EXPECT_EQ(sim.peer(sim.ce(1))["last_error"], "the peer's TTL fails ttl_security");
 }
 
 TEST(Session, EndsWhenThePeerStopsReading) {

@@ -22,7 +22,8 @@ const peerTable = (peers) => table(peers, {
   "#Received": (peer) => number(peer.received),
   "#Accepted": (peer) => number(peer.accepted),
   "#Advertised": (peer) => number(peer.advertised),
-  "Last error": (peer) => peer.last_error,
+  BFD: (peer) => (peer.bfd ? badge(peer.bfd.state) : "–"),
+  "Last error": (peer) => peer.last_error && `${peer.last_error} (${duration(peer.last_error_age_s)} ago)`,
 });
 
 function sessions({ site, api, view }) {

@@ -86,6 +86,12 @@ void show_peer(const Arguments& arguments) {
 
 void show_peers(const Arguments& arguments) {
   const auto since = [](const Json& peer) { return format_duration(peer.at("since_s")); };
+  const auto bfd = [](const Json& peer) { return text_at(peer.value("bfd", Json::object()), "state"); };
+  const auto last_error = [](const Json& peer) {
+    if (!peer.contains("last_error_age_s")) return text_at(peer, "last_error");
+    return fmt::format("{} ({} ago)", text_at(peer, "last_error"),
+                       format_duration(peer.at("last_error_age_s")));
+  };
   show(arguments, "peers",
        {{"PEER", "peer"},
         {"ROLE", "role"},
@@ -97,7 +103,8 @@ void show_peers(const Arguments& arguments) {
         {"STALE", "stale"},
         {"ADVERTISED", "advertised"},
         {"RESETS", "resets"},
-        {"LAST-ERROR", "last_error"}});
+        {"BFD", bfd},
+        {"LAST-ERROR", last_error}});
 }
 
 void show_routes(const Arguments& arguments) {
