@@ -29,6 +29,9 @@ constexpr Duration kWithdrawnWithin = 112s;
 constexpr Duration kWaitForReflector = 5s;
 constexpr Duration kLateKeepalive = 2s;
 
+// Sandboxes retry their connections every 5 s at most, so all are back this long after the first.
+constexpr Duration kWaitForLateClients = 10s;
+
 }  // namespace
 
 void Peer::configure(PeerContext& context, const PeerConfig& config) {
@@ -138,6 +141,7 @@ void Peer::restart(PeerContext& context) {
   session_.start(context.now);
   stop_export(context.table);
   awaited_ = {};
+  late_clients_until_ = kNever;
   has_sent_table_ = told_ = false;
   if (stale_until > context.now) {
     stale_.inherit(routes(context), stale_until);
@@ -209,6 +213,7 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
     stale_.on_deadline(context.now, routes(context));
     context.eventful = true;
   }
+  if (context.now >= late_clients_until_) stop_waiting_for_late_clients(context);
   if (context.now >= quiet_deadline()) on_quiet(context);
   // From a timer, as long work waits its turn, for an allowance, and for a shadow that is behind.
   if (context.now >= end_of_rib_deadline(context.recovery)) {
@@ -221,7 +226,7 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
 }
 
 Time Peer::next_deadline(const Recovery& recovery) const {
-  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(),
+  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(), late_clients_until_,
                    end_of_rib_deadline(recovery), delivery_deadline(recovery)});
 }
 
@@ -250,8 +255,10 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   stale_.on_established(context.now, routes(context), channel);
   // After so long an outage, the reflector's first table lacks the live routes of a sandbox whose restart
   // time has run out there, and which has yet to reconnect.
-  if (is_reflector() && context.now - stale_since_ >= Recovery::kShortestRestartTime)
-    stale_.expect_late_clients();
+  const bool was_long_away =
+      session_.resets() > 0 && context.now - stale_since_ >= Recovery::kShortestRestartTime;
+  if (is_reflector() && was_long_away && stale_.phase() != StaleRoutes::Phase::inherited)
+    late_clients_until_ = context.now + kWaitForLateClients;
   set_bfd_down_in_restart(context, false);
   awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
   last_update_ = context.now;
@@ -269,9 +276,19 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   context.eventful = true;
 }
 
+// Makes the sweeps that on_end_of_rib() has put off.
+void Peer::stop_waiting_for_late_clients(PeerContext& context) {
+  late_clients_until_ = kNever;
+  for (const Family family : kFamilies) {
+    if (!awaited_.has(vpn(family))) stale_.flush_stale(routes(context), family);
+  }
+  context.eventful = true;
+}
+
 void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) {
   stop_export(context.table);
   awaited_ = {};
+  late_clients_until_ = kNever;
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {

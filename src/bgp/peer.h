@@ -115,9 +115,7 @@ class Peer {
   [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
-  [[nodiscard]] bool is_refreshing_stale_routes() const {
-    return stale_.phase() == StaleRoutes::Phase::refreshing;
-  }
+  [[nodiscard]] bool awaits_late_clients() const { return late_clients_until_ != kNever; }
   [[nodiscard]] bool is_told() const { return told_; }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
   [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }
@@ -130,9 +128,10 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, stale_there_until_,
-            resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_, owes_end_of_rib_, view_changed_,
-            awaits_bfd_, bfd_down_in_restart_, refused_next_hop_, overstepped_, has_sent_table_, told_);
+    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, late_clients_until_,
+            stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
+            owes_end_of_rib_, view_changed_, awaits_bfd_, bfd_down_in_restart_, refused_next_hop_,
+            overstepped_, has_sent_table_, told_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -142,6 +141,7 @@ class Peer {
   void enrol(PeerContext& context, const PeerConfig& config);
   void stop(PeerContext& context, const Notification& why, Time until);
   void on_established(PeerContext& context, const Channel& channel);
+  void stop_waiting_for_late_clients(PeerContext& context);
   void on_down(PeerContext& context, const Channel& channel, bool graceful);
   void note_stale_since(const PeerContext& context, const Channel& channel);
   void set_bfd_down_in_restart(PeerContext& context, bool down);
@@ -181,11 +181,12 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   Time last_update_{};
-  Time stale_since_{};               // when it was last heard in the first session that has left stale routes
-  Time stale_there_until_ = kNever;  // while the peer may hold routes from a session that was reset
-  Time resumed_after_ = kNever;      // the fault, while the peer may hold stale routes from before it
-  Time earlier_fault_ = kNever;      // than the recovery's, if the peer has not been told since
-  AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
+  Time stale_since_{};  // when it was last heard in the first session that has left stale routes
+  Time late_clients_until_ = kNever;   // while a reflector's End-of-RIB sweeps no stale routes
+  Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
+  Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
+  Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
+  AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;

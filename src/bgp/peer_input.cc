@@ -196,7 +196,7 @@ void Peer::renumber(PeerContext& context) {
 void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
   if (!awaited_.has(kind)) return;
   awaited_.remove(kind);
-  stale_.on_end_of_rib(context.now, routes(context), family_of(kind), awaited_.empty());
+  if (!awaits_late_clients()) stale_.flush_stale(routes(context), family_of(kind));
   if (awaited_.empty()) has_sent_table_ = true;
   context.eventful = true;
 }

@@ -118,7 +118,7 @@ void Speaker::flush_stale_reflectors(PeerContext& context) {
   routing::ByFamily<bool> in_step;
   for (const Peer& peer : peers_) {
     const Channel* channel = peer.is_reflector() ? peer.session().established() : nullptr;
-    if (channel == nullptr || peer.awaits_end_of_rib() || peer.is_refreshing_stale_routes()) continue;
+    if (channel == nullptr || peer.awaits_end_of_rib() || peer.awaits_late_clients()) continue;
     for (const Family family : kFamilies) in_step[family] |= channel->families().has(vpn(family));
   }
   for (Peer& peer : peers_) {

@@ -7,8 +7,6 @@ using std::chrono::seconds;
 
 // How long a peer that is back may take to send End-of-RIB; RFC 8538, 4.1, suggests this.
 constexpr Duration kRefreshTime = 180s;
-// Sandboxes retry their connections every 5 s at most, so all are back this long after the first.
-constexpr Duration kWaitForLateClients = 10s;
 // A peer may ask for 194 days, and RFC 9494, 4.2, lets us grant less.
 constexpr uint32_t kMaxLongLivedS = 3600;
 
@@ -79,11 +77,6 @@ void StaleRoutes::flush_stale(AdjRibIn routes, Family family) {
 }
 
 void StaleRoutes::keep_only(AdjRibIn routes, AfiSafiSet kinds) { narrow(routes, by_family(kinds)); }
-
-void StaleRoutes::on_end_of_rib(Time now, AdjRibIn routes, Family family, bool is_last) {
-  if (phase_ != Phase::refreshing || !expects_late_clients_) return flush_stale(routes, family);
-  if (is_last) deadline_ = std::min(deadline_, now + kWaitForLateClients);
-}
 
 void StaleRoutes::on_deadline(Time now, AdjRibIn routes) {
   if (phase_ != Phase::restarting || now >= limit_) return narrow(routes, {});

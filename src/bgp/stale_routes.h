@@ -34,9 +34,6 @@ class StaleRoutes {
   void flush_all(AdjRibIn routes);
 
   void on_established(Time now, AdjRibIn routes, const Channel& channel);
-  // The peer is a reflector that may have dropped the routes of clients which are back later than we are.
-  void expect_late_clients() { expects_late_clients_ = phase_ == Phase::refreshing; }
-  void on_end_of_rib(Time now, AdjRibIn routes, Family family, bool is_last);
   void on_deadline(Time now, AdjRibIn routes);
 
   [[nodiscard]] Time deadline() const { return std::min(deadline_, limit_); }
@@ -44,7 +41,7 @@ class StaleRoutes {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(deadline_, limit_, long_lived_s_, stale_, long_lived_, phase_, expects_late_clients_);
+    archive(deadline_, limit_, long_lived_s_, stale_, long_lived_, phase_);
     archive.require(phase_ <= Phase::inherited);
   }
 
@@ -58,7 +55,6 @@ class StaleRoutes {
   routing::ByFamily<bool> stale_;
   routing::ByFamily<bool> long_lived_;
   Phase phase_ = Phase::none;
-  bool expects_late_clients_ = false;
 };
 
 }  // namespace perch::bgp
