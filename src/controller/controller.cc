@@ -262,11 +262,16 @@ class Controller::State {
     end_relays();
     generation_ = victory.leader.generation;
     ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
-    store_.read(keys::kState, [this, generation = generation_](Result<Listing> listing) {
-      if (!ledger_ || generation != generation_) return;
-      const LongStep step(*ledger_);
-      on_loaded(std::move(listing));
-    });
+    store_.read(keys::kState,
+                [this, generation = generation_, elected = victory.revision](Result<Listing> listing) {
+                  if (!ledger_ || generation != generation_) return;
+                  const LongStep step(*ledger_);
+                  // Some releases of etcd can answer a linearizable read with old data, which we would then
+                  // write back.
+                  if (listing && listing->revision < elected)
+                    listing = fail("etcd gave a state from before this election");
+                  on_loaded(std::move(listing));
+                });
   }
 
   void on_loaded(Result<Listing> listing) {

@@ -72,9 +72,12 @@ void MemoryStore::call(std::function<Task()> serve, Task give_up) {
 }
 
 void MemoryStore::read(std::string prefix, std::function<void(Result<Listing>)> done) {
-  call([&etcd = etcd_, prefix,
-        done]() -> Task { return [done, listing = etcd.list(prefix)] { done(listing); }; },
-       [done] { done(fail("no quorum")); });
+  call(
+      [&etcd = etcd_, prefix, done]() -> Task {
+        const auto stale = etcd.stale_reads.extract(prefix);
+        return [done, listing = stale ? stale.mapped() : etcd.list(prefix)] { done(listing); };
+      },
+      [done] { done(fail("no quorum")); });
 }
 
 void MemoryStore::commit(Transaction transaction, std::function<void(Commit)> done) {

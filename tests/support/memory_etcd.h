@@ -24,6 +24,9 @@ class MemoryEtcd {
   Duration timeout = 2s;      // until a call that gets no answer fails
   double unknown_chance = 0;  // that a commit's answer is lost; it is then applied at once, late or never
 
+  // By prefix: the answer to the next read of it. Store allows no such thing, but etcd has had such bugs.
+  std::map<std::string, controller::Listing> stale_reads;
+
   [[nodiscard]] controller::Listing list(const std::string& prefix) const;
   [[nodiscard]] const std::string* find(const std::string& key) const;
   controller::Commit apply(const controller::Transaction& transaction);
