@@ -143,6 +143,10 @@ class Site(list):
         assert name in self.perch("show", "circuits", "bakery")
         return revision
 
+    def add_customers(self, *names):
+        self.await_leader()
+        self.perch("apply", "-f", "-", text=f"{SITE}\ncustomers: {json.dumps([{'name': name} for name in names])}")
+
     def await_leader(self):
         return eventually(lambda: self.perch("status", "--json", check=False).get("leader"))
 

@@ -116,7 +116,7 @@ TEST(Membership, PlaceholdersMakeTheQuorumOfAnyMajorityExactlyAMajority) {
       others.back().state = State::voting;
     }
     while (needs_placeholder(self, others, members, controllers)) members.push_back({/*retired*/});
-    EXPECT_EQ(quorum_of(members), majority) << controllers;
+    EXPECT_EQ(min_quorum(members), majority) << controllers;
     EXPECT_EQ(has_enough_voters(members, controllers), members.size() == majority) << controllers;
   }
 }

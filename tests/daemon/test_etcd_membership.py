@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from controller_site import LONGER_THAN_PATIENCE_S, eventually, kill, site, start, stays_out  # noqa: F401
+from controller_site import LONGER_THAN_PATIENCE_S, Site, eventually, kill, site, start, stays_out  # noqa: F401
 
 
 def listener_at(address, port):
@@ -160,6 +160,84 @@ def test_a_good_disk_resumes_although_all_other_members_are_new(site):
         site.await_whole(site[1:])
     start(site[0])
     site.await_whole()
+
+
+@contextlib.contextmanager
+def unable_to_join(*controllers):
+    """They answer, and are added as learners, but their members cannot start."""
+    with contextlib.ExitStack() as ports:
+        for controller in controllers:
+            ports.enter_context(eventually(lambda: listener_at(controller.address, 7478)))
+        yield
+
+
+def await_abandoned_join(controller):
+    def member():
+        return controller.standing().get("record", {}).get("member")
+
+    first = eventually(member)
+    eventually(lambda: member() not in (None, first))
+
+
+def assert_two_of_five_commit_nothing(site):
+    kill(site[2])
+    time.sleep(LONGER_THAN_PATIENCE_S)
+    assert not site[0].etcdctl("put", "on-two-disks", "")
+
+
+def test_a_founder_acknowledges_nothing_alone_after_joins_that_were_given_up(tmp_path):
+    with Site(3, tmp_path) as site:
+        with unable_to_join(*site[1:]):
+            start(*site)
+            await_abandoned_join(site[1])
+            time.sleep(LONGER_THAN_PATIENCE_S)
+            assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
+        site.await_whole()
+        site.await_leader()
+
+
+def test_nothing_is_acknowledged_once_the_other_members_have_been_removed_by_hand(site):
+    site.await_leader()
+    for controller in site[1:]:
+        member = controller.member_id()
+        controller.process.send_signal(signal.SIGSTOP)  # or it would join afresh
+        eventually(lambda: site[0].etcdctl("member", "remove", f"{member:x}") or member not in [each["ID"] for each in site[0].voters()])
+    kill(*site[1:])
+    site.write(site[0])
+    time.sleep(LONGER_THAN_PATIENCE_S)
+    eventually(lambda: site.perch("status", "--json", check=False).get("verdict") == "no_leader", 30)
+    start(*site[1:])
+    site.await_whole()
+    site.await_leader()
+
+
+def test_three_of_five_go_on_from_a_first_start_with_a_quorum_of_three(tmp_path):
+    with Site(5, tmp_path) as site:
+        with unable_to_join(*site[3:]):
+            start(*site)
+            await_abandoned_join(site[3])
+            kill(*site[3:])
+        site.await_whole(site[:3])
+        site.await_leader()
+        site.write(site[0])
+        assert_two_of_five_commit_nothing(site)
+
+        start(*site[2:])
+        site.await_whole()
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_three(site):
+    members = [controller.member_id() for controller in site[3:]]
+    kill(*site[3:])
+    for member in members:
+        eventually(lambda: site[0].etcdctl("member", "update", f"{member:x}", f"--peer-urls=unix://retired-{member:x}:0"))
+    site.write(site[0])
+    kill(*site)  # for the upgrade, after which nobody remembers that they voted
+    start(*site[:3])
+    eventually(lambda: "placeholder" in str(site[0].voters()))
+    site.add_customers("bakery")
+    assert_two_of_five_commit_nothing(site)
 
 
 def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):

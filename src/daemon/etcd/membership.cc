@@ -5,12 +5,33 @@
 namespace perch::daemon::etcd {
 namespace {
 
-std::string retired_url(const Member& member) { return fmt::format("unix://retired-{:x}:0", member.id); }
+std::string retired_voter_url(uint64_t id) { return fmt::format("unix://retired-voter-{:x}:0", id); }
+std::string retired_learner_url(uint64_t id) { return fmt::format("unix://retired-{:x}:0", id); }
+std::string placeholder_url(size_t number) { return fmt::format("unix://placeholder-{}:0", number); }
 
 bool has_retired_url(const Member& member) {
   static const std::regex kPlaceholder("unix://placeholder-[0-9]{1,3}:0");
-  return member.urls.size() == 1 &&
-         (member.urls.front() == retired_url(member) || std::regex_match(member.urls.front(), kPlaceholder));
+  if (member.urls.size() != 1) return false;
+  const std::string& url = member.urls.front();
+  return url == retired_voter_url(member.id) || url == retired_learner_url(member.id) ||
+         std::regex_match(url, kPlaceholder);
+}
+
+bool is_sure_voter(const Member& member) { return !member.is_learner && !member.may_be_learner; }
+
+Result<> set_url(Client& quorum, const Member& member, const std::string& url) {
+  pb::MemberUpdateRequest request;
+  request.set_id(member.id);
+  request.add_peerurls(url);
+  const auto updated = quorum.call(&pb::Cluster::Stub::MemberUpdate, request);
+  return updated ? Result<>(Ok{}) : updated.error();
+}
+
+Result<> remove_member(Client& quorum, const Member& member) {
+  pb::MemberRemoveRequest request;
+  request.set_id(member.id);
+  const auto removed = quorum.call(&pb::Cluster::Stub::MemberRemove, request);
+  return removed ? Result<>(Ok{}) : removed.error();
 }
 
 }  // namespace
@@ -27,6 +48,7 @@ Result<std::vector<Member>> list_members(Client& member) {
       const auto peer = Endpoint::parse(url.substr(url.rfind('/') + 1));
       member.address = peer && peer->address.value != 0 ? peer->address : Ipv4Address{UINT32_MAX};
     }
+    member.may_be_learner = !member.is_learner && member.urls == std::vector{retired_learner_url(member.id)};
     members.push_back(std::move(member));
   }
   return members;
@@ -38,7 +60,11 @@ bool has_enough_voters(const std::vector<Member>& members, size_t controllers) {
   return voters > 0 && voters / 2 >= controllers / 2;
 }
 
-size_t quorum_of(const std::vector<Member>& members) {
+size_t min_quorum(const std::vector<Member>& members) {
+  return static_cast<size_t>(std::ranges::count_if(members, is_sure_voter)) / 2 + 1;
+}
+
+size_t max_quorum(const std::vector<Member>& members) {
   return static_cast<size_t>(std::ranges::count(members, false, &Member::is_learner)) / 2 + 1;
 }
 
@@ -56,7 +82,7 @@ bool should_make_way(const Standing& self, const std::vector<Standing>& others,
     if (voter->is_retired() && other.name < self.name && self.state == State::voting) return false;
     ++votes;
   }
-  return votes >= quorum_of(members);
+  return votes >= max_quorum(members);
 }
 
 bool needs_placeholder(const Standing& self, const std::vector<Standing>& others,
@@ -67,29 +93,35 @@ bool needs_placeholder(const Standing& self, const std::vector<Standing>& others
            !found->is_retired();
   };
   const size_t majority = controllers / 2 + 1;
-  return quorum_of(members) < majority && votes(self) &&
+  return min_quorum(members) < majority && votes(self) &&
          static_cast<size_t>(std::ranges::count_if(others, votes)) + 1 >= majority;
 }
 
 // etcd refuses a URL that it has, so all who act on the same list add one between them.
 Result<> add_placeholder(Client& quorum, const std::vector<Member>& members, size_t controllers) {
-  const auto retired = std::ranges::count_if(
-      members, [](const Member& member) { return !member.is_learner && member.is_retired(); });
+  // Should the members in doubt be voters, one more could raise the quorum beyond those that run.
+  std::vector<Member> afterwards = members;
+  afterwards.emplace_back();
+  const auto in_doubt = std::ranges::find(members, true, &Member::may_be_learner);
+  if (in_doubt != members.end() && max_quorum(afterwards) > controllers / 2 + 1)
+    return remove_member(quorum, *in_doubt);
+
+  size_t number = 0;
+  while (std::ranges::count(members, std::vector{placeholder_url(number)}, &Member::urls) != 0) ++number;
   pb::MemberAddRequest request;
-  request.add_peerurls(fmt::format("unix://placeholder-{}:0", retired));
+  request.add_peerurls(placeholder_url(number));
   if (const auto added = quorum.call(&pb::Cluster::Stub::MemberAdd, request); !added) return added.error();
   return remove_retired(quorum, controllers);  // others may have joined since the list was read
 }
 
-Result<> set_url(Client& quorum, const Member& member, const std::string& url) {
-  pb::MemberUpdateRequest request;
-  request.set_id(member.id);
-  request.add_peerurls(url);
-  const auto updated = quorum.call(&pb::Cluster::Stub::MemberUpdate, request);
-  return updated ? Result<>(Ok{}) : updated.error();
+Result<> correct_url(Client& quorum, const Member& member, const std::string& url) {
+  return member.is_learner ? retire(quorum, member) : set_url(quorum, member, url);
 }
 
-Result<> retire(Client& quorum, const Member& member) { return set_url(quorum, member, retired_url(member)); }
+Result<> retire(Client& quorum, const Member& member) {
+  return set_url(quorum, member,
+                 is_sure_voter(member) ? retired_voter_url(member.id) : retired_learner_url(member.id));
+}
 
 Result<> remove_retired(Client& quorum, size_t controllers) {
   if (!quorum.commit_nothing()) return fail("the quorum was lost");
@@ -97,10 +129,7 @@ Result<> remove_retired(Client& quorum, size_t controllers) {
   if (!members) return members.error();
   for (const Member& member : *members) {
     if (!member.is_retired() || !(member.is_learner || has_enough_voters(*members, controllers))) continue;
-    pb::MemberRemoveRequest request;
-    request.set_id(member.id);
-    if (const auto removed = quorum.call(&pb::Cluster::Stub::MemberRemove, request); !removed)
-      return removed.error();
+    if (const auto removed = remove_member(quorum, member); !removed) return removed.error();
   }
   return Ok{};
 }

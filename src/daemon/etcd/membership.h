@@ -6,6 +6,9 @@
 // room for a learner at that address while the voter still counts toward the size of the quorum. A retired
 // voter is removed only after a look at the list has shown enough voters that are not retired. Those can only
 // be removed after a later look, so controllers that act at once, or late, need no lock.
+//
+// etcd lists a learner as a voter once its URL has been changed, though Raft still gives it no vote (etcd
+// issue 21694). So the new URL says whether the member was known to vote. See journal/bug-ghost-voter.md.
 
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/standing.h"
@@ -19,6 +22,10 @@ struct Member {
   bool is_learner = false;
   std::vector<std::string> urls;  // all at which it is dialled
 
+  // Listed as a voter, but Raft may not count it. It was retired as a learner, whose promotion may have been
+  // under way, or by a release that retired voters and learners alike.
+  bool may_be_learner = false;
+
   [[nodiscard]] bool is_retired() const { return address.value == 0; }
 };
 
@@ -28,8 +35,10 @@ Result<std::vector<Member>> list_members(Client& member);
 // Whether a quorum of the voters that are not retired is a majority of the controllers.
 bool has_enough_voters(const std::vector<Member>& members, size_t controllers);
 
-// How many votes a commit takes. Retired voters count, and one that still runs can give its vote.
-size_t quorum_of(const std::vector<Member>& members);
+// How many votes a commit takes, at least and at most. Retired voters count, and one that still runs can give
+// its vote.
+size_t min_quorum(const std::vector<Member>& members);
+size_t max_quorum(const std::vector<Member>& members);
 
 // Whether the member `self` should stop and join afresh: it votes though it is retired, and the others can
 // do without it. Nobody can dial such a member, so two of them never hear each other. Of those that could
@@ -44,7 +53,8 @@ bool needs_placeholder(const Standing& self, const std::vector<Standing>& others
                        const std::vector<Member>& members, size_t controllers);
 Result<> add_placeholder(Client& quorum, const std::vector<Member>& members, size_t controllers);
 
-Result<> set_url(Client& quorum, const Member& member, const std::string& url);
+// A learner is retired instead, since it would pass for a voter afterwards.
+Result<> correct_url(Client& quorum, const Member& member, const std::string& url);
 Result<> retire(Client& quorum, const Member& member);
 
 // Leaves them if there are not enough voters without them.

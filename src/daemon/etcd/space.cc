@@ -59,7 +59,8 @@ bool rescue(Client& member, const pb::StatusResponse& status) {
 Result<> Space::tend(Client& member, const pb::StatusResponse& status) {
   // etcd's own compaction goes by time, and a burst of large changes outruns it.
   least_in_use_ = std::min(least_in_use_, status.dbsizeinuse());
-  if (status.dbsizeinuse() > least_in_use_ + kMostHistoryBytes) {
+  if (owes_compaction_ || status.dbsizeinuse() > least_in_use_ + kMostHistoryBytes) {
+    owes_compaction_ = false;
     compact(member, status, /*wait=*/false);
     least_in_use_ = status.dbsizeinuse();
   }

@@ -14,7 +14,11 @@ class Space {
   // `status` is that of `member`, a voter. Fails while etcd refuses writes.
   Result<> tend(Client& member, const pb::StatusResponse& status);
 
+  // etcd first compacts a minute after it has started, so members that restart more often never would.
+  void note_restart() { owes_compaction_ = true; }
+
  private:
+  bool owes_compaction_ = false;
   int64_t least_in_use_ = 0;  // since the last compaction
   Time next_rescue_ = Time::min();
 };

@@ -14,10 +14,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(State, {{State::waiting, "waiting"},
                                      {State::stalled, "stalled"}})
 
 void to_json(nlohmann::json& json, const Record& record) {
-  json = {
-      {"cluster", record.cluster},       {"member", record.member},   {"progress", record.progress},
-      {"remembered", record.remembered}, {"moved", record.moved},     {"certificates", record.certificates},
-      {"outdated", record.outdated},     {"lineage", record.lineage}, {"forcing", record.forcing}};
+  json = {{"cluster", record.cluster},   {"member", record.member},
+          {"progress", record.progress}, {"remembered", record.remembered},
+          {"moved", record.moved},       {"certificates", record.certificates},
+          {"outdated", record.outdated}, {"is_voter", record.is_voter},
+          {"lineage", record.lineage},   {"forcing", record.forcing}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -27,6 +28,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("remembered").get_to(record.remembered);
   json.at("moved").get_to(record.moved);
   json.at("outdated").get_to(record.outdated);
+  record.is_voter = json.value("is_voter", false);
   if (json.contains("certificates"))
     json.at("certificates").get_to(record.certificates);                    // not in older releases
   if (json.contains("lineage")) json.at("lineage").get_to(record.lineage);  // nor is this

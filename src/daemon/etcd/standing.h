@@ -24,6 +24,7 @@ struct Record {
   std::map<std::string, uint32_t> moved;       // controllers that are not at their address in node.yaml
   std::set<std::string> certificates;          // of controllers, revoked ones too; see trust.h
   bool outdated = false;                       // this disk never votes again
+  bool is_voter = false;  // `member` has been listed as one before it was retired, if it was
 
   // Rises with each sole survivor, whose cluster keeps its id while the index goes back. Progress can be
   // compared only within one lineage.

@@ -109,6 +109,7 @@ Result<std::vector<Standing>> Supervisor::hear_others() {
   });
   for (const Standing& other : others) {
     remember(record_, other);
+    if (other.record.is_voter) known_voters_.insert(other.record.member);
     trust_.learn(other.record.certificates);
   }
   record_.certificates = trust_.certificates();
@@ -230,6 +231,7 @@ std::string Supervisor::watch(const Server& server) {
   Client member(config_.address, config_);
   has_failed_on_disk_ = false;
   has_same_data_ = false;
+  space_.note_restart();
   const size_t revoked_at_start = revoked_;
   const Time started_at = monotonic_now();
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
@@ -285,8 +287,14 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   // power would bring the members back not knowing of the promotion.
   if (const auto status = member.status(); status && !status->islearner()) {
     if (record_.member == 0) return Ok{};
+    if (state_ == State::learning) {
+      // To etcd's status, a learner that has been retired looks promoted.
+      const auto members = list_members(member);
+      if (!members) return Ok{};
+      if (find_own(*members) == nullptr) return fail("this learner has been evicted");
+    }
     // A forced cluster keeps the URL that its member had, and the disk may be in another machine now.
-    if (is_sole_survivor_ && !set_url(member, {.id = record_.member}, peer_url(config_, config_.address)))
+    if (is_sole_survivor_ && !correct_url(member, {.id = record_.member}, peer_url(config_, config_.address)))
       return Ok{};
     if (!remove_retired(member, config_.controllers.size())) return Ok{};
     pb::PutRequest history_lost;
@@ -330,6 +338,9 @@ Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum) {
 Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   auto members = list_members(member);
   if (!members) return members;
+  if (const Member* own = find_own(*members); own != nullptr && !own->is_learner) record_.is_voter = true;
+  if (record_.is_voter) known_voters_.insert(record_.member);
+  for (Member& each : *members) each.may_be_learner &= !known_voters_.contains(each.id);
   for (const Member& other : *members) {
     if (!is_trusted(other)) distrusted_.try_emplace(other.id, other.urls);
     const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
@@ -340,7 +351,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
       return fail("{} has been replaced, and is now at {}", other.name, other.address);
     record_.moved[other.name] = other.address.value;
   }
-  if (quorum_of(*members) > config_.controllers.size() / 2) has_enough_voters_ = true;
+  has_enough_voters_ = min_quorum(*members) > config_.controllers.size() / 2;
   return members;
 }
 
@@ -356,7 +367,7 @@ void Supervisor::expel_revoked(Client& member, const std::vector<Member>& member
     if (standing) trust_.learn(standing->record.certificates);
     const std::string url = peer_url(config_, other.address);
     if (is_trusted(other) || (standing && standing->record.member == other.id)) {
-      if (other.urls != std::vector{url}) (void)set_url(member, other, url);
+      if (other.urls != std::vector{url}) (void)correct_url(member, other, url);
     } else if (retire(member, other)) {
       spdlog::warn("event=etcd_member_expelled address={} cause=\"its certificate is revoked\"",
                    other.address);

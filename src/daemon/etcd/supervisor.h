@@ -66,6 +66,7 @@ class Supervisor {
   bool must_reconnect_ = false;  // its member may have connections to a revoked controller
   std::map<uint64_t, std::vector<std::string>> distrusted_;  // members, and where it has dialled them
   bool has_same_data_ = false;                               // as a learner, since its member was started
+  std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;

@@ -1,0 +1,46 @@
+# After a join that was given up, a change was acknowledged on one disk of three
+
+Bug F11. Fixed. Effect: config.
+
+**Found by** a review.
+
+**How it showed.** Three controllers were first started while a firewall dropped etcd's peer port. `perch apply` succeeded
+after 17 s on etcd 3.4.23, and after 3 s on 3.5.16. Only the founder's disk had the change, and it was lost with that disk.
+
+**Cause.** A controller that joins again first retires its last member, by changing its URL. etcd's `MemberUpdate` replaces
+all of a member's Raft attributes, so it also clears the learner flag in the list, though Raft still gives that member no
+vote (etcd issue 21694). We counted two voters, took the quorum for two, and opened the store. Raft's quorum was one.
+
+**Tried.** These were argued, and not built.
+
+| option | why not |
+| --- | --- |
+| Remove a learner without retiring it | Its promotion may be on its way. The removal then takes away a voter on whom another controller has counted. |
+| Ask etcd for Raft's own voters | No call gives them. |
+| Count only members that are not retired | Three of five with a retired voter have a true quorum of three, and would refuse all changes. |
+| Give retired learners a new URL | Those that the last release retired would still count. |
+
+**Fix.** The new URL goes to retired *voters*: `unix://retired-voter-ID:0`. The old form now means "may be a learner", which is
+just as true of what the last release left. The store opens by the least that the quorum can be, and a member makes way by the
+most. The rule for removing members is unchanged.
+
+Our first draft stopped there, and on paper it could lock a site for good. Three running voters of five, with two true voters
+under the old URL, look like a quorum of two. A placeholder would make six voters and a quorum of four. So a member in doubt is
+removed first, whenever a placeholder could otherwise raise the quorum above a majority.
+
+An older test then failed: a site stayed without a leader while its quorum needed a true voter that ran under the old URL. So a controller
+now records that its member was listed as a voter at its real address, and its word ends the doubt. The last release recorded no such thing.
+
+Three relatives were found by reading, and fixed too:
+
+- The store, once open, stayed open. After `etcdctl member remove` of two members, the third acknowledged alone. It now follows
+  the list, which a voter reads twice a second. Nothing guards that half second, so do not change the members by hand.
+- Correcting a learner's URL, after a revocation, made a false voter with a real address. Such a learner is now retired.
+- A running learner that was evicted took the cleared flag for its promotion. It now joins afresh.
+
+**Test.** `tests/daemon/test_etcd_membership.py`: `test_a_founder_acknowledges_nothing_alone_after_joins_that_were_given_up`,
+`test_nothing_is_acknowledged_once_the_other_members_have_been_removed_by_hand` and
+`test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_three`. The last two relatives have no test of their own.
+
+**Cost.** A site of five that is upgraded while only three vote, and a voter is retired, refuses changes for about 5 s. One whose
+majority needs a running voter that the last release retired refuses them until another controller is back.
