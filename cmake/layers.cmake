@@ -39,7 +39,7 @@ endfunction()
 #
 # Builds the current folder into the GoogleTest program NAME_test. Files named *_fuzz.cc are libFuzzer targets:
 # each is also built without libFuzzer, as a test that replays corpus/<target>/. scripts/test runs a program
-# with the label `realtime` on a quiet machine, and one with `threaded` under the thread sanitizer too.
+# with the label `realtime` on cores of its own, and one with `threaded` under the thread sanitizer too.
 function(perch_tests name)
   cmake_parse_arguments(arg "" "SHARDS" "LABELS;USES" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
