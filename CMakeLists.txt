@@ -11,7 +11,7 @@ enable_testing()
 # Lowest layer first. A folder can include only the folders that it names in its own CMakeLists.txt.
 foreach(folder
     proto
-    src/base
+    src/base src/version
     src/config src/wire src/security src/manual
     src/routing src/tcp
     src/bgp src/forwarding
@@ -31,6 +31,6 @@ if(PERCH_TESTS)
     add_subdirectory(${folder})
   endforeach()
   # All that the pytest suites run.
-  add_custom_target(programs DEPENDS perch perchd perch-lab perch-sim poison other_release)
+  add_custom_target(programs DEPENDS perch perchd perch-lab perch-sim poison other_release incompatible_perchd)
   include(cmake/threads.cmake)
 endif()

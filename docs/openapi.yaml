@@ -711,6 +711,7 @@ components:
         incarnation: {type: [string, "null"]}
         refilling: *flag
         stopping: *flag
+        build: *text
         oldest_format: *count
         newest_format: *count
         owners: *count

@@ -1,5 +1,4 @@
-perch_library(cli HEADERS program USES ownership config security manual absl::strings PkgConfig::httplib)
-set_source_files_properties(syntax.cc PROPERTIES COMPILE_DEFINITIONS PERCH_VERSION="${PROJECT_VERSION}")
+perch_library(cli HEADERS program USES ownership config security manual version absl::strings PkgConfig::httplib)
 
 add_executable(perch main.cc)
 target_link_libraries(perch PRIVATE cli)

@@ -5,6 +5,7 @@
 #include "cli/command_line.h"
 #include "cli/configuring/reflector.h"
 #include "manual/manual.h"
+#include "version/build_name.h"
 
 namespace perch::cli {
 namespace {
@@ -27,7 +28,7 @@ class Syntax : public CommandLine {
 
  private:
   void add_common_options() {
-    app_.set_version_flag("--version", PERCH_VERSION);
+    app_.set_version_flag("--version", build_name());
     app_.add_option("--config", arguments_.api.config,
                     "Your sites and tokens; by default ~/.config/perch/config.yaml")
         ->envname("PERCH_CONFIG")

@@ -28,11 +28,12 @@ struct Options {
   Endpoint self;
   Incarnation incarnation{};
   uint64_t seed = 0;
-  std::vector<Peer> controllers;                          // this one too; all listen at the port of `self`
-  std::string admin_token_hash;                           // without one, the API asks for no token
-  int64_t certificate_ends_at = 0;                        // in seconds since 1970, if it has one
-  PowerStatus power_status;                               // optional
-  std::function<bool()> is_voting = [] { return true; };  // its own etcd member
+  std::vector<Peer> controllers;    // this one too; all listen at the port of `self`
+  std::string admin_token_hash;     // without one, the API asks for no token
+  int64_t certificate_ends_at = 0;  // in seconds since 1970, if it has one
+  std::string build;
+  PowerStatus power_status;                                       // optional
+  std::function<bool()> is_voting = [] { return true; };          // its own etcd member
   std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).

@@ -180,13 +180,15 @@ void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
 
 std::optional<ControllerState> Leader::heard_from(const Peer& controller) const {
   if (controller.name == options.name)
-    return ControllerState{options.incarnation, options.is_voting(), options.self.address};
+    return ControllerState{options.incarnation, options.is_voting(), options.self.address, options.build};
   for (const auto& [stream, caller] : callers_) {
     const proto::Hello& hello = caller.hello;
     if (hello.role() == proto::ROLE_CONTROLLER && hello.process().node() == controller.name &&
         cell.now() - caller.hello_at < kControllerSilent) {
-      return ControllerState{
-          Incarnation{hello.process().incarnation()}, hello.voting(), {hello.process().address()}};
+      return ControllerState{Incarnation{hello.process().incarnation()},
+                             hello.voting(),
+                             {hello.process().address()},
+                             build_in(hello)};
     }
   }
   return std::nullopt;

@@ -32,6 +32,7 @@ struct ControllerState {
   Incarnation incarnation{};
   bool voting = false;
   Ipv4Address address;
+  std::string build;
 };
 
 class Leader {

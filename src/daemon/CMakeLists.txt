@@ -1,8 +1,7 @@
 include(etcd/protocol.cmake)
 
-perch_library(daemon HEADERS program USES controller host io node runtime security etcd_protocol PkgConfig::httplib yaml-cpp
+perch_library(daemon HEADERS program USES controller host io node runtime security version etcd_protocol PkgConfig::httplib yaml-cpp
                           nlohmann_json::nlohmann_json)
-target_compile_definitions(daemon PUBLIC PERCH_VERSION="${PROJECT_VERSION}")
 include(web_files.cmake)
 
 add_executable(perchd main.cc)

@@ -7,6 +7,7 @@
 #include "manual/manual.h"
 #include "ownership/solo.h"
 #include "runtime/logging.h"
+#include "version/build_name.h"
 
 // Read by jemalloc: a thread of its own hands freed pages back to the system, spread over two seconds.
 // Small objects lie in slabs of one page, so that a few that stay pin little of what a burst has left.
@@ -78,7 +79,7 @@ int main(int argc, char** argv) {
   app.add_flag("--check", only_check, "Check the file and start nothing");
   app.add_option("--solo", solo.customer)->group("");
   app.add_option("--solo-port", solo.port)->group("");
-  app.set_version_flag("--version", "perchd " PERCH_VERSION);
+  app.set_version_flag("--version", std::string("perchd ") + perch::build_name());
   app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
   perch::manual::add_options(app);
   try {

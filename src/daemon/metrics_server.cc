@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "runtime/system.h"
+#include "version/build_name.h"
 
 namespace perch::daemon {
 namespace {
@@ -19,7 +20,7 @@ void measure_process(Metrics& metrics) {
   metrics.add({"cpu_seconds_total", "Processor time of this process."},
               to_seconds(cpu.tv_sec * 1s + cpu.tv_nsec * 1ns));
   metrics.add({"resident_memory_bytes", "Memory of this process."}, runtime::resident_bytes());
-  metrics.add({"build_info", "The release that runs."}, 1, "version", PERCH_VERSION);
+  metrics.add({"build_info", "The build that runs."}, 1, "version", build_name());
 }
 
 }  // namespace

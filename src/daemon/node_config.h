@@ -91,4 +91,7 @@ Result<NodeConfig> parse_node_config(const std::string& text, std::string_view f
 // Loads the credentials too, and checks that they are this node's.
 Result<NodeConfig> read_node_config(const std::filesystem::path& file, Role role);
 
+// A file may outlive the formats that it names. Those count as the oldest that this release speaks.
+Formats spoken_formats(const NodeConfig& config);
+
 }  // namespace perch::daemon

@@ -23,6 +23,7 @@
 #include "io/io_node.h"
 #include "runtime/event_loop.h"
 #include "runtime/system.h"
+#include "version/build_name.h"
 
 namespace perch::daemon {
 namespace {
@@ -113,13 +114,14 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .rack = config.rack,
           .machine = machine_of(config),
           .controllers = controllers_at(config, config.port),
-          .formats = {Format(config.oldest_format), Format(config.newest_format)},
+          .formats = spoken_formats(config),
           .bundle_bytes = config.bundle_bytes,
           .linger = config.linger_us * 1us,
           .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
           .introducer = config.credentials,
-          .certificate_ends_at = certificate_ends_at(config)};
+          .certificate_ends_at = certificate_ends_at(config),
+          .build = build_name()};
 }
 
 bool is_clock_synchronised() {
@@ -136,6 +138,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
                               .controllers = config.controllers,
                               .admin_token_hash = config.admin_token_sha256,
                               .certificate_ends_at = certificate_ends_at(config),
+                              .build = build_name(),
                               .wall_clock = [] { return std::time(nullptr); },
                               .is_clock_synchronised = is_clock_synchronised};
   options.introducer = config.credentials;

@@ -38,6 +38,7 @@ struct Settings {
 
   std::shared_ptr<const security::Introducer> introducer;  // without one, bundles are not sealed
   int64_t certificate_ends_at = 0;                         // in seconds since 1970
+  std::string build;
 };
 
 }  // namespace perch::node

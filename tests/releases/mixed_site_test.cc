@@ -11,7 +11,8 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 
-constexpr Formats kOld{Format{1}, Format{4}};
+constexpr Formats kLastRelease{Format{1}, Format{4}};
+constexpr Formats kNextRelease{kFormats.newest, after(kFormats.newest)};
 constexpr Formats kOnlyNew{after(kFormats.newest), after(kFormats.newest)};
 
 class MixedSite : public SiteTest {
@@ -42,45 +43,38 @@ class MixedSite : public SiteTest {
     call("POST", "drain", {{"nodes", {node}}});
     ASSERT_TRUE(becomes("nodes/" + node, "/drain/state", "done")) << node;
     restart(node, formats);
-    ASSERT_TRUE(settles()) << admin.complaint();
-  }
-
-  Json site_with_collector() {
-    Json config = lab::site_config(plan, outside.addresses(), 0);
-    config["bmp"] = {{"address", config["reflectors"][0]}};
-    return {{"site", config}};
+    ASSERT_TRUE(becomes("nodes/" + node, "/newest_format", raw(formats.newest))) << node;
   }
 
   int format() { return call("GET", "status")["format"]; }
 };
 
 TEST_F(MixedSite, SandboxesAndGatesMoveBothWays) {
-  start({{"host-0", kOld}, {"host-1", kOld}, {"io-0", kOld}});
-  EXPECT_EQ(format(), 1);
+  start({{"host-0", kNextRelease}, {"host-1", kNextRelease}, {"io-0", kNextRelease}});
+  EXPECT_EQ(format(), raw(kFormats.newest));
   for (const char* to : {"host-0", "io-0", "host-2", "io-1", "host-1", "io-0", "host-2", "host-0"}) move(to);
   expect_that_nobody_noticed();
 }
 
-TEST_F(MixedSite, RisesWithTheLastPatchAndFallsForARollback) {
-  start({{"host-0", kOld}, {"host-1", kOld}, {"io-0", kOld}});
-  for (const char* node : {"host-0", "io-0", "host-1"}) {
-    EXPECT_EQ(format(), 1);
-    patch(node, kFormats);
-  }
-  EXPECT_EQ(format(), 4);
-  move("host-1");
-
-  for (const char* node : {"host-1", "io-0"}) {
-    patch(node, kOld);
-    EXPECT_EQ(format(), 1);
-    move(node);
+TEST_F(MixedSite, IsPatchedToTheNextReleaseAndBack) {
+  start({});
+  for (const Formats formats : {kNextRelease, kFormats}) {
+    for (const char* node : {"host-0", "io-0", "host-1"}) {
+      patch(node, formats);
+      ASSERT_TRUE(settles()) << admin.complaint();
+      EXPECT_EQ(format(), raw(kFormats.newest)) << "the controllers know no other";
+      move(node);
+    }
   }
   expect_that_nobody_noticed();
 }
 
 TEST_F(MixedSite, RefusesAnIncompatibleHostBeforeAnythingMoves) {
-  start({{"host-0", kOld}, {"io-0", kOld}, {"io-1", kOld}, {"host-2", kOnlyNew}});
-  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 2-2"), HasSubstr("allow 1-1"));
+  start({});
+  patch("host-2", kOnlyNew);
+  call("POST", "undrain", {{"nodes", {"host-2"}}});
+
+  const auto names_both = AllOf(HasSubstr("host-2 speaks formats 6-6"), HasSubstr("allow 5-5"));
   EXPECT_THAT(refusal(customer + "/move", {{"to", "host-2"}}), names_both);
 
   call("POST", "drain", {{"nodes", {"host-0"}}});
@@ -94,24 +88,20 @@ TEST_F(MixedSite, RefusesAnIncompatibleHostBeforeAnythingMoves) {
   expect_that_nobody_noticed();
 }
 
-TEST_F(MixedSite, NewFeaturesWaitForTheirFormatAndThenKeepIt) {
-  start({{"host-0", kOld}});
-  const auto names_the_cause = AllOf(HasSubstr("needs format 2"), HasSubstr("host-0 speaks formats 1-1"));
-  EXPECT_THAT(refusal("apply", site_with_collector()), names_the_cause);
-  EXPECT_THAT(refusal(customer + "/ping", {{"to", "192.0.2.1"}}), names_the_cause);
-  EXPECT_THAT(refusal(customer + "/capture", Json::object()), names_the_cause);
+TEST_F(MixedSite, IsNotHealthyWithANodeOfTheLastRelease) {
+  start({});
+  patch("host-2", kLastRelease);
+  ASSERT_TRUE(becomes("nodes/host-2", "/state", "up"));
 
-  patch("host-0", kFormats);
-  ASSERT_EQ(refusal("apply", site_with_collector()), "");
-  patch("host-0", kOld);
-  EXPECT_EQ(format(), 4);
-  EXPECT_THAT(refusal(customer + "/move", {{"to", "host-0"}}),
-              AllOf(HasSubstr("host-0 speaks formats 1-1"), HasSubstr("allow 2-4")));
-
-  ASSERT_EQ(refusal("apply", {{"site", lab::site_config(plan, outside.addresses(), 0)}}), "");
-  ASSERT_TRUE(settles());
-  EXPECT_EQ(format(), 1);
-  move("host-0");
+  const Json status = call("GET", "status");
+  EXPECT_EQ(status["verdict"], "degraded");
+  EXPECT_THAT(status["problems"].dump(),
+              AllOf(HasSubstr("incompatible_build"), HasSubstr("host-2 speaks formats 1-4")));
+  restart("host-2", kFormats);
+  EXPECT_TRUE(becomes("status", "/verdict", "healthy"));
+  call("POST", "undrain", {{"nodes", {"host-2"}}});
+  move("host-2");
+  timeline.run_for(1s);
   expect_that_nobody_noticed();
 }
 

@@ -341,6 +341,12 @@ class SitePatch {
       return is_up(node) && node.at("incarnation") != entry(name).incarnation && node.value("voting", true);
     });
     promises_.expect(name);
+    const Json status = client_.get("/v1/status");
+    for (const Json& problem : status.at("problems")) {
+      if (problem.at("kind") == "incompatible_build" && has(problem.at("nodes").get<Names>(), name))
+        give_up(Cause::failed, "{}; install a build that suits the site, then resume",
+                text_at(problem, "message"));
+    }
   }
 
   // Each drain has filled the hosts that were patched before it, so little is left to move but to the last

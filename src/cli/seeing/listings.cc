@@ -79,6 +79,7 @@ void nodes(const Arguments& arguments) {
               {"PPS", "packets_per_s"},
               bytes_column("PLANNED", "memory_planned_bytes"),
               bytes_column("MEMORY", "memory_bytes"),
+              {"BUILD", "build"},
               {"FORMATS", formats},
               {"DRAIN", "drain/state"}});
 }

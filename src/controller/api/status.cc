@@ -8,6 +8,7 @@
 #include "controller/api/session_problems.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
+#include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {
@@ -359,6 +360,8 @@ void add_nodes(const Leader& leader, Json& status) {
                                          : "it is short of CPU time, and delays packets";
       problems.push_back(node_problem("overloaded", name, fmt::format("{} is overloaded: {}", name, sign)));
     }
+    if (state == "up" && !node.formats().has(leader.cell.fleet.site_format().format))
+      problems.push_back(node_problem("incompatible_build", name, format_mismatch(node, leader.cell.fleet)));
     if (!node.draining()) continue;
     if (const DrainProgress drain = leader.drains.progress(node);
         drain.state == DrainProgress::State::blocked) {

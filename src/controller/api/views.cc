@@ -201,6 +201,7 @@ Json node_view(const Leader& leader, const Node& node) {
             {"address", to_string(node.process().endpoint.address)},
             {"incarnation", fmt::format("{:016x}", raw(node.process().incarnation))},
             {"state", state_of(node, cell.fleet)},
+            {"build", node.build},
             {"oldest_format", raw(node.formats().oldest)},
             {"newest_format", raw(node.formats().newest)},
             {"owners", seats[Seat::owner]},
@@ -226,6 +227,7 @@ Json controller_view(const Leader& leader, const Peer& controller) {
           {"address", to_string(heard ? heard->address : controller.address)},
           {"state", heard ? "up" : "silent"},
           {"incarnation", heard ? Json(fmt::format("{:016x}", raw(heard->incarnation))) : Json()},
+          {"build", heard ? heard->build : ""},
           {"voting", heard && heard->voting},
           {"leader", controller.name == leader.options.name}};
 }

@@ -1,6 +1,7 @@
 #include "controller/planning/placement.h"
 
 #include "controller/site/better_paths.h"
+#include "controller/site/site_format.h"
 
 namespace perch::controller {
 namespace {
@@ -50,12 +51,6 @@ enum class Misfit : uint8_t {
   memory,
   none
 };
-
-std::string format_mismatch(const Node& node, const Fleet& fleet) {
-  const auto [format, possible] = fleet.site_format();
-  return fmt::format("{} speaks formats {}, but the site is at {}, and its config and busy nodes allow {}",
-                     node.name(), to_string(node.formats()), raw(format), to_string(possible));
-}
 
 std::string lost_path(const Customer& customer, const Node& node) {
   return fmt::format("{} cannot reach switch {}", node.name(), *node.paths.lost_switch_of(customer.config()));

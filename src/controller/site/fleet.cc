@@ -259,6 +259,13 @@ bool Fleet::warming(Time now) const {
   });
 }
 
+std::string build_in(const proto::Hello& hello) {
+  constexpr size_t kLongestName = 40;
+  const std::string& name = hello.build();
+  return name.substr(
+      0, std::min(name.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz.+-"), kLongestName));
+}
+
 Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {
   const Process process = ownership::from_proto(hello.process());
   Node& node = add(process.node);
@@ -292,6 +299,7 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
     }
   }
   node.machine = hello.machine();
+  node.build = build_in(hello);
   node.stream = stream;
   node.switches_sent = 0;
   node.has_its_trials = false;

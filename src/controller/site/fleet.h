@@ -50,6 +50,7 @@ struct Node {
   bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
   bool leaving = false;          // by its present process's own word, so never stored
   uint64_t machine = 0;          // by its latest hello to this leader; zero if it is not known
+  std::string build;             // by its latest hello to this leader
   std::optional<Format> writes;  // by its latest report
   Time heard_at{};               // or when we began to listen
   Time silent_since{};           // the same, in listening time
@@ -242,5 +243,8 @@ class Fleet {
   Time first_arrival_ = Time::min();
   Time gathering_until_ = Time::min();
 };
+
+// The name of the sender's build, as far as it is fit to be shown.
+std::string build_in(const proto::Hello& hello);
 
 }  // namespace perch::controller

@@ -37,4 +37,12 @@ SiteFormat choose_format(const Cell& cell) {
   return site;
 }
 
+std::string format_mismatch(const Node& node, const Fleet& fleet) {
+  const auto [format, possible] = fleet.site_format();
+  return fmt::format(
+      "{} speaks formats {} (its build is {}), but the site is at {}, and its config and busy nodes allow {}",
+      node.name(), to_string(node.formats()), node.build.empty() ? "unnamed" : node.build, raw(format),
+      to_string(possible));
+}
+
 }  // namespace perch::controller

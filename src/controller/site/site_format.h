@@ -12,4 +12,7 @@ namespace perch::controller {
 // those, the newest.
 SiteFormat choose_format(const Cell& cell);
 
+// Says why a node that does not speak the site's format can be given no customer.
+std::string format_mismatch(const Node& node, const Fleet& fleet);
+
 }  // namespace perch::controller

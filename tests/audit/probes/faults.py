@@ -71,29 +71,6 @@ def test_p43_p45_a_new_era_waits_for_every_io_node(probe):
     assert probe.resets() == []
 
 
-def test_p126_p172_the_format_follows_the_oldest_node(probe):
-    site = probe.site
-    newest, spare = site.status()["format"], [name for name in site.names("host") if name not in site.seats("acme").values()]
-
-    def restart(name, setting):
-        site.perch(f"drain {name}")
-        site.kill(name)
-        probe.world.run(f"sed -i /_format:/d site/{name}/node.yaml; echo '{setting}' >> site/{name}/node.yaml")
-        site.start(name)
-        time.sleep(2)
-        site.perch(f"undrain {name}")
-
-    restart(spare[0], "newest_format: 1")
-    eventually(lambda: site.status()["format"] == 1, 20)
-    site.perch(f"move acme --to {spare[0]}")
-    restart(spare[1], f"oldest_format: {newest}")
-    status, said = site.attempt(f"move acme --to {spare[1]}")
-    assert status == 1 and "format" in said, said
-    restart(spare[0], "")
-    eventually(lambda: site.status()["format"] == newest, 20)
-    probe.assert_unharmed()
-
-
 @pytest.mark.parametrize("change", ["deletion", "restore"])
 def test_p128_nodes_do_not_hear_of_a_change_that_is_not_stored(probe, change):
     """The leader has just lost the other controllers, and still reaches every node. Either change would end zenith."""
