@@ -42,6 +42,20 @@ void meet(benchmark::State& state) {
 }
 BENCHMARK(meet)->Unit(benchmark::kMicrosecond);
 
+// A gate does this for each promotion.
+void sign(benchmark::State& state) {
+  const auto one = host_at(1);
+  for (auto _ : state) benchmark::DoNotOptimize(one->sign(bytes_of("a promotion")));
+}
+BENCHMARK(sign)->Unit(benchmark::kMicrosecond);
+
+void check_signature(benchmark::State& state) {
+  const auto one = host_at(1);
+  const Buffer signature = one->sign(bytes_of("a promotion"));
+  for (auto _ : state) PERCH_CHECK(one->signer_of(bytes_of("a promotion"), signature, one->certificate()));
+}
+BENCHMARK(check_signature)->Unit(benchmark::kMicrosecond);
+
 // Each step is one turn in an event loop.
 void handshake(benchmark::State& state) {
   const auto client_context = TlsSession::context_for(*host_at(1));

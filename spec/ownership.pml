@@ -262,12 +262,12 @@ active proctype controllers() {
   (is_mute(asked.shadow) && !is_shadow_barred || \
    (!wrote_here(asked.shadow) && (is_mute(asked.owner) || (hides_earlier && !wrote_here(asked.owner)))))
 
-/* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. No host lies
-   here; weakening 15 shows what a shadow's lie would do. So the code takes this step less often: while it hears the gate,
-   or as a standby the owner, it waits for one of them to bear the shadow out. */
+/* TermFencing::has_promoted_shadow_left. A promotion is for good, so the term has had one host since. The shadow
+   is believed only with its gate's signature, which comes in the Serve. A shadow that lies can show that without having
+   served. Weakening 15 is one that needs no signature. */
 #define has_promoted_shadow_left \
   (asked.shadow != NONE && has_left(host[asked.shadow], self.asking) && \
-   (epoch_of(host[asked.shadow].wrote) == 2 * self.asking + 1 || WEAKEN == 15))
+   (epoch[2 * self.asking + 1].served || WEAKEN == 15))
 
 /* Rule 8: where there is a standby, the shadow acts only on a pledge. So an owner and a standby that have both left, and
    are not pledged, know that it never will. TermFencing::is_shadow_barred */

@@ -313,6 +313,8 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   report.set_assigned_revision(raw(holding_.latest_outline().revision));
   report.set_has_left_term(fsm_.has_left_latest_term());
   report.set_pledged_term(raw(fsm_.pledged_term()));
+  if (const Bytes proof = fsm_.promotion_proof(); fsm_.is_owner() && !proof.empty())
+    report.set_promotion_proof(proof.data(), proof.size());
   report.set_bytes_copied(follower_.bytes_copied());
   report.set_divergences(follower_.divergences());
   if (sandbox() == nullptr) return;

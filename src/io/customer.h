@@ -18,8 +18,12 @@ namespace perch::io {
 
 // A customer at an I/O node. What every frame needs comes first.
 struct Customer {
-  Customer(Incarnation self, CustomerId customer, node::Fabric& fabric)
-      : id(customer), starvation(fabric), crashes(starvation), gate({self, customer, &crashes}) {}
+  Customer(Incarnation self, CustomerId customer, node::Fabric& fabric,
+           const security::Introducer* credentials)
+      : id(customer),
+        starvation(fabric),
+        crashes(starvation),
+        gate({self, customer, &crashes, credentials}) {}
 
   // Where frames of one plane go, and under which epoch.
   struct Target {

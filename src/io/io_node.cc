@@ -141,7 +141,9 @@ ownership::Process assigned_owner(const Customer& customer) {
 
 Customer& IoNode::find_or_add(CustomerId id) {
   auto& customer = customers_[id];
-  if (!customer) customer = std::make_unique<Customer>(settings().self.incarnation, id, fabric());
+  if (!customer)
+    customer =
+        std::make_unique<Customer>(settings().self.incarnation, id, fabric(), settings().introducer.get());
   return *customer;
 }
 

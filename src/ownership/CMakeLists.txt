@@ -1,1 +1,1 @@
-perch_library(ownership USES base wire proto)
+perch_library(ownership USES base wire proto security)

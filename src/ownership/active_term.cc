@@ -1,5 +1,6 @@
 #include "ownership/active_term.h"
 
+#include "ownership/promotion_proof.h"
 #include "ownership/timing.h"
 #include "ownership/transitions.h"
 
@@ -16,6 +17,11 @@ ActiveTerm::ActiveTerm(Time now, SignalPort port, Members members, const Serve& 
   PERCH_CHECK(members_.host_at(serve.epoch) != nullptr);
   PERCH_CHECK(state_ != shadow_promoted || may_use_shadow());
   if (serve.outage && *serve.outage > Duration{}) fault_at_ = now - *serve.outage;
+  if (state_ == shadow_promoted) sign_serve();
+}
+
+void ActiveTerm::sign_serve() {
+  serve_.promotion_proof = sign_promotion(port_.credentials, port_.self, port_.customer, serve_.epoch);
 }
 
 void ActiveTerm::enter(State next) {
@@ -136,6 +142,7 @@ bool ActiveTerm::try_to_promote(Time now, const PromotionInputs& inputs) {
             .outage = Duration{},
             // A shadow that has not replayed the noted config has only the one that it was assigned.
             .noted = shadow_status_.applied == serve_.noted ? serve_.noted : shadow_status_.assigned};
+  sign_serve();
   owner_progress_ = shadow_progress_ = Progress::unanswered;
   promote_at_ = kNever;
   serve_owner_at_ = serve_shadow_at_ = now;

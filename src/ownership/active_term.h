@@ -102,6 +102,7 @@ class ActiveTerm {
   };
 
   void enter(State next);
+  void sign_serve();
   [[nodiscard]] Liveness shadow_liveness() const;
   [[nodiscard]] bool shadow_has_config() const {
     return shadow_status_.in_step && shadow_status_.applied >= serve_.noted;

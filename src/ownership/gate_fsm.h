@@ -223,7 +223,6 @@ class GateFsm {
 
   LeftTerms left_;
   Pledge pledge_;        // as a standby
-  Epoch witnessed_{};    // as in TermFencing::Approach
   Epoch started_{};      // the latest term that this gate has started
   Epoch successor_{};    // the term whose gate is to have the frames that still come here
   Epoch last_epoch_{};   // that it let out before it left

@@ -23,9 +23,6 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
     return port_.send(from, leave_ack(now, request.term));
   }
   const Members& running = active_->members();
-  if (active_->epoch() != running.epoch && running.standby &&
-      from.incarnation == running.standby->incarnation)
-    port_.send(from, StandbyCheck{running.epoch, paths_.abridged(), revision_, /*is_promoted=*/true});
   const bool is_from_standby =
       running.has_standby_term(request.next) && from.incarnation == running.standby->incarnation;
   const bool is_from_latest =

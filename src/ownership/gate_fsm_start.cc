@@ -36,12 +36,7 @@ void GateFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
       !port_.is_self(*term->standby)) {
     return;
   }
-  const bool is_from_gate = from.incarnation == term->gate.incarnation;
-  if (check.is_promoted && (is_from_gate || from.incarnation == term->owner.incarnation)) {
-    witnessed_ = std::max(witnessed_, term->epoch);
-    if (!is_from_gate) return;
-  }
-  if (is_from_gate) port_.send(from, Ready{term->epoch});
+  if (from.incarnation == term->gate.incarnation) port_.send(from, Ready{term->epoch});
   if (check.paths.are_impaired()) gates_loss_ = {check.paths.lost, now};
   const Process& owner = check.is_promoted && term->shadow ? *term->shadow : term->owner;
   if (!paths_.are_better_than(check.paths) || port_.liveness(owner) != Liveness::up) return;
@@ -64,7 +59,7 @@ void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   if (pending && !may_start(pending->members())) pending.reset();
   if (!pending) return;
   const auto epoch = pending->poll(now, {revision_, own_revision_, active_.has_value()}, paths_,
-                                   has_worse_paths(now), pledge_, witnessed_);
+                                   has_worse_paths(now), pledge_);
   if (!epoch) return;
   // Any host but the holder may have nothing but the config that it was assigned.
   const Process& owner = *pending->members().host_at(*epoch);

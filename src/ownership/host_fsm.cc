@@ -131,9 +131,15 @@ void HostFsm::take_over(Time now, const Serve& serve) {
   left_.leave_below(current_->epoch);
   epoch_ = serve.epoch;
   owner_ = *current_->host_at(serve.epoch);
-  ownership_ = {.fault_at = now - serve.outage.value_or(Duration{})};
+  ownership_ = {.fault_at = now - serve.outage.value_or(Duration{}),
+                .promotion_proof = serve.promotion_proof};
   enter(serving);
   replica_->take_over(now, serve);
+}
+
+void HostFsm::on_wrote(const wire::Provenance& batch) {
+  if (batch.position.epoch != wrote_.position.epoch) proof_of_wrote_ = ownership_.promotion_proof;
+  wrote_ = batch;
 }
 
 void HostFsm::on_marker(Time now, const Process& from, const Marker& marker) {

@@ -71,7 +71,7 @@ class HostFsm {
   // Tells a gate that sent a frame at `epoch` if this host has left that term.
   void tell_if_left(Time now, const Process& gate, Epoch epoch);
 
-  void on_wrote(const wire::Provenance& batch) { wrote_ = batch; }
+  void on_wrote(const wire::Provenance& batch);
 
   // Call after anything else, and when the replica's status or a gate's liveness has changed.
   Time poll(Time now);
@@ -92,6 +92,7 @@ class HostFsm {
   // While it is the owner.
   [[nodiscard]] const Process& gate() const { return current_->gate; }
   [[nodiscard]] Incarnation shadow() const;
+  [[nodiscard]] Bytes promotion_proof() const { return ownership_.promotion_proof; }
   [[nodiscard]] bool may_act_on(Revision revision) const { return revision <= noted_; }  // rule 7
 
   [[nodiscard]] Epoch latest_term() const { return latest_ ? latest_->members.epoch : Epoch{}; }
@@ -113,6 +114,7 @@ class HostFsm {
     Time fault_at = kNever;    // from which the customer had not recovered when this host took over or left
     Incarnation next_owner{};  // to which it has handed over, by the word of its own gate
     std::optional<Position> gate_mark;  // likewise
+    Buffer promotion_proof;
   };
 
   void enter(State next);
@@ -125,7 +127,6 @@ class HostFsm {
   // host_fsm_leave.cc
   void on_standby_check(Time now, const Process& from, const StandbyCheck& check);
   void on_leave_request(Time now, const Process& from, const LeaveRequest& request);
-  void witness_promotion(const Process& asker, const LeaveRequest& request) const;
   [[nodiscard]] bool may_leave(Time now, const Process& asker, const LeaveRequest& request) const;
   void leave(Time now, const Process& asker, const LeaveRequest& request);
   void note_end_of_ownership(Time now);
@@ -167,6 +168,7 @@ class HostFsm {
   LeftTerms left_;
   Pledge pledge_;
   wire::Provenance wrote_;
+  Buffer proof_of_wrote_;  // the promotion_proof of its epoch, if that is a shadow's
   Ownership ownership_;
   std::optional<Process> old_gate_;  // which it left while that gate was silent, and has not heard since
   uint64_t gates_version_ = 0;

@@ -16,17 +16,10 @@ void HostFsm::on_standby_check(Time now, const Process& from, const StandbyCheck
 
 void HostFsm::on_leave_request(Time now, const Process& from, const LeaveRequest& request) {
   if (!left_.contains(request.term)) {
-    if (!may_leave(now, from, request)) return witness_promotion(from, request);
+    if (!may_leave(now, from, request)) return;
     leave(now, from, request);
   }
   port_.send(from, leave_ack(now, request.term));
-}
-
-// A deposed owner that still hears its gate does not leave, and the standby would wait for it.
-void HostFsm::witness_promotion(const Process& asker, const LeaveRequest& request) const {
-  if (epoch_ == promoted(request.term) && port_.is_self(current_->owner) &&
-      current_->has_standby_term(request.next))
-    port_.send(asker, StandbyCheck{.term = request.term, .is_promoted = true});
 }
 
 bool HostFsm::may_leave(Time now, const Process& asker, const LeaveRequest& request) const {
@@ -88,6 +81,7 @@ LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {
   if (replica_ != nullptr) ack.assigned = replica_->status().assigned;
   if (wrote_.position.epoch == Epoch{} || wrote_.position.epoch < term) return ack;
   ack.high_water_mark = wrote_.position;
+  ack.promotion_proof = proof_of_wrote_;
   ack.unexpired = ownership_.expires_at ? std::max(*ownership_.expires_at - now, Duration{}) : kExpiryWait;
   ack.outage = now - std::min(now, ownership_.fault_at);
   ack.handed_over = term == term_of(wrote_.position.epoch) && ownership_.next_owner != Incarnation{};

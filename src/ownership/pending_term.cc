@@ -93,7 +93,7 @@ void PendingTerm::check_standby(Time now) {
 }
 
 std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, const SwitchPaths& paths,
-                                       bool has_worse_paths, const Pledge& pledge, Epoch witnessed) {
+                                       bool has_worse_paths, const Pledge& pledge) {
   if (!is_wanted(now)) return std::nullopt;
   // No working term is given up for an owner that this gate cannot reach.
   const bool reaches_owner = port_.liveness(members_.owner) == Liveness::up;
@@ -111,7 +111,6 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   TermFencing::Approach how = approach(now);
   if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
   how.served = served_;
-  how.witnessed = witnessed;
   how.is_unpledged = kind_ == Kind::standby && pledge.is_free_in(previous_term(members_.epoch));
   if (kind_ == Kind::committed) how.owner = members_.owner.incarnation;
   if (paths.are_impaired()) how.paths = paths.abridged();

@@ -32,9 +32,9 @@ class PendingTerm {
   };
 
   // The epoch at which the term may start now, if it may. `has_worse_paths` than the gate of a standby term's
-  // parent. `witnessed` is as in TermFencing::Approach.
+  // parent.
   std::optional<Epoch> poll(Time now, const Revisions& revisions, const SwitchPaths& paths,
-                            bool has_worse_paths, const Pledge& pledge, Epoch witnessed);
+                            bool has_worse_paths, const Pledge& pledge);
 
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Inheritance& inheritance() const { return fencing_.inheritance(); }

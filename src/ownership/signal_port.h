@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ownership/signals.h"
+#include "security/identity.h"
 
 namespace perch::ownership {
 
@@ -54,7 +55,8 @@ struct SignalPort {
   Incarnation self{};
   CustomerId customer{};
   Peers* peers = nullptr;
-  Loopback* loopback = nullptr;  // takes what a gate sends to itself
+  const security::Introducer* credentials = nullptr;  // an I/O node's; see promotion_proof.h
+  Loopback* loopback = nullptr;                       // takes what a gate sends to itself
 
   [[nodiscard]] bool is_self(const Process& process) const { return process.incarnation == self; }
 

@@ -106,6 +106,8 @@ struct LeaveAck {
 
   // From the owner, of `term`; from the gate of a standby term, of its parent: I am not pledged (rule 8).
   bool is_unpledged = false;
+
+  Buffer promotion_proof;  // from a host whose mark is at a shadow's epoch: the one in that epoch's Serve
 };
 
 // Gate to owner, behind the last frame. When the hosts have answered, it goes to the next gate too.
@@ -134,6 +136,7 @@ struct Serve {
   bool new_gate = false;
   std::optional<Duration> outage;  // nothing if the customer has never been served
   Revision noted{};                // the owner may act on config up to this one (rule 7)
+  Buffer promotion_proof;          // if `epoch` is the shadow's; see promotion_proof.h
 };
 
 // What a host's replica is good for.
@@ -157,8 +160,7 @@ struct ServeAck {
 
 // The gate of `term` to its standby, which answers with Ready if it holds that term. A standby that has the
 // better paths then asks the gate to leave. A gate that does not hear its standby tells the hosts: the owner
-// passes it on, and both then consent although they hear the gate. A gate that has promoted, and the owner
-// that it has deposed, also answer the standby's LeaveRequest with one.
+// passes it on, and both then consent although they hear the gate.
 struct StandbyCheck {
   Epoch term{};
   SwitchPaths paths;

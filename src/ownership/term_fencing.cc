@@ -1,5 +1,6 @@
 #include "ownership/term_fencing.h"
 
+#include "ownership/promotion_proof.h"
 #include "ownership/timing.h"
 
 namespace perch::ownership {
@@ -12,7 +13,7 @@ bool any_host(const Members& term, auto test) {
 }  // namespace
 
 TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started)
-    : port_(port), next_(next) {
+    : port_(port), terms_(terms), next_(next) {
   if (terms.oldest().epoch > std::max(started, kFirstEpoch)) oldest_ = terms.oldest().epoch;
   const auto is_earlier = [&](Epoch term) { return started <= term && term < next; };
   terms.for_each_term([&](const Members& term) {
@@ -31,10 +32,17 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   const auto term = std::ranges::find_if(remaining_, is_member);
   // A mark that is not below this term is false, or comes of a later term, and then this one is dead.
   if (term == remaining_.end() || ack.high_water_mark.epoch >= next_) return false;
+  if (answers_.contains({ack.term, from.incarnation})) return false;
+  ask_at_ = now;
+  if (from.incarnation != term->members.gate.incarnation && !is_credible(term->members, from, ack)) {
+    // It has left all the same, and like a host that is gone says nothing of what it wrote (rule 3).
+    const LeaveAck bare{.term = ack.term, .successor = ack.successor};
+    answers_.try_emplace({ack.term, from.incarnation}, Answer{bare, now, now, kNever, /*is_credible=*/false});
+    return true;
+  }
   const Answer answer{ack, now, now + std::clamp(ack.unexpired, Duration{}, kExpiryWait),
                       now - std::clamp<Duration>(ack.outage, {}, 24h)};
-  if (!answers_.try_emplace({ack.term, from.incarnation}, answer).second) return false;
-  ask_at_ = now;
+  answers_.try_emplace({ack.term, from.incarnation}, answer);
   // An owner that has handed over speaks for its gate too, whose own answer a cut link may keep from us.
   if (ack.handed_over) {
     Answer of_gate = answer;
@@ -47,7 +55,6 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
 }
 
 bool TermFencing::poll(Time now, const Approach& approach) {
-  witnessed_ = approach.witnessed;
   is_unpledged_ = approach.is_unpledged;
   while (!remaining_.empty() && settle(now, remaining_.back())) {
     const Epoch dead = remaining_.back().members.epoch;
@@ -84,6 +91,26 @@ const TermFencing::Answer* TermFencing::answer(const Members& term, const Proces
   return found == answers_.end() ? nullptr : &found->second;
 }
 
+// The same, if the host can be believed about what it wrote.
+const TermFencing::Answer* TermFencing::evidence(const Members& term, const Process& host) const {
+  const Answer* found = answer(term, host);
+  return found != nullptr && found->is_credible ? found : nullptr;
+}
+
+// A host can have written only at an epoch of its own, and at a shadow's only if the gate has let it out.
+bool TermFencing::is_credible(const Members& term, const Process& host, const LeaveAck& ack) const {
+  const Epoch epoch = ack.high_water_mark.epoch;
+  if (epoch < term.epoch) return ack.holder == Incarnation{} && !ack.handed_over;
+  const std::optional<Members> written_in = terms_.resolve(epoch);
+  if (!written_in) return !ack.handed_over;  // etcd has lost that term
+  const Process* writer = written_in->host_at(epoch);
+  if (writer == nullptr || writer->incarnation != host.incarnation) return false;
+  if (epoch == written_in->epoch) return true;
+  const Answer* from_gate = answer(*written_in, written_in->gate);
+  return (from_gate != nullptr && from_gate->ack.last_epoch == epoch) ||
+         verify_promotion(port_.credentials, written_in->gate, port_.customer, epoch, ack.promotion_proof);
+}
+
 bool TermFencing::is_out(const Members& term, const Process& member) const {
   return answer(term, member) != nullptr || port_.liveness(member) == Liveness::gone;
 }
@@ -98,13 +125,8 @@ bool TermFencing::has_vetoed(const Members& term, const Process& member) const {
   return found != nullptr && found->ack.successor != Epoch{} && !has_consented(term, member);
 }
 
-// A promotion is for good, so the term has had one host since. Whoever could bear that out is waited for
-// while it is heard, so that a shadow's stolen key cannot take the customer from an owner that works. Only a
-// standby waits for the owner, which might never answer a later term's gate.
+// A promotion is for good, so the term has had one host since.
 bool TermFencing::has_promoted_shadow_left(const Members& term) const {
-  const bool awaits_owner = term.epoch == parent_ && port_.liveness(term.owner) == Liveness::up &&
-                            answer(term, term.owner) == nullptr;
-  if (term.epoch != witnessed_ && (port_.liveness(term.gate) == Liveness::up || awaits_owner)) return false;
   const Answer* found = shadows_evidence(term);
   return found != nullptr && found->ack.high_water_mark.epoch == promoted(term.epoch);
 }
@@ -125,7 +147,7 @@ bool TermFencing::is_shadow_unused(const Members& term) const {
 
 // Null if the shadow has not answered, or speaks only of a term that cannot have let it out.
 const TermFencing::Answer* TermFencing::shadows_evidence(const Members& term) const {
-  const Answer* found = term.shadow ? answer(term, *term.shadow) : nullptr;
+  const Answer* found = term.shadow ? evidence(term, *term.shadow) : nullptr;
   const bool is_of_later_term = found != nullptr && term_of(found->ack.high_water_mark.epoch) > term.epoch;
   return is_of_later_term || !is_shadow_unused(term) ? found : nullptr;
 }
@@ -225,7 +247,7 @@ void TermFencing::take_evidence(const Answer& answer) {
 }
 
 void TermFencing::take_hosts_evidence(Time now, const Members& term) {
-  const Answer* owner = answer(term, term.owner);
+  const Answer* owner = evidence(term, term.owner);
   const Answer* shadow = shadows_evidence(term);
   if (owner != nullptr) take_evidence(*owner);
   if (shadow != nullptr) take_evidence(*shadow);

@@ -39,7 +39,6 @@ class TermFencing {
     bool gate_wants_to_leave = false;
     bool is_for_paths = false;  // as in LeaveRequest
     Epoch served{};             // the latest at which a host says that it was the owner
-    Epoch witnessed{};          // the term whose gate or owner has said that its shadow was promoted
     bool is_unpledged = false;  // this node, as a standby, to the gate that it is to replace
   };
 
@@ -67,9 +66,12 @@ class TermFencing {
     Time heard_at;
     Time expires_at;
     Time fault_at;
+    bool is_credible = true;
   };
 
   [[nodiscard]] const Answer* answer(const Members& term, const Process& member) const;
+  [[nodiscard]] const Answer* evidence(const Members& term, const Process& host) const;
+  [[nodiscard]] bool is_credible(const Members& term, const Process& host, const LeaveAck& ack) const;
   [[nodiscard]] bool is_out(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_consented(const Members& term, const Process& member) const;
   [[nodiscard]] bool has_vetoed(const Members& term, const Process& member) const;
@@ -97,8 +99,8 @@ class TermFencing {
   void send(const Members& term, const Process& member, const Approach& approach);
 
   SignalPort port_;
+  Term terms_;
   Epoch next_;
-  Epoch witnessed_{};
   bool is_unpledged_ = false;
   Epoch parent_{};                  // if `next_` is a standby term
   Epoch oldest_{};                  // that is listed, if this gate knows nothing of what came before it

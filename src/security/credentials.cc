@@ -6,6 +6,15 @@
 #include "security/screening.h"
 
 namespace perch::security {
+namespace {
+
+Certificate from_der(Bytes certificate) {
+  ERR_clear_error();
+  const uint8_t* in = certificate.data();
+  return Certificate(d2i_X509(nullptr, &in, static_cast<long>(certificate.size())));
+}
+
+}  // namespace
 
 Result<std::shared_ptr<const Credentials>> Credentials::from_pem(std::string_view node,
                                                                  std::string_view authority) {
@@ -66,9 +75,7 @@ void Credentials::apply_to(SSL_CTX& context) const {
 // Diffie-Hellman between the two certified keys: NIST SP 800-56A, section 6.3.2.
 Result<Acquaintance> Credentials::meet(Bytes certificate) const {
   if (!is_cheap_to_decode(certificate)) return fail("the certificate is not of our kind");
-  ERR_clear_error();
-  const uint8_t* in = certificate.data();
-  const Certificate theirs(d2i_X509(nullptr, &in, static_cast<long>(certificate.size())));
+  const Certificate theirs = from_der(certificate);
   if (!theirs) return fail("the certificate is malformed");
   const auto identity = verify(*theirs);
   if (!identity) return identity.error();
@@ -83,6 +90,31 @@ Result<Acquaintance> Credentials::meet(Bytes certificate) const {
     return fail("the certificate's key is not of our kind");
   }
   return met;
+}
+
+Buffer Credentials::sign(Bytes message) const {
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  auto size = static_cast<size_t>(EVP_PKEY_get_size(key_.get()));
+  Buffer signature(size);
+  PERCH_CHECK(EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, key_.get()) == 1);
+  PERCH_CHECK(EVP_DigestSign(context.get(), signature.data(), &size, message.data(), message.size()) == 1);
+  signature.resize(size);
+  return signature;
+}
+
+std::optional<Identity> Credentials::signer_of(Bytes message, Bytes signature, Bytes certificate) const {
+  const Certificate theirs = is_cheap_to_decode(certificate) ? from_der(certificate) : nullptr;
+  if (!theirs) return std::nullopt;
+  const auto identity = verify(*theirs);
+  const Owned<EVP_MD_CTX, EVP_MD_CTX_free> context(EVP_MD_CTX_new());
+  if (!identity ||
+      EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr, X509_get0_pubkey(theirs.get())) !=
+          1 ||
+      EVP_DigestVerify(context.get(), signature.data(), signature.size(), message.data(), message.size()) !=
+          1) {
+    return std::nullopt;
+  }
+  return *identity;
 }
 
 void trust_only(SSL_CTX& context, X509& authority) {

@@ -33,6 +33,9 @@ class Credentials final : public Introducer {
 
   [[nodiscard]] Bytes certificate() const override { return der_; }
   [[nodiscard]] Result<Acquaintance> meet(Bytes certificate) const override;
+  [[nodiscard]] Buffer sign(Bytes message) const override;
+  [[nodiscard]] std::optional<Identity> signer_of(Bytes message, Bytes signature,
+                                                  Bytes certificate) const override;
 
  private:
   [[nodiscard]] Result<Identity> verify(X509& certificate) const;

@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/address.h"
@@ -56,6 +57,14 @@ class Introducer {
 
   // Fails unless the site's authority has signed it, and it is in date and not revoked.
   [[nodiscard]] virtual Result<Acquaintance> meet(Bytes certificate) const = 0;
+
+  // For a statement that a third node must be able to check.
+  [[nodiscard]] virtual Buffer sign(Bytes message) const = 0;
+
+  // Nothing unless the signature fits the certificate, and the site's authority has signed that. A revoked
+  // certificate passes, as what a node signed before its revocation may still be needed to replace it.
+  [[nodiscard]] virtual std::optional<Identity> signer_of(Bytes message, Bytes signature,
+                                                          Bytes certificate) const = 0;
 };
 
 }  // namespace perch::security

@@ -133,6 +133,12 @@ TEST_F(ShadowsKey, CannotClaimAPromotionThatTheGateDoesNotReport) {
   expect_no_change();
 }
 
+TEST_F(ShadowsKey, CannotClaimAPromotionWhileTheLeaderIsCutOffFromTheGate) {
+  site.stage.claim_promotions.insert(before["shadow"].get<std::string>());
+  site.cut({before["gate"].get<std::string>()}, site.names("controller"));
+  EXPECT_FALSE(site.within(5s, [&] { return site.customer("victim-0")["owner"] != before["owner"]; }));
+}
+
 TEST_F(BystanderAttack, ACrashThatItBlamesOnTheCustomerQuarantinesNobody) {
   for (uint64_t life = 1; life <= 2; ++life) {
     script.incarnation = 100 + life;

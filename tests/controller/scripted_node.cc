@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "../sim/cheap_credentials.h"
 #include "base/archive.h"
 #include "config/route_targets.h"
+#include "ownership/promotion_proof.h"
 #include "ownership/timing.h"
 
 namespace perch::controller::test {
@@ -292,6 +294,12 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
                    : holding.bytes_to_copy ? Replica::STATE_COPYING
                                            : Replica::STATE_EMPTY);
   report.set_epoch(raw(serves ? running->second.epoch : holding.follows.value_or(Epoch{})));
+  if (serves && running->second.epoch != running->second.members.epoch) {
+    const Process& gate = running->second.members.gate;
+    const sim::CheapCredentials gates_key({gate.node, security::NodeRole::io, gate.endpoint.address}, 0);
+    const Buffer proof = ownership::sign_promotion(&gates_key, gate.incarnation, id, running->second.epoch);
+    report.set_promotion_proof(proof.data(), proof.size());
+  }
   if (holding.follows && stage_.claim_promotions.contains(self_.node)) {
     report.set_state(Replica::STATE_SERVING);
     report.set_epoch(raw(ownership::promoted(*holding.follows)));

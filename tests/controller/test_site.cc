@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
+#include "../sim/cheap_credentials.h"
 #include "controller/store/records.h"
 #include "ownership/solo.h"
 #include "security/token.h"
@@ -81,6 +82,8 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
                   .incarnation = Incarnation{random_.next()},
                   .seed = random_.next(),
                   .controllers = peers_};
+  options.introducer = std::make_shared<sim::CheapCredentials>(
+      security::Identity{machine.name(), security::NodeRole::controller, machine.address()}, 0);
   options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
   options.is_clock_synchronised = [this] { return has_ntp; };
   if (!shape_.admin_token.empty())

@@ -19,7 +19,7 @@ TEST(Classifier, AFloodInTransitIsToldFromEveryAddressOfItsCircuit) {
     router.customer.circuits[0].addresses.push_back({*IpAddress::parse(fmt::format("10.0.{}.1", i)), 24});
   node::Wiretap network;
   node::Fabric fabric({"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr);
-  Customer customer(Incarnation{1}, CustomerId{1}, fabric);
+  Customer customer(Incarnation{1}, CustomerId{1}, fabric, nullptr);
   customer.attachment = Attachment(router);
   Classifier classifier;
   classifier.add(customer);

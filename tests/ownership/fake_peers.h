@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "../credentials.h"
+#include "ownership/promotion_proof.h"
 #include "ownership/signal_port.h"
 #include "ownership/timing.h"
 
@@ -27,18 +29,30 @@ inline const Term kProtectedMove{{Epoch{6}, kGate, kTarget, kShadow, kStandby}, 
 
 inline LeaveAck left_for(uint32_t term, uint32_t successor) { return {Epoch{term}, Epoch{successor}}; }
 
-// The answer of a host that has just been the owner.
+inline std::shared_ptr<const security::Introducer> key_of(const Process& node,
+                                                          security::NodeRole role = security::NodeRole::io) {
+  return test::credentials_for({node.node, role, node.endpoint.address});
+}
+
+// The answer of a host that has just been the owner, under kGate.
 inline LeaveAck left_as_owner(const Process& host, Position wrote, uint32_t successor) {
   return {.term = term_of(wrote.epoch),
           .successor = Epoch{successor},
           .high_water_mark = wrote,
           .holder = host.incarnation,
-          .unexpired = kExpiryWait};
+          .unexpired = kExpiryWait,
+          .promotion_proof =
+              wrote.epoch == term_of(wrote.epoch)
+                  ? Buffer()
+                  : sign_promotion(key_of(kGate).get(), kGate.incarnation, CustomerId{1}, wrote.epoch)};
 }
 
 class FakePeers final : public Peers {
  public:
-  SignalPort port(const Process& self) { return {self.incarnation, CustomerId{1}, this}; }
+  SignalPort port(const Process& self) {
+    credentials_ = key_of(self);
+    return {self.incarnation, CustomerId{1}, this, credentials_.get()};
+  }
 
   // The peer has just reached that state.
   void set(const Process& peer, Liveness liveness) {
@@ -89,6 +103,7 @@ class FakePeers final : public Peers {
     return until < answered_until && liveness(peer) == Liveness::up;
   }
 
+  std::shared_ptr<const security::Introducer> credentials_;
   std::map<Incarnation, Liveness> liveness_;
   std::map<Incarnation, Duration> silence_;
   std::map<Incarnation, std::vector<Signal>> sent_;

@@ -133,14 +133,20 @@ TEST_F(OwnerWithStandby, LeavesOnlyForAStandbyThatItHears) {
   EXPECT_TRUE(peers.take<LeaveAck>(kGate));
 }
 
-TEST_F(OwnerWithStandby, BearsOutAPromotionWithoutLeavingAGateThatItHears) {
-  const LeaveRequest request{Epoch{2}, Epoch{4}};
-  tell(kStandby, request);
-  EXPECT_FALSE(peers.take<StandbyCheck>(kStandby));
+TEST_F(OwnerWithStandby, ThatIsDeposedDoesNotLeaveAGateThatItHears) {
   tell(kGate, Serve{Epoch{3}});
-  tell(kStandby, request);
-  EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).is_promoted);
+  tell(kStandby, LeaveRequest{Epoch{2}, Epoch{4}});
   EXPECT_FALSE(peers.take<LeaveAck>(kStandby));
+}
+
+TEST_F(Owner, ShowsTheProofOfThePromotionUnderWhichItLastWrote) {
+  const Members second{Epoch{4}, kGate, kTarget, kOwner};
+  host.assign({{Epoch{6}, kGate, kOwner}, {kFirst, second}});
+  tell(kGate, Serve{.epoch = Epoch{5}, .promotion_proof = {7}});
+  host.on_wrote({{Epoch{5}, 1}});
+  tell(kGate, Serve{Epoch{6}});
+  tell(kOtherGate, LeaveRequest{Epoch{4}, Epoch{8}});
+  EXPECT_EQ(peers.take<LeaveAck>(kOtherGate).value().promotion_proof, Buffer{7});
 }
 
 TEST_F(OwnerWithStandby, KeepsItsVetoWhenTheStandbyAsksLater) {

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "../known_bug.h"
 #include "base/archive.h"
 #include "gate_fixture.h"
 #include "wire/fabric.h"
@@ -127,40 +126,22 @@ TEST_F(Standby, NeedsOnlyTheConsentOfAShadowThatWasPromoted) {
   EXPECT_EQ(gate.epoch(), Epoch{5});
 }
 
-TEST_F(Standby, AsksAGateThatItHearsBeforeItBelievesInAPromotion) {
-  tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
-  tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
-  EXPECT_EQ(gate.epoch(), Epoch{});
-  EXPECT_TRUE(peers.take<LeaveRequest>(kGate));
-}
-
 class StandbyToldOfAPromotion : public Standby {
  protected:
   void claim() {
     tell(kShadow, Ready{.term = Epoch{4}, .served = Epoch{3}});
-    tell(kShadow, left_as_owner(kShadow, {Epoch{3}, 9}, 4));
-    tell(kShadow, witness);
+    tell(kShadow, claimed);
+    tell(kShadow, StandbyCheck{.term = Epoch{2}, .is_promoted = true});
   }
 
-  const StandbyCheck witness{.term = Epoch{2}, .is_promoted = true};
+  LeaveAck claimed = left_as_owner(kShadow, {Epoch{3}, 9}, 4);
 };
 
-// The gate asks for one whenever the owner is late.
-TEST_F(StandbyToldOfAPromotion, TakesTheGatesWordForItAndNotItsOwnPledge) {
-  tell(kGate, PledgeRequest{Epoch{2}, 1});
+TEST_F(StandbyToldOfAPromotion, NeedsNoWordButTheGatesSignature) {
   claim();
-  EXPECT_EQ(gate.epoch(), Epoch{});
-  tell(kGate, witness);
   EXPECT_EQ(gate.epoch(), Epoch{5});
-}
-
-TEST_F(StandbyToldOfAPromotion, TakesTheOwnersWordIfItIsCutOffFromTheGate) {
-  peers.set(kGate, Liveness::long_down);
-  claim();
-  EXPECT_EQ(gate.epoch(), Epoch{});
-  EXPECT_TRUE(peers.take<LeaveRequest>(kOwner));
-  tell(kOwner, witness);
-  EXPECT_EQ(gate.epoch(), Epoch{5});
+  const Buffer proof = peers.take<Serve>(kShadow).value().promotion_proof;
+  EXPECT_TRUE(verify_promotion(key_of(kOtherGate).get(), kStandby, CustomerId{1}, Epoch{5}, proof));
 }
 
 TEST_F(StandbyToldOfAPromotion, IsNotBarredByTheVetoOfTheDeposedOwner) {
@@ -171,6 +152,7 @@ TEST_F(StandbyToldOfAPromotion, IsNotBarredByTheVetoOfTheDeposedOwner) {
 }
 
 TEST_F(StandbyToldOfAPromotion, ForWhichNobodyHasPledgedGoesOnWithTheOwner) {
+  claimed.promotion_proof.clear();
   peers.set(kGate, Liveness::silent);
   claim();
   LeaveAck ack = left_as_owner(kOwner, {Epoch{2}, 9}, 4);
@@ -190,13 +172,72 @@ TEST_F(StandbyToldOfAPromotion, ForWhichItHasPledgedGoesOnWithTheShadow) {
   EXPECT_EQ(gate.epoch(), Epoch{5});
 }
 
-// The gate still lets the owner out.
-TEST_F(StandbyToldOfAPromotion, DoesNotBelieveAShadowThatLiesWhileGateAndOwnerAreCutOff) {
-  const KnownBug bug("C2", "gate.epoch");
-  for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::long_down);
+struct Lie {
+  const char* name;
+  std::function<void(LeaveAck&)> tell;
+};
+
+std::vector<Lie> lies() {
+  const auto signed_by = [](auto key, Incarnation gate = kGate.incarnation, uint32_t customer = 1,
+                            uint32_t epoch = 3) {
+    return [=](LeaveAck& ack) {
+      ack.promotion_proof = sign_promotion(key().get(), gate, CustomerId{customer}, Epoch{epoch});
+    };
+  };
+  const auto gates_key = [] { return key_of(kGate); };
+  const auto foreign_key = [] {
+    return test::credentials_for({kGate.node, security::NodeRole::io, {}},
+                                 security::Authority::create("test"));
+  };
+  const auto without_proof = [](Position mark, bool handed_over) {
+    return [=](LeaveAck& ack) {
+      ack.high_water_mark = mark;
+      ack.handed_over = handed_over;
+      ack.promotion_proof.clear();
+    };
+  };
+  return {
+      {"NoProof", without_proof({Epoch{3}, 9}, false)},
+      {"AHandoverAtTheOwnersEpoch", without_proof({Epoch{2}, 9}, true)},
+      {"AHandoverAtNoEpoch", without_proof({}, true)},
+      {"ADamagedSignature", [](LeaveAck& ack) { ack.promotion_proof.back() ^= 1; }},
+      {"AHostsSignature", signed_by([] { return key_of(kGate, security::NodeRole::host); })},
+      {"AnotherGatesSignature", signed_by([] { return key_of(kOtherGate); })},
+      {"AnotherAuthority", signed_by(foreign_key)},
+      {"AnEarlierRunOfTheGate", signed_by(gates_key, Incarnation{99})},
+      {"AnotherCustomersProof", signed_by(gates_key, kGate.incarnation, 2)},
+      {"AnotherEpochsProof", signed_by(gates_key, kGate.incarnation, 1, 1)},
+  };
+}
+
+// The gate still lets the owner out. It asks for a pledge whenever the owner is late.
+class StandbyOfALyingShadow : public StandbyToldOfAPromotion, public testing::WithParamInterface<Lie> {
+ protected:
+  StandbyOfALyingShadow() {
+    tell(kGate, PledgeRequest{Epoch{2}, 1});
+    GetParam().tell(claimed);
+  }
+};
+
+TEST_P(StandbyOfALyingShadow, DoesNotStartWhetherOrNotItHearsGateAndOwner) {
   claim();
+  for (const Process& member : {kGate, kOwner}) {
+    peers.set(member, Liveness::long_down);
+    claim();
+  }
   EXPECT_EQ(gate.epoch(), Epoch{});
 }
+
+TEST_P(StandbyOfALyingShadow, GoesOnWithTheOwnerWhenTheGateFails) {
+  peers.set(kGate, Liveness::silent);
+  claim();
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 8}, 4));
+  wait(kExpiryWait);
+  EXPECT_EQ(gate.epoch(), Epoch{4});
+}
+
+INSTANTIATE_TEST_SUITE_P(With, StandbyOfALyingShadow, testing::ValuesIn(lies()),
+                         [](const auto& each) { return each.param.name; });
 
 TEST_F(Standby, WithOldConfigGivesABetterGateTimeToAppear) {
   gate.set_revision(Revision{4});
@@ -366,17 +407,14 @@ TEST_F(GateWithStandby, StartsTheNextTermOnlyOnceAHostHasVetoedTheStandbyToo) {
   EXPECT_EQ(*gate.steering().owner, kTarget);
 }
 
-TEST_F(GateWithStandby, BearsOutAPromotionWhenTheStandbyAsks) {
-  const LeaveRequest request{Epoch{2}, Epoch{4}};
-  peers.take<StandbyCheck>(kStandby);
-  tell(kStandby, request);
-  EXPECT_FALSE(peers.take<StandbyCheck>(kStandby));
+TEST_F(GateWithStandby, GivesTheShadowAProofOnlyWhenItPromotesIt) {
+  EXPECT_EQ(peers.take<Serve>(kShadow).value().promotion_proof, Buffer());
   peers.set(kOwner, Liveness::gone);
   wait(kRepeatUrgent);
   tell(kStandby, Pledged{*peers.take<PledgeRequest>(kStandby)});
   ASSERT_EQ(gate.epoch(), Epoch{3});
-  tell(kStandby, request);
-  EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).is_promoted);
+  const Buffer proof = peers.take<Serve>(kShadow).value().promotion_proof;
+  EXPECT_TRUE(verify_promotion(key_of(kStandby).get(), kGate, CustomerId{1}, Epoch{3}, proof));
 }
 
 TEST_F(GateWithStandby, TellsTheStandbyOfItsLostSwitchesAsATermStarts) {

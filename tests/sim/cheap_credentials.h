@@ -22,6 +22,15 @@ class CheapCredentials final : public security::Introducer {
     return met;
   }
 
+  [[nodiscard]] Buffer sign(Bytes message) const override { return save(std::pair(message, own_.key)); }
+
+  [[nodiscard]] std::optional<security::Identity> signer_of(Bytes message, Bytes signature,
+                                                            Bytes certificate) const override {
+    const Certificate theirs = load<Certificate>(certificate).value();
+    const bool fits = std::ranges::equal(signature, save(std::pair(message, theirs.key)));
+    return fits ? std::optional(theirs.identity) : std::nullopt;
+  }
+
  private:
   struct Certificate {
     security::Identity identity;

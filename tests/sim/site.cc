@@ -102,6 +102,8 @@ std::unique_ptr<runtime::Node> Site::boot_controller(Machine& machine) {
                               .self = {machine.address(), kFabricPort},
                               .incarnation = Incarnation{random_.next()},
                               .seed = random_.next()};
+  options.introducer = std::make_shared<CheapCredentials>(
+      security::Identity{machine.name(), security::NodeRole::controller, machine.address()}, 0);
   options.wall_clock = [this] { return timeline_.now().time_since_epoch() / 1s; };
   for (const Machine* peer : controllers_) options.controllers.push_back({peer->name(), peer->address()});
   auto process = std::make_unique<ControllerProcess>(std::move(options), machine, etcd_,

@@ -48,6 +48,7 @@ struct Cell {
 
   runtime::Network& network;
   Ledger& ledger;
+  const security::Introducer* credentials = nullptr;  // the leader's, if the site has certificates
   Fleet fleet;
   Switches switches;
   Events events;

@@ -3,6 +3,7 @@
 #include "config/size.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
+#include "ownership/promotion_proof.h"
 
 namespace perch::controller {
 namespace {
@@ -56,7 +57,7 @@ class Intake {
     if (is_first) recharge(*customer, cell_.fleet);
     const Epoch epoch{report.epoch()};
     if (report.state() != Replica::STATE_SERVING || !has_seat(*customer, Seat::owner, epoch)) return;
-    if (!awaits_gates_word(*customer, epoch)) note_epoch(*customer, epoch);
+    if (epoch > customer->active && is_credible(*customer, report)) note_epoch(*customer, epoch);
     if (epoch != customer->active) return;
     if (report.session_states().neighbours_up() > 0 && !std::exchange(customer->record.had_router, true))
       cell_.save(*customer);
@@ -125,11 +126,15 @@ class Intake {
     return seated != nullptr && seated->incarnation == node_.process().incarnation;
   }
 
-  // A shadow is not believed to have been promoted while the gate can say so. The owner would be deposed.
-  [[nodiscard]] bool awaits_gates_word(const Customer& customer, Epoch epoch) const {
-    if (epoch == ownership::term_of(epoch)) return false;
+  // A false claim of a promotion would depose the owner. A gate that is up reports its promotions itself,
+  // which spares the leader a signature check for each customer of a failed host.
+  [[nodiscard]] bool is_credible(const Customer& customer, const Replica& serving) const {
+    const Epoch epoch{serving.epoch()};
+    if (epoch == ownership::term_of(epoch)) return true;
     const Process gate = customer.record.term->resolve(epoch)->gate;
-    return cell_.fleet.up(gate) || cell_.fleet.warming(cell_.now());
+    if (cell_.fleet.up(gate) || cell_.fleet.warming(cell_.now())) return false;
+    return ownership::verify_promotion(cell_.credentials, gate, customer.id, epoch,
+                                       bytes_of(serving.promotion_proof()));
   }
 
   [[nodiscard]] bool is_entitled(const Customer& customer) const {
