@@ -28,6 +28,9 @@ set_target_properties(table_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BI
 add_executable(security_bench security_bench.cc)
 target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)
 
+add_executable(tunnel_bench tunnel_bench.cc ../tests/forwarding/edge.cc)
+target_link_libraries(tunnel_bench PRIVATE sandbox_net GTest::gtest benchmark::benchmark_main)
+
 # The programs that scripts/bench runs.
 add_custom_target(bench_tools)
 add_dependencies(bench_tools print_table table_peers udp_relay)
