@@ -50,9 +50,15 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
          allows(in.acl_in) && allows(shortcut.exit.interface->acl_out);
 }
 
+MacAddress sender_of(const Shortcut& shortcut) {
+  MacAddress sender;
+  std::memcpy(sender.octets.data(), shortcut.packet.data() - shortcut.packet_at + sizeof(MacAddress),
+              sizeof(MacAddress));
+  return sender;
+}
+
 [[gnu::noinline]] bool has_sender_moved(const Neighbours& neighbours, const Shortcut& shortcut) {
-  const Bytes header(shortcut.packet.data() - shortcut.packet_at, wire::kEthernetHeaderBytes);
-  return neighbours.has_moved(*shortcut.in, wire::parse_ethernet(header).value().source, shortcut.via);
+  return neighbours.has_moved(*shortcut.in, sender_of(shortcut), shortcut.via);
 }
 
 Ipv4Address tunnel_source(const Shortcut& shortcut) {
@@ -176,9 +182,10 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
   const Interface& in = *shortcut.in;
   if (in.core && !is_known_pe(now, tunnel_source(shortcut), *interfaces_, table_)) return false;
-  if (is_switch_check_due(now, in)) [[unlikely]] {
+  if (in.has_several_switches && is_switch_check_due(now, {shortcut.vni, shortcut.via}, sender_of(shortcut)))
+      [[unlikely]] {
     if (has_sender_moved(links_.neighbours(), shortcut)) return false;
-    end_switch_check(now, in);
+    end_switch_check(now, {shortcut.vni, shortcut.via}, sender_of(shortcut));
   }
   const Exit& exit = shortcut.exit;
   const bool filtered =

@@ -12,6 +12,7 @@ constexpr size_t kMaxWaitingBytesForOne = 128 << 10;
 constexpr size_t kLeastWaitingBytes = 1024;  // what a small frame counts for, so that the list stays short
 
 constexpr Duration kSwitchCheckInterval = 100ms;
+constexpr Rate kAnnouncementRate{1000, 1s};
 
 constexpr Duration kBacklogDrainsWithin = 1s;  // or the gate drops it
 
@@ -49,7 +50,25 @@ void Forwarder::configure() {
 }
 
 Referral Forwarder::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out) {
-  return Passage(*this, now, frame, Passage::Mode::owner, out).run();
+  const Referral referral = Passage(*this, now, frame, Passage::Mode::owner, out).run();
+  if (referral.kind == Referral::Kind::none && shows_a_move(now, frame)) return {Referral::Kind::moved};
+  return referral;
+}
+
+// A station may announce its move in a single multicast frame of any protocol, such as RARP. Sampling could
+// miss that, so such frames have a budget of their own.
+bool Forwarder::shows_a_move(Time now, const wire::Frame& frame) {
+  const Interface* in = interfaces_->find(frame.port.vni);
+  if (in == nullptr || !in->has_several_switches) return false;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet) return false;
+  const bool is_checked =
+      is_switch_check_due(now, frame.port, ethernet->source) ||
+      (ethernet->destination.is_multicast() &&
+       guarantee_of(*in, &Guarantees::announcements, kAnnouncementRate, nullptr).take(now));
+  if (!is_checked) return false;
+  end_switch_check(now, frame.port, ethernet->source);
+  return links_.neighbours().has_moved(*in, ethernet->source, frame.port.via);
 }
 
 void Forwarder::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
@@ -81,12 +100,12 @@ void Forwarder::expect_repeated_frames(Time now) {
     credit(meters_.circuits[interface.index].policer, interface.rate(), kMostRepeatedBytes);
 }
 
-void Forwarder::end_switch_check(Time now, const Interface& in) {
+void Forwarder::end_switch_check(Time now, wire::Port port, const MacAddress& sender) {
   if (now >= check_switches_at_) {
     check_switches_at_ = now + kSwitchCheckInterval;
-    switches_checked_.reset();
+    stations_checked_.reset();
   }
-  switches_checked_.set(in.index % switches_checked_.size());
+  stations_checked_.set(station_bit(port, sender));
 }
 
 // A scan uses up the room of the circuit that it comes from and of the one that it goes to. Either will do.

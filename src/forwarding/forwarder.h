@@ -103,6 +103,7 @@ class Forwarder {
     TokenBucket errors;
     TokenBucket too_big_errors;
     TokenBucket echoes;
+    TokenBucket announcements;  // multicast frames, each of which may show that its sender has moved
   };
 
   struct Awaited {
@@ -111,13 +112,20 @@ class Forwarder {
     std::optional<EchoAnswer> answer;
   };
 
-  // A router that sends only data shows by that which switch it is behind. To look takes time, so now and
-  // then one frame of each circuit is picked.
-  [[nodiscard]] bool is_switch_check_due(Time now, const Interface& in) const {
-    return in.has_several_switches &&
-           (now >= check_switches_at_ || !switches_checked_[in.index % switches_checked_.size()]);
+  // Any frame shows which switch its sender is behind (RFC 7348, 4.1). To look takes time, so one frame of
+  // each station is picked in each interval. A station that has moved counts as another, so its first frame
+  // is picked.
+  [[nodiscard]] size_t station_bit(wire::Port port, const MacAddress& sender) const {
+    const uint64_t station =
+        uint64_t{load_be<uint32_t>(&sender.octets[2])} << 32 | (port.via.value ^ raw(port.vni) << 8);
+    return mix(station + static_cast<uint64_t>(check_switches_at_.time_since_epoch().count())) %
+           stations_checked_.size();
   }
-  void end_switch_check(Time now, const Interface& in);
+  [[nodiscard]] bool is_switch_check_due(Time now, wire::Port port, const MacAddress& sender) const {
+    return now >= check_switches_at_ || !stations_checked_[station_bit(port, sender)];
+  }
+  void end_switch_check(Time now, wire::Port port, const MacAddress& sender);
+  bool shows_a_move(Time now, const wire::Frame& frame);
 
   bool has_room_to_wait_for(Vni from, Vni circuit, const IpAddress& neighbour);
   [[nodiscard]] Rate control_rate() const;
@@ -144,7 +152,7 @@ class Forwarder {
   Time late_frames_until_{};
   Duration held_{};
   Time check_switches_at_{};
-  std::bitset<64> switches_checked_;  // until then, by circuit; some of very many share a bit
+  std::bitset<64> stations_checked_;  // until then; those that share a bit differ in each interval
   Meters meters_;
   std::vector<Guarantees> guarantees_;  // beside Interfaces::all(), once one is needed
   std::vector<WaitingPacket> waiting_;  // oldest first

@@ -9,6 +9,8 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Duration kRefresh = 60s;
+// Where a station can change switches without a word. It is REACHABLE_TIME of RFC 4861, 10.
+constexpr Duration kMobileRefresh = 30s;
 // For a next hop that no BGP session watches, and in case the gate's word of a dead gateway does not come.
 constexpr Duration kNextHopRefresh = 10s;
 constexpr Duration kRetry = 1s;  // RFC 1122, 2.3.2.1; RFC 4861, 10
@@ -181,12 +183,23 @@ Duration Neighbours::refresh_interval(const Interface& on, const Neighbour& neig
   };
   if (on.core || (neighbour.is_next_hop && (neighbour.configured || !has_configured_alias())))
     return kNextHopRefresh;
-  return kRefresh;
+  return on.has_several_switches ? kMobileRefresh : kRefresh;
+}
+
+// A router that takes over from another often announces only one of the addresses that it has inherited.
+void Neighbours::ask_for_addresses_of(Time now, const Interface& on, MacAddress old_mac) {
+  for (Neighbour& neighbour : tables_[on.index]) {
+    if (neighbour.mac != old_mac || neighbour.unanswered >= kTries) continue;
+    neighbour.unanswered = kTries;  // so by broadcast
+    schedule(neighbour, now);
+  }
 }
 
 std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour,
                                            const MacAddress& mac, Ipv4Address via) {
   if (neighbour == nullptr) return std::nullopt;
+  if (neighbour->resolved && neighbour->mac != mac) ask_for_addresses_of(now, on, neighbour->mac);
+  follow(on, neighbour->address, mac, via);
   neighbour->mac = mac;
   neighbour->via = via;
   if (neighbour->is_dead()) {
@@ -245,8 +258,9 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
 
 void Neighbours::follow(const Interface& in, const IpAddress& address, const MacAddress& mac,
                         Ipv4Address via) {
-  Neighbour* neighbour = find_mutable(in, address);
-  if (neighbour != nullptr && is_elsewhere(*neighbour, mac, via) && in.has_switch(via)) neighbour->via = via;
+  const Neighbour* sender = find(in, address);
+  const bool is_known = sender != nullptr && sender->mac == mac;
+  if (is_known ? sender->via != via : in.has_several_switches) follow(in, mac, via);
 }
 
 void Neighbours::follow(const Interface& in, const MacAddress& mac, Ipv4Address via) {

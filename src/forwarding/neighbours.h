@@ -54,8 +54,8 @@ class Neighbours {
                                  const wire::IpHeader& packet, const wire::NdMessage& message,
                                  wire::FrameSink& out);
 
-  // A frame has come from that MAC by that switch. As a bridge does, we answer by the way that it came. The
-  // first looks at one entry, and the second at all of the circuit's.
+  // A frame has come from that MAC by that switch. As a bridge does, we answer by the way that it came, for
+  // every address of the MAC. The first is quick if the entry of `address` shows that nothing has moved.
   void follow(const Interface& in, const IpAddress& address, const MacAddress& mac, Ipv4Address via);
   void follow(const Interface& in, const MacAddress& mac, Ipv4Address via);
   [[nodiscard]] bool has_moved(const Interface& in, const MacAddress& mac, Ipv4Address via) const;
@@ -138,6 +138,7 @@ class Neighbours {
   void schedule(Neighbour& neighbour, Time at);
   std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac,
                                  Ipv4Address via);
+  void ask_for_addresses_of(Time now, const Interface& on, MacAddress old_mac);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   void forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop);

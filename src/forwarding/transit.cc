@@ -44,11 +44,6 @@ bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
 }  // namespace
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
-  if (mode_ == Mode::owner && forwarder_.is_switch_check_due(now_, *in_)) [[unlikely]] {
-    forwarder_.end_switch_check(now_, *in_);
-    if (forwarder_.links_.neighbours().has_moved(*in_, sender_, frame_.port.via))
-      referral_.kind = Referral::Kind::moved;
-  }
   if (const Outcome drop = admit(packet)) return drop;
   enter(Stage::ttl);
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
