@@ -1,10 +1,11 @@
-"""`perch show peers` says what is wrong with a peer now."""
+"""The operator is told what is wrong with a peer now."""
 
 import re
 from contextlib import closing
 
-from backbone import Backbone
-from routers import Bird
+import pytest
+from backbone import ASN, Backbone
+from routers import Bird, Route
 from world import eventually
 
 
@@ -37,3 +38,17 @@ def test_bfd_that_the_router_does_not_run_is_shown_as_down(world):
         eventually(lambda: shown(both) == "up")
         assert shown(one_sided) == "down"
         assert "bfd" not in acme.peer()
+
+
+def test_a_router_in_the_sites_as_is_refused_with_a_remedy_that_works(world):
+    with closing(Backbone(world, Bird)) as backbone:
+        acme = backbone.add_customer("acme")
+        inside = acme.add_router(ASN, [Route("172.16.1.0/24")], local_as=64999, allowas_in=1)
+        other = acme.add_router(65002, [Route("172.16.2.0/24")])
+        del inside.neighbour["local_as"]
+        with pytest.raises(AssertionError, match="is the site's own AS.*local_as and allowas_in"):
+            backbone.apply()
+        inside.neighbour["local_as"] = 64999
+        backbone.start()
+        backbone.expect_prefixes(inside.router, "172.16.2.0/24")
+        backbone.expect_prefixes(other.router, "172.16.1.0/24")

@@ -12,6 +12,30 @@ using config::Problem;
 
 std::string path_of(size_t index) { return fmt::format("customers[{}]", index); }
 
+bool is_ibgp(const config::Neighbour& neighbour, const config::Site& site) {
+  return neighbour.asn == neighbour.local_as.value_or(site.asn);
+}
+
+// The first neighbour that would be in our own AS and is not so already.
+std::optional<Problem> find_new_ibgp_neighbour(const CustomerEdit& edit, const config::Site* site_before,
+                                               const config::Site& site) {
+  const auto was_ibgp = [&](const IpAddress& address) {
+    return edit.before && std::ranges::any_of(edit.before->neighbours, [&](const config::Neighbour& old) {
+             return old.address == address && is_ibgp(old, *site_before);
+           });
+  };
+  for (size_t index = 0; const config::Neighbour& neighbour : edit.after->neighbours) {
+    if (is_ibgp(neighbour, site) && !was_ibgp(neighbour.address)) {
+      return Problem{fmt::format("neighbours[{}].asn", index),
+                     fmt::format("{} is the site's own AS, but sessions with customers are eBGP; give the "
+                                 "router another AS, or set local_as and allowas_in",
+                                 site.asn)};
+    }
+    ++index;
+  }
+  return std::nullopt;
+}
+
 std::optional<Problem> inherit_identity(config::Identity& identity, const config::Identity& stored) {
   std::optional<Problem> problem;
   const auto inherit = [&](auto& field, const auto& kept, const char* key) {
@@ -132,6 +156,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
+  if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
   if (auto conflict = target_users_.check(plan.customer_edits(), edit.replaces))
     return plan.locate(*conflict);
   return plan;
@@ -211,6 +236,27 @@ std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan)
     if (change.before) continue;
     if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
       return problem->under(path_of(change.index));
+  }
+  return std::nullopt;
+}
+
+// Release 0.1.0 accepted a neighbour in the site's AS, so one that is stored or in a backup may stay.
+std::optional<Problem> Catalog::check_sessions_are_ebgp(const Edit& edit, const Plan& plan) const {
+  if (edit.document->backup) return std::nullopt;
+  std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
+  for (const Change& change : plan.changes) {
+    const CustomerEdit configs{change.before ? &change.before->config() : nullptr, &change.record->config};
+    if (const auto problem = find_new_ibgp_neighbour(configs, cell_.site.get(), *plan.site))
+      return problem->under(path_of(change.index));
+    edited.insert(change.before);
+  }
+  if (!cell_.site || cell_.site->asn == plan.site->asn) return std::nullopt;
+  for (const auto& [name, id] : cell_.ids) {
+    const Customer& customer = cell_.customers.at(id);
+    if (edited.contains(&customer)) continue;
+    if (const auto problem =
+            find_new_ibgp_neighbour({&customer.config(), &customer.config()}, cell_.site.get(), *plan.site))
+      return Problem{"site.asn", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
   }
   return std::nullopt;
 }
