@@ -49,7 +49,7 @@ struct NodeConfig {
   uint16_t etcd_client_port = 7479;
   uint16_t etcd_peer_port = 7478;
 
-  uint32_t oldest_format = raw(kFormats.oldest);
+  uint32_t oldest_format = 1;
   uint32_t newest_format = raw(kFormats.newest);
   uint32_t bundle_bytes = 8900;
   uint32_t linger_us = 300;
