@@ -105,6 +105,8 @@ TEST_F(CrashedHosts, OfACustomerThatCannotWaitCostNoOtherCustomerASession) {
   const uint64_t before = outside.shard().progress().session_resets;
   crash_whoever_serves_for(20s);
   EXPECT_LE(outside.shard().progress().session_resets - before, 4u);
+  EXPECT_GE(outside.shard().progress().established + 4, outside.shard().progress().sessions)
+      << "all but its own are back";
 }
 
 class CrashedHostOfACustomerWithBfd : public SeatsTest {

@@ -39,6 +39,15 @@ class TwoMembersLost : public SeatsTest {
     }
   }
 
+  void lose_a_pledge_in_a_partition() {
+    underlay.set_filter([this](Ipv4Address /*from*/, const Datagram& datagram) {
+      if (!has_signal<ownership::Pledged>(datagram)) return false;
+      timeline.after({}, [this] { part_from_the_rest({gate, shadow}); });
+      return true;
+    });
+    deafen_gate_and_shadow_except_to_standby();
+  }
+
   void expect_to_be_served_without_a_reset() {
     timeline.run_for(10s);
     EXPECT_EQ(sessions_down(), 0u);
@@ -77,13 +86,15 @@ TEST_F(TwoMembersLost, AGateThatHearsNobodyWithdrawsItsRequestForAPledge) {
 
 TEST_F(TwoMembersLost, APartitionThatSwallowsAPledgeStopsNoForwarding) {
   const KnownBug bug("C4", "sessions_down|resets|packets_lost");
-  underlay.set_filter([this](Ipv4Address /*from*/, const Datagram& datagram) {
-    if (!has_signal<ownership::Pledged>(datagram)) return false;
-    timeline.after({}, [this] { part_from_the_rest({gate, shadow}); });
-    return true;
-  });
-  deafen_gate_and_shadow_except_to_standby();
+  lose_a_pledge_in_a_partition();
   expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, APartitionThatSwallowsAPledgeHarmsOnlyUntilItHeals) {
+  lose_a_pledge_in_a_partition();
+  timeline.run_for(10s);
+  underlay.set_filter({});
+  expect_recovery_once_all_links_are_mended();
 }
 
 TEST_F(TwoMembersLost, AMoveToTheLostStandbyDoesNotKeepTheShadowFromTakingOver) {
@@ -221,6 +232,15 @@ TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreL
   owner->power_off();
   standby->power_off();
   expect_to_be_served_without_a_reset();
+}
+
+TEST_F(TwoMembersLost, OwnerAndStandbyAreReplacedWhenTheControllersReturn) {
+  switch_off_controllers();
+  owner->power_off();
+  standby->power_off();
+  timeline.run_for(10s);
+  for (Machine* controller : site.controllers()) controller->start();
+  expect_recovery_once_all_links_are_mended();
 }
 
 // The standby cannot be kept out of the owner's rack. The parameter is the rack that has two controllers.
