@@ -116,6 +116,7 @@ class Speaker {
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] SessionStates session_states() const;
+  [[nodiscard]] std::vector<uint32_t> session_digests() const;  // see wire/session_digest.h
 
   // For `perch show peers` and `perch show bmp`; see docs/bgp.md.
   [[nodiscard]] nlohmann::json describe_peers(Time now, const PeerSelection& selection = {}) const;

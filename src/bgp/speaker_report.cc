@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "bgp/speaker.h"
+#include "wire/session_digest.h"
 
 namespace perch::bgp {
 
@@ -36,6 +37,18 @@ SessionStates Speaker::session_states() const {
     }
   }
   return states;
+}
+
+std::vector<uint32_t> Speaker::session_digests() const {
+  std::vector<uint32_t> digests;
+  for (const Peer& peer : peers_) {
+    const Channel* channel = peer.session().established();
+    if (channel == nullptr) continue;
+    const tcp::Tuple& tuple = channel->tcp().tuple();
+    digests.push_back(
+        wire::session_digest(peer.key().circuit, tuple.remote, tuple.remote_port, tuple.local_port));
+  }
+  return digests;
 }
 
 Summary Speaker::summary() const {

@@ -44,6 +44,7 @@ class Member : public runtime::Node {
   std::set<CustomerId> take_changed() { return std::exchange(changed_, {}); }
 
   void answer(uint64_t query, Result<std::string> json);
+  void send_to_leader(const proto::FromNode& message) { controllers_.send(message); }
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] runtime::Network& network() const { return network_; }

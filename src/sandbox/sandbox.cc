@@ -253,6 +253,8 @@ uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
 
 bgp::SessionStates Sandbox::session_states() const { return state_->control.speaker().session_states(); }
 
+std::vector<uint32_t> Sandbox::session_digests() const { return state_->control.speaker().session_digests(); }
+
 bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
 
 Counts Sandbox::counts() const {

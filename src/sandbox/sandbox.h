@@ -151,6 +151,7 @@ class Sandbox {
   [[nodiscard]] Summary summary() const;  // takes constant time
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] bgp::SessionStates session_states() const;
+  [[nodiscard]] std::vector<uint32_t> session_digests() const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] Counts counts() const;
   [[nodiscard]] Cost spent() const;  // on routes, by this copy

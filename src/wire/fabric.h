@@ -72,7 +72,9 @@ enum class RecordKind : uint8_t {
   // Between I/O nodes, of the switch at `port.via`; see io/path_comparison.h.
   path_question,
   path_answer,
-  granted,  // gate to host: the Ticket of a frame that the host has kept, and that the gate will not reclaim
+  granted,   // gate to host: the Ticket of a frame that the host has kept, and that the gate will not reclaim
+  verdict,   // host to gate: the Verdict on a frame from `port.vni`, then its Ticket if it was parked
+  sessions,  // owner to gate: a 32-bit session_digest() for each BGP session that is up
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
@@ -156,7 +158,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::granted;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::sessions;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

@@ -38,6 +38,9 @@ struct Original {
   bool operator==(const Original&) const = default;
 };
 
+// What a sandbox has done with a frame: it has forwarded it, or else this is its forwarding::Drop.
+enum class Verdict : uint8_t { forwarded = 0xff };
+
 // Takes frames, which are built in place: the room is filled before the next call.
 class FrameSink {
  public:
@@ -61,6 +64,10 @@ class FrameSink {
   virtual MutableBytes add_sequel(Original /*original*/, Port port, size_t size) {
     return add_frame(port, size);
   }
+
+  // For the gate to count, after all frames that come of one that arrived on `circuit`. `original` is as for
+  // add_sequel(), if the packet was kept.
+  virtual void add_verdict(Vni /*circuit*/, Verdict /*verdict*/, std::optional<Original> /*original*/) {}
 };
 
 // Takes the frames that come of a packet which a host has kept.
@@ -70,6 +77,10 @@ class SequelSink final : public FrameSink {
 
   MutableBytes add_frame(Port port, size_t size) override {
     return original_ ? out_.add_sequel(*original_, port, size) : out_.add_frame(port, size);
+  }
+
+  void add_verdict(Vni circuit, Verdict verdict, std::optional<Original> /*original*/) override {
+    out_.add_verdict(circuit, verdict, original_);
   }
 
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return out_.path_mtu(its_switch); }
