@@ -166,6 +166,7 @@ void Follower::report_room(Time now) {
 bool Follower::replay_one(Time now) {
   Queued batch = std::move(queue_.front());
   queue_.pop_front();
+  const Cost spent_before = holding_.sandbox()->spent();
   if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes, host_.spoken); !replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
@@ -177,6 +178,7 @@ bool Follower::replay_one(Time now) {
     retry(now, kRetryAfterError);
     return false;
   }
+  host_.network.note_work(holding_.sandbox()->spent() - spent_before);
   holding_.journal().append(now, batch.position, std::move(batch.bytes), holding_.sandbox()->spent());
   holding_.journal().trim_below(batch.wanted_from);
   return true;

@@ -30,8 +30,8 @@ class Host final : public node::Member {
         // Short turns make short rounds, and so the small bundles that lingering is there to prevent.
         quantum_(std::max(kTurn, settings.linger / 2)),
         channels_(settings.self.incarnation, network, std::bind_front(&Host::on_channel_closed, this)),
-        surroundings_{fabric(),        channels_,       format(),      settings.formats,
-                      Pacer(settings), Pacer(settings), Room(settings)},
+        surroundings_{network,          fabric(),        channels_,       format(),
+                      settings.formats, Pacer(settings), Pacer(settings), Room(settings)},
         replicas_(settings.self.incarnation, surroundings_),
         pings_(replicas_, agenda_, std::bind_front(&Host::answer, this)),
         queries_(settings.self.node, std::bind_front(&Host::sandbox_of, this),

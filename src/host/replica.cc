@@ -259,7 +259,10 @@ uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
   worked_at_ = now;
   holding_.sandbox()->set_host_full(now, host_.room.is_full(now), outbox_.output());
   const bool room_for_feeds = host_.room.has_room_for_feeds(now) && !feed_.has_cramped_follower();
-  return holding_.sandbox()->work(now, allowance, outbox_.output(), room_for_feeds);
+  const Cost spent_before = sandbox()->spent();
+  const uint32_t prefixes = holding_.sandbox()->work(now, allowance, outbox_.output(), room_for_feeds);
+  host_.network.note_work(sandbox()->spent() - spent_before);
+  return prefixes;
 }
 
 ownership::ReplicaStatus Replica::status() const {

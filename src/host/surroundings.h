@@ -12,6 +12,7 @@ namespace perch::host {
 
 // What the replicas of one host share.
 struct Surroundings {
+  runtime::Network& network;
   node::Fabric& fabric;
   Channels& channels;
   const Format& format;  // to write

@@ -14,7 +14,7 @@ BpfProgram::Label BpfProgram::new_label() {
 
 void BpfProgram::place(Label label) { places_[raw(label)] = steps_.size(); }
 
-bool BpfProgram::attach(const Descriptor& socket) const {
+std::vector<sock_filter> BpfProgram::assemble() const {
   std::vector<sock_filter> code;
   for (const auto& [instruction, then, otherwise] : steps_) {
     sock_filter& made = code.emplace_back(instruction);
@@ -27,6 +27,11 @@ bool BpfProgram::attach(const Descriptor& socket) const {
     made.jt = static_cast<uint8_t>(distance(then));
     made.jf = static_cast<uint8_t>(distance(otherwise));
   }
+  return code;
+}
+
+bool BpfProgram::attach(const Descriptor& socket) const {
+  std::vector<sock_filter> code = assemble();
   const sock_fprog program{static_cast<uint16_t>(code.size()), code.data()};
   return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) == 0;
 }

@@ -27,6 +27,8 @@ class BpfProgram {
     steps_.push_back({{.code = static_cast<uint16_t>(BPF_JMP | test), .k = k}, then, otherwise});
   }
 
+  [[nodiscard]] std::vector<sock_filter> assemble() const;
+
   // The program chooses among the sockets that share this one's port, by their number.
   [[nodiscard]] bool attach(const Descriptor& socket) const;
 

@@ -7,11 +7,11 @@
 // may have real-time priority. It sleeps for as long as the node's thread is on time. It does not excuse a
 // thread that is blocked or stuck in one round, and it stops with the process.
 
-#include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "runtime/descriptor.h"
+#include "runtime/lateness.h"
 #include "runtime/node.h"
 
 namespace perch::runtime {
@@ -39,16 +39,10 @@ class Deputy {
   void speak(bool is_stuck);
 
   int socket_;
-  Duration patience_;
+  Lateness lateness_;
   Descriptor timer_;
   Descriptor state_;  // the node's thread's, in /proc
   clockid_t cpu_clock_{};
-  Time armed_for_{};
-  Time review_at_{};
-  int late_seconds_ = 0;          // in a row
-  std::atomic<int> spoken_ = 0;   // since the last review
-  std::atomic<Time> round_at_{};  // the end of a recent one
-  std::atomic<Duration> cpu_at_round_{};
   std::mutex mutex_;  // an atomic pointer would spin, and keep its holder from the core
   std::shared_ptr<const BusyNotices> notices_;
   std::jthread thread_;

@@ -20,11 +20,6 @@ constexpr uint64_t kWakeupToken = kListenerToken + 1;
 
 constexpr std::array kSockets{Socket::fabric, Socket::outside};
 
-constexpr Duration kCostlyRound = 40us;
-constexpr Duration kPortSlice = 400us;
-constexpr Duration kStall = 5ms;
-constexpr Duration kCatchUpLimit = 10ms;
-constexpr Duration kLongestBatch = 1ms;
 constexpr Duration kLongestWait = 1s;
 constexpr Duration kDropLogInterval = 1s;
 
@@ -45,7 +40,7 @@ EventLoop::EventLoop(Descriptor listener, Intake intake)
       wakeup_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   poller_.watch(listener_.get(), kListenerToken, EPOLLIN);
   poller_.watch(wakeup_.get(), kWakeupToken, EPOLLIN);
-  intake_.for_each_source([this](size_t source, Socket, const UdpSocket& port) {
+  intake_.for_each_source([this](size_t source, Socket, const Port& port) {
     poller_.watch(port.fd(), kPortToken + source, EPOLLIN);
   });
 }
@@ -73,7 +68,7 @@ void EventLoop::run(Node& node) {
     const Time read_at = now();
     stalls_.end_step(read_at, "events");
     streams_.deliver(node, read_at + std::max(stream_slice_, linger_ / 2));
-    if (now() - polled_at > kStall + linger_) catch_up(node);
+    if (now() - polled_at > kStall + linger_) catch_up(intake_, node, monotonic_now, thread_cpu_time);
     stalls_.end_step(polled_at = now(), "messages");
 
     deadline = node.poll();
@@ -97,18 +92,9 @@ std::span<const epoll_event> EventLoop::wait(Time deadline) {
   return poller_.wait(wake_at - start);
 }
 
-// To be woken costs a process and its waker more than forwarding several packets, and a round with few
-// packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
-// gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits
-// for nothing, and nor does work that is left over.
 void EventLoop::linger(Time deadline) {
-  if (intake_.take_activity() && round_at_ - std::exchange(read_at_, round_at_) < 2 * linger_)
-    dense_until_ = round_at_ + 2 * linger_;
-  const Time start = now();
-  if (start >= dense_until_ || !intake_.is_drained() || deadline <= start) return;
-  const Duration cost = std::min(start - round_at_, kCostlyRound);
-  const Duration pause = round_at_ + linger_ * cost.count() / kCostlyRound.count() - start;
-  stalls_.excuse(std::max(pause, Duration{}));
+  const Duration pause = gathering_.pause(intake_, linger_, round_at_, now(), deadline);
+  stalls_.excuse(pause);
   std::this_thread::sleep_for(pause);
 }
 
@@ -123,20 +109,6 @@ void EventLoop::dispatch(const epoll_event& event) {
 uint64_t EventLoop::overflows(Socket socket) const {
   const Drops drops = count_drops()[raw(socket)].value_or(Drops{});
   return drops.receiving + drops.sending;
-}
-
-// After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.
-void EventLoop::catch_up(Node& node) {
-  bool more = true;
-  for (Duration spent{}; more && spent < kCatchUpLimit;) {
-    const Time start = now();
-    const Duration cpu_at_start = thread_cpu_time();
-    more = intake_.catch_up(node);
-    const Duration took = now() - start;
-    more |= took > kStall;  // stalled again, so "empty" is old news
-    // Time without the CPU hardly counts, but work counts in full, or peers would find us silent.
-    spent += std::max(std::min(took, kLongestBatch), thread_cpu_time() - cpu_at_start);
-  }
 }
 
 void EventLoop::see_off(Node& node) {
@@ -193,7 +165,7 @@ void EventLoop::send_unfragmented(Socket socket, const Datagram& datagram) {
 
 std::array<std::optional<EventLoop::Drops>, 2> EventLoop::count_drops() const {
   std::array<std::optional<Drops>, 2> drops;
-  intake_.for_each_source([&](size_t, Socket socket, const UdpSocket& port) {
+  intake_.for_each_source([&](size_t, Socket socket, const Port& port) {
     Drops sum = drops[raw(socket)].value_or(Drops{socket == Socket::outside ? intake_.stale_datagrams() : 0});
     sum.receiving += port.receive_drops();
     sum.sending += port.send_drops();

@@ -21,6 +21,7 @@
 #include "runtime/intake.h"
 #include "runtime/node.h"
 #include "runtime/poller.h"
+#include "runtime/round.h"
 #include "runtime/stalls.h"
 #include "runtime/stream_set.h"
 
@@ -83,7 +84,6 @@ class EventLoop final : public Network {
   std::span<const epoll_event> wait(Time deadline);
   void linger(Time deadline);
   void dispatch(const epoll_event& event);
-  void catch_up(Node& node);
   void run_posted();
   void wake();
   [[nodiscard]] std::array<std::optional<Drops>, 2> count_drops() const;  // by Socket
@@ -99,8 +99,7 @@ class EventLoop final : public Network {
   Duration linger_{};
   Duration stream_slice_ = 300us;
   Time round_at_{};
-  Time read_at_{};  // when the last round began that read a datagram
-  Time dense_until_{};
+  Gathering gathering_;
   StreamSet streams_;
   Stalls stalls_;
 

@@ -1,6 +1,5 @@
 #include "runtime/intake.h"
 
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "base/check.h"
@@ -32,26 +31,32 @@ Result<std::unique_ptr<UdpSocket>> open_port(Endpoint local) {
 }  // namespace
 
 Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
-  Intake intake;
+  std::array<std::unique_ptr<UdpSocket>, kSources> sockets;
   const auto add = [&](size_t source, Result<std::unique_ptr<UdpSocket>> port) -> Result<> {
     if (!port) return port.error();
     (*port)->time_arrivals();
-    intake.sources_[source].port = *std::move(port);
+    sockets[source] = *std::move(port);
     return Ok{};
   };
   Result<> added = add(kFabric, open_port(fabric));
   if (added && outside) {
     added = add(kData, open_port(*outside));
-    UdpSocket* first = intake.sources_[kData].port.get();
+    UdpSocket* first = sockets[kData].get();
     if (added) added = add(kControl, first->open_sibling());
     if (added) added = add(kExcess, first->open_sibling());
     if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
   }
   if (!added) return added.error();
-  return intake;
+  Ports ports;
+  std::ranges::move(sockets, ports.begin());
+  return Intake(std::move(ports), monotonic_now);
 }
 
-UdpSocket& Intake::port(Socket socket) const {
+Intake::Intake(Ports ports, std::function<Time()> clock) : clock_(std::move(clock)) {
+  for (size_t i = 0; i < kSources; ++i) sources_[i].port = std::move(ports[i]);
+}
+
+Port& Intake::port(Socket socket) const {
   const auto& port = sources_[socket == Socket::fabric ? kFabric : kData].port;
   PERCH_CHECK(port != nullptr);
   return *port;
@@ -75,10 +80,10 @@ void Intake::read_excess(Node& node) {
 // The further behind a node is, the fuller the bundles of its rounds, and so the less each packet costs it.
 void Intake::read_for(Node& node, size_t source, Duration slice) {
   if (!sources_[source].has_more) return;
-  const Time until = monotonic_now() + slice;
+  const Time until = clock_() + slice;
   do {
     read_batch(node, source);
-  } while (sources_[source].has_more && monotonic_now() < until);
+  } while (sources_[source].has_more && clock_() < until);
 }
 
 bool Intake::catch_up(Node& node) {
@@ -90,7 +95,7 @@ bool Intake::catch_up(Node& node) {
 
 void Intake::read_batch(Node& node, size_t index) {
   Source& source = sources_[index];
-  const Time now = monotonic_now();
+  const Time now = clock_();
   const auto datagrams = source.port->receive();
   has_read_ |= !datagrams.empty();
   source.has_more = !source.port->drained();
@@ -189,8 +194,8 @@ bool Intake::is_behind() const {
 bool Intake::is_drained() const { return std::ranges::none_of(sources_, &Source::has_more); }
 
 Time Intake::drained_at(Socket socket) const {
-  Time at = monotonic_now();
-  for_each_source([&](size_t source, Socket its_socket, const UdpSocket& /*port*/) {
+  Time at = clock_();
+  for_each_source([&](size_t source, Socket its_socket, const Port& /*port*/) {
     // What is diverted is meant to wait.
     if (its_socket == socket && source != kExcess) at = std::min(at, source_drained_at(source));
   });
@@ -198,9 +203,8 @@ Time Intake::drained_at(Socket socket) const {
 }
 
 Time Intake::source_drained_at(size_t source) const {
-  const Time now = monotonic_now();
-  pollfd readable{.fd = sources_[source].port->fd(), .events = POLLIN};
-  return ::poll(&readable, 1, 0) != 0 ? sources_[source].drained_at : now;
+  const Time now = clock_();
+  return sources_[source].port->is_readable() ? sources_[source].drained_at : now;
 }
 
 // Control that came before the sorting began is in the data queue.

@@ -11,6 +11,8 @@
 //   excess    takes the heaviest senders of a queue that stands, and is read in the time that is
 //   left.
 
+#include <functional>
+
 #include "runtime/heavy_senders.h"
 #include "runtime/standing_queue.h"
 #include "runtime/udp_socket.h"
@@ -19,12 +21,16 @@ namespace perch::runtime {
 
 class Intake {
  public:
+  // The outside's are by Queue, and null where a node has no outside.
+  enum : size_t { kData, kControl, kExcess, kFabric };
   static constexpr size_t kSources = 4;
+  using Ports = std::array<std::unique_ptr<Port>, kSources>;
 
   static Result<Intake> open(Endpoint fabric, std::optional<Endpoint> outside);
+  Intake(Ports ports, std::function<Time()> clock);
 
   // For sending.
-  [[nodiscard]] UdpSocket& port(Socket socket) const;
+  [[nodiscard]] Port& port(Socket socket) const;
 
   void for_each_source(auto visit) const {
     for (size_t i = 0; i < kSources; ++i) {
@@ -59,11 +65,8 @@ class Intake {
   [[nodiscard]] uint64_t stale_datagrams() const { return stale_; }
 
  private:
-  // The outside's are by Queue.
-  enum : size_t { kData, kControl, kExcess, kFabric };
-
   struct Source {
-    std::unique_ptr<UdpSocket> port;
+    std::unique_ptr<Port> port;
     bool has_more = false;
     Time drained_at{};
     Duration wait{};  // of the last datagram, if more are behind it
@@ -83,6 +86,7 @@ class Intake {
   void sort();
   [[nodiscard]] Time source_drained_at(size_t source) const;
 
+  std::function<Time()> clock_;
   std::array<Source, kSources> sources_;
   bool has_read_ = false;
   bool has_more_work_ = false;

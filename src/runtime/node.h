@@ -10,6 +10,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "base/cost.h"
 #include "base/datagram.h"
 #include "base/ids.h"
 #include "base/metrics.h"
@@ -77,6 +78,10 @@ class Network {
   virtual ~Network() = default;
 
   [[nodiscard]] virtual Time now() const = 0;
+
+  // The node has just done work of that nominal cost. The simulator's clock moves on by it, as a real one
+  // has.
+  virtual void note_work(Cost /*cost*/) {}
 
   // Sends at once, or drops.
   virtual void send(Socket socket, std::span<const Datagram> datagrams) = 0;

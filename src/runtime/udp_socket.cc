@@ -4,6 +4,7 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <poll.h>
 
 #include "runtime/system.h"
 
@@ -99,6 +100,11 @@ Duration UdpSocket::waited(size_t datagram) const {
   if (!arrived) return {};
   const timespec& now = received_at_;
   return std::max(Duration{}, (now.tv_sec - arrived->tv_sec) * 1s + (now.tv_nsec - arrived->tv_nsec) * 1ns);
+}
+
+bool UdpSocket::is_readable() const {
+  pollfd readable{.fd = fd(), .events = POLLIN};
+  return ::poll(&readable, 1, 0) != 0;
 }
 
 std::span<const Datagram> UdpSocket::receive() {

@@ -26,22 +26,22 @@ class UdpSocket final : public Port {
   // Port 0 takes any free one. Without CAP_NET_ADMIN the kernel caps the buffers at net.core.[rw]mem_max.
   static Result<std::unique_ptr<UdpSocket>> open(Endpoint local, size_t buffer_bytes = kDefaultBufferBytes);
 
-  // Another socket at the same port. The sorter says which of them gets a datagram, counting from this one.
+  // Another socket at the same port.
   [[nodiscard]] Result<std::unique_ptr<UdpSocket>> open_sibling() const;
-  [[nodiscard]] bool sort_with(const BpfProgram& sorter) const { return sorter.attach(socket_); }
+  [[nodiscard]] bool sort_with(const BpfProgram& sorter) override { return sorter.attach(socket_); }
 
-  void resize_receive_buffer(size_t bytes);
+  void resize_receive_buffer(size_t bytes) override;
 
-  // What receive() takes at once, roughly. A batch should still be in the processor's own cache when its turn
-  // comes, and not take long.
+  // A batch should still be in the processor's own cache when its turn comes, and not take long.
   static constexpr size_t kDefaultBatchBytes = 192 << 10;
-  void set_batch_bytes(size_t bytes) { batch_bytes_ = bytes; }
+  void set_batch_bytes(size_t bytes) override { batch_bytes_ = bytes; }
 
   explicit UdpSocket(Descriptor socket);
   UdpSocket(const UdpSocket&) = delete;
   UdpSocket& operator=(const UdpSocket&) = delete;
 
   [[nodiscard]] int fd() const override { return socket_.get(); }
+  [[nodiscard]] bool is_readable() const override;
   std::span<const Datagram> receive() override;
   [[nodiscard]] bool drained() const override { return drained_; }
   size_t send(std::span<const Datagram> datagrams) override;
@@ -51,7 +51,7 @@ class UdpSocket final : public Port {
 
   // From now on, waited() says for how long each datagram of the last receive() lay in the socket.
   void time_arrivals();
-  [[nodiscard]] Duration waited(size_t datagram) const;
+  [[nodiscard]] Duration waited(size_t datagram) const override;
 
   [[nodiscard]] Endpoint local() const;
   [[nodiscard]] size_t receive_buffer_bytes() const;  // what the kernel granted

@@ -23,8 +23,8 @@ class FollowerTest : public testing::Test {
   const node::Settings settings;
   node::Fabric fabric{settings.self, settings.bundle_bytes, network, nullptr};
   Channels channels{settings.self.incarnation, network, [](runtime::StreamId) {}};
-  Surroundings host{fabric,          channels,        kFormats.newest, kFormats,
-                    Pacer(settings), Pacer(settings), Room(settings)};
+  Surroundings host{network,  fabric,          channels,        kFormats.newest,
+                    kFormats, Pacer(settings), Pacer(settings), Room(settings)};
   const Time now = network.now();
   Holding holding{kCustomer, host};
   Follower follower{kCustomer, holding, host};

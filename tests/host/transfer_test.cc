@@ -12,8 +12,8 @@ TEST(Download, ThatIsGivenUpLeavesItsTableToBeFreedBetweenPackets) {
   const node::Settings settings;
   node::Fabric fabric(settings.self, settings.bundle_bytes, network, nullptr);
   Channels channels(settings.self.incarnation, network, [](runtime::StreamId) {});
-  Surroundings host{fabric,          channels,        kFormats.newest, kFormats,
-                    Pacer(settings), Pacer(settings), Room(settings)};
+  Surroundings host{network,  fabric,          channels,        kFormats.newest,
+                    kFormats, Pacer(settings), Pacer(settings), Room(settings)};
 
   std::optional<Download> download(std::in_place, CustomerId{1}, ownership::Process{}, host);
   download.reset();

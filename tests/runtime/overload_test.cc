@@ -146,7 +146,7 @@ TEST_F(Sorter, APortThatIsSharedIsStillInUseForOthers) { EXPECT_FALSE(UdpSocket:
 class SlowIntake : public testing::Test, public Node {
  protected:
   void read() {
-    intake.for_each_source([&](size_t source, Socket, const UdpSocket&) { intake.note_readable(source); });
+    intake.for_each_source([&](size_t source, Socket, const Port&) { intake.note_readable(source); });
     intake.read(*this, {});
   }
 
@@ -222,7 +222,7 @@ TEST_F(BackloggedIntake, DivertsNoLightSenderForAllThatItSentDuringALongBacklog)
   for (read(); !intake.is_drained(); read()) std::this_thread::sleep_for(5ms);
 
   send();
-  intake.for_each_source([](size_t source, Socket socket, const UdpSocket& port) {
+  intake.for_each_source([](size_t source, Socket socket, const Port& port) {
     pollfd ready{.fd = port.fd(), .events = POLLIN};
     if (socket == Socket::outside && source == raw(Queue::data)) {
       EXPECT_EQ(::poll(&ready, 1, 5000), 1);

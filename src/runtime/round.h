@@ -1,0 +1,30 @@
+#pragma once
+
+// The rules by which an event loop times its rounds (event_loop.h). The simulator's loop has them too.
+
+#include "runtime/intake.h"
+
+namespace perch::runtime {
+
+inline constexpr Duration kPortSlice = 400us;
+inline constexpr Duration kStall = 5ms;  // between two polls, after which the loop catches up
+
+// To be woken costs a process and its waker more than forwarding several packets, and a round with few
+// packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
+// gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits
+// for nothing, and nor does work that is left over.
+class Gathering {
+ public:
+  // For how long to pause after the round that began at `round_at`, which is `linger` at most.
+  Duration pause(Intake& intake, Duration linger, Time round_at, Time now, Time deadline);
+
+ private:
+  Time read_at_{};  // when the last round began that read a datagram
+  Time dense_until_{};
+};
+
+// After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.
+void catch_up(Intake& intake, Node& node, absl::FunctionRef<Time()> now,
+              absl::FunctionRef<Duration()> cpu_time);
+
+}  // namespace perch::runtime
