@@ -1,7 +1,6 @@
 #include "lab/operator/api.h"
 
-#include <thread>
-
+#include "lab/operator/scheduler.h"
 #include "security/api_connections.h"
 
 namespace perch::lab {
@@ -13,16 +12,28 @@ constexpr Duration kRetryPause = 50ms;
 constexpr int kOutcomeUnknown = 504;
 
 httplib::Request http_form(const Request& request) {
-  constexpr std::array kMethods{"GET", "POST", "DELETE"};
-  return {.method = kMethods.at(raw(request.method)), .path = request.path, .body = request.body};
+  return {.method = std::string(to_string(request.method)), .path = request.path, .body = request.body};
 }
 
 }  // namespace
 
-Api::Api(const security::SiteContext& site)
-    : controllers_(site.api), connections_(std::make_shared<security::ApiConnections>(site)) {}
+std::string_view to_string(Request::Method method) {
+  return std::array{"GET", "POST", "DELETE"}.at(raw(method));
+}
+
+Answer answer_of(int status, Json body) {
+  if (!body.is_object()) return {.problem = "the answer is not a JSON object", .left_in_doubt = true};
+  std::string problem = status == 200 ? "" : field<std::string>(field<Json>(body, "error"), "message");
+  return {status, std::move(body), std::move(problem), status == kOutcomeUnknown};
+}
+
+Api::Api(const security::SiteContext& site, Transport transport)
+    : controllers_(site.api),
+      connections_(std::make_shared<security::ApiConnections>(site)),
+      transport_(std::move(transport)) {}
 
 Answer Api::ask_controller(uint32_t number, const Request& request) const {
+  if (transport_) return transport_(number, request);
   const httplib::Result result =
       connections_->send(controllers_[number], http_form(request),
                          {kConnectTimeout, request.timeout, nullptr, request.frequent});
@@ -31,11 +42,7 @@ Answer Api::ask_controller(uint32_t number, const Request& request) const {
     return {.problem = fmt::format("controller-{} did not answer ({})", number, httplib::to_string(error)),
             .left_in_doubt = !security::nothing_was_sent(error)};
   }
-  Json body = Json::parse(result->body, nullptr, false);
-  if (!body.is_object()) return {.problem = "the answer is not a JSON object", .left_in_doubt = true};
-  std::string problem =
-      result->status == 200 ? "" : field<std::string>(field<Json>(body, "error"), "message");
-  return {result->status, std::move(body), std::move(problem), result->status == kOutcomeUnknown};
+  return answer_of(result->status, Json::parse(result->body, nullptr, false));
 }
 
 int Api::status_at(uint32_t number, const Request& request) const {
@@ -54,7 +61,7 @@ Answer Api::ask(const Request& request) {
 Answer Api::repeat(const Request& request, const std::function<bool()>& patient) {
   Answer answer = ask(request);
   while (answer.worth_repeating() && patient()) {
-    std::this_thread::sleep_for(kRetryPause);
+    scheduler().sleep_for(kRetryPause);
     const bool in_doubt = answer.left_in_doubt;
     answer = ask(request);
     answer.left_in_doubt |= in_doubt;

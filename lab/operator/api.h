@@ -37,10 +37,16 @@ struct Request {
   bool frequent = false;  // a handshake for each would take a quarter of a core in a whole fleet
 };
 
+std::string_view to_string(Request::Method method);
+Answer answer_of(int status, Json body);
+
+// Takes a request to the controller with that number, in place of HTTP. The simulator has one.
+using Transport = std::function<Answer(uint32_t controller, const Request&)>;
+
 // One site's API (docs/api.md), for any number of threads. It keeps to a controller until that one fails.
 class Api {
  public:
-  explicit Api(const security::SiteContext& site);
+  explicit Api(const security::SiteContext& site, Transport transport = {});
 
   Answer ask(const Request& request);
   Answer get(std::string path) { return ask({.path = std::move(path)}); }
@@ -62,6 +68,7 @@ class Api {
 
   std::vector<Endpoint> controllers_;
   std::shared_ptr<security::ApiConnections> connections_;
+  Transport transport_;
   std::atomic<uint32_t> current_ = 0;
 };
 

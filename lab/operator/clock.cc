@@ -1,9 +1,6 @@
 #include "lab/operator/clock.h"
 
 #include <csignal>
-#include <thread>
-
-#include "runtime/system.h"
 
 namespace perch::lab {
 namespace {
@@ -12,25 +9,22 @@ std::atomic<bool> was_interrupted = false;
 
 }  // namespace
 
-Duration Clock::now() const { return started() ? runtime::monotonic_now() - zero_.load() : Duration{}; }
+Duration Clock::now() const { return started() ? scheduler().now() - zero_.load() : Duration{}; }
 
 void Clock::sleep_until(Duration moment) const {
-  while (!interrupted() && now() < moment)
-    std::this_thread::sleep_for(std::min<Duration>(moment - now(), 50ms));
+  while (!interrupted() && now() < moment) scheduler().sleep_for(std::min<Duration>(moment - now(), 50ms));
 }
 
 bool wait_for(const std::function<bool()>& done, Duration patience, Duration interval) {
   for (const std::function<bool()> patient = patience_for(patience); !done();) {
     if (!patient()) return false;
-    std::this_thread::sleep_for(interval);
+    scheduler().sleep_for(interval);
   }
   return true;
 }
 
 std::function<bool()> patience_for(Duration span) {
-  return [span, from = runtime::monotonic_now()] {
-    return !interrupted() && runtime::monotonic_now() - from < span;
-  };
+  return [span, from = scheduler().now()] { return !interrupted() && scheduler().now() - from < span; };
 }
 
 void catch_interrupts() {

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <functional>
 
-#include "base/time.h"
+#include "lab/operator/scheduler.h"
 
 namespace perch::lab {
 

@@ -105,7 +105,7 @@ Result<> Configs::release_holds(uint32_t site) {
   // Or the first routes of the load would wait behind a change to every customer.
   for (const auto patient = patience_for(kPatience); !is_in_effect(desk_.apis[site]);) {
     if (!patient()) return fail("the config did not come into effect");
-    std::this_thread::sleep_for(50ms);
+    scheduler().sleep_for(50ms);
   }
   return Ok{};
 }
@@ -114,7 +114,8 @@ void Configs::start_changes() {
   const double rate = desk_.scenario().load.config_changes_per_s;
   const uint32_t in_flight = rate == 0 ? 0 : std::min<uint32_t>(kMostChangesInFlight, 2 + rate / 5);
   for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
-    for (uint32_t i = 0; i < in_flight; ++i) threads_.emplace_back([this, site] { change_in_turn(site); });
+    for (uint32_t i = 0; i < in_flight; ++i)
+      threads_.emplace_back([this, site](const std::stop_token&) { change_in_turn(site); });
   }
 }
 
@@ -125,7 +126,7 @@ void Configs::change_in_turn(uint32_t site) {
     if (const std::optional<CustomerIndex> customer = take_due_change(site)) {
       change(*customer);
     } else {
-      std::this_thread::sleep_for(40ms);
+      scheduler().sleep_for(40ms);
     }
   }
 }

@@ -66,7 +66,7 @@ class Configs {
   std::vector<State> states_;
   std::vector<Stream> streams_;  // by site
   std::vector<uint32_t> added_;  // by group
-  std::vector<std::jthread> threads_;
+  std::deque<Thread> threads_;
 };
 
 }  // namespace perch::lab

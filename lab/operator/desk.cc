@@ -1,7 +1,5 @@
 #include "lab/operator/desk.h"
 
-#include "runtime/system.h"
-
 namespace perch::lab {
 namespace {
 
@@ -9,18 +7,25 @@ namespace {
 // begins early.
 constexpr Duration kInFlight = 20ms;
 
+std::deque<Api> apis_of(const Contexts& sites, const Transport& transport) {
+  std::deque<Api> apis;
+  for (const security::SiteContext& site : sites) apis.emplace_back(site, transport);
+  return apis;
+}
+
 }  // namespace
 
-Desk::Desk(const Plan& plan, const Layout& layout, const Contexts& sites, Stage& stage)
+Desk::Desk(const Plan& plan, const Layout& layout, const Contexts& sites, const Transport& transport,
+           Stage& stage)
     : plan(plan),
       layout(layout),
       stage(stage),
       sites(sites),
-      apis(sites.begin(), sites.end()),
+      apis(apis_of(sites, transport)),
       observer(plan, apis, clock),
       probes_(plan.customers().size()) {}
 
-void Desk::give(const Cue& cue) { stage.give(cue, runtime::monotonic_now()); }
+void Desk::give(const Cue& cue) { stage.give(cue, scheduler().now()); }
 
 uint32_t Desk::begin_step(uint32_t step, const std::vector<Nodes>& sides) {
   const std::lock_guard in_order(window_mutex_);

@@ -11,7 +11,8 @@ namespace perch::lab {
 // The operator's desk: its tools, and the books that the threads of all its steps share.
 class Desk {
  public:
-  Desk(const Plan& plan, const Layout& layout, const Contexts& sites, Stage& stage);
+  Desk(const Plan& plan, const Layout& layout, const Contexts& sites, const Transport& transport,
+       Stage& stage);
 
   const Plan& plan;
   const Layout& layout;

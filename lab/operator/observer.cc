@@ -1,6 +1,6 @@
 #include "lab/operator/observer.h"
 
-#include "runtime/system.h"
+#include <absl/cleanup/cleanup.h>
 
 namespace perch::lab {
 namespace {
@@ -60,11 +60,11 @@ Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
 
 void Observer::watch_customers(uint32_t site, const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    const Time began = runtime::monotonic_now();
+    const Time began = scheduler().now();
     if (!leader(site)) find_leader(site);
     // Watching a large site must not take more than a tenth of its leader's time.
-    const Duration rest = refresh(site) ? (runtime::monotonic_now() - began) * 9 : Duration{};
-    std::this_thread::sleep_for(std::clamp(rest, kCustomersInterval, kLongestInterval));
+    const Duration rest = refresh(site) ? (scheduler().now() - began) * 9 : Duration{};
+    scheduler().sleep_for(std::clamp(rest, kCustomersInterval, kLongestInterval));
   }
 }
 
@@ -79,7 +79,7 @@ void Observer::watch_health(uint32_t site, const std::stop_token& stop) {
       sites_[site].healthy.back().until = answered;
     }
     was_healthy = healthy;
-    std::this_thread::sleep_for(std::clamp((answered - asked) * 19, kHealthInterval, kLongestInterval));
+    scheduler().sleep_for(std::clamp((answered - asked) * 19, kHealthInterval, kLongestInterval));
   }
 }
 
@@ -94,7 +94,8 @@ void Observer::find_leader(uint32_t site) {
 
 bool Observer::refresh(uint32_t number) {
   Site& site = sites_[number];
-  const std::lock_guard in_turn(site.cursor_mutex);
+  while (site.is_refreshing.exchange(true)) scheduler().sleep_for(kEagerInterval);
+  const absl::Cleanup end_turn = [&] { site.is_refreshing = false; };
   const Answer answer = apis_[number].get("/v1/placements?since=" + site.cursor);
   const bool whole = field<bool>(answer.body, "whole");
   if (whole || !answer.ok()) find_leader(number);  // it may be another now
@@ -139,7 +140,7 @@ void Observer::watch_moves(uint32_t site, const std::stop_token& stop) {
     if (answer.ok()) note_moves(site, answer.body, {asked, clock_.now()});
     const auto made = field<uint64_t>(answer.body, "moves");
     if (answer.ok() && std::exchange(moves, made) != made && eager_ > 0) catch_up_on_phases(site, last_event);
-    std::this_thread::sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : interval);
+    scheduler().sleep_for(eager_ > 0 && answer.ok() ? kEagerInterval : interval);
   }
 }
 

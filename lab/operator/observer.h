@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <mutex>
-#include <thread>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -43,7 +42,7 @@ class Observer {
     Duration answered{};
     std::vector<Span> unanswered;
     std::vector<Span> healthy;
-    std::mutex cursor_mutex;  // held through a request, since each answer builds on the last
+    std::atomic<bool> is_refreshing = false;  // one request at a time, since each answer builds on the last
     std::string cursor;
 
     void note_answer(Duration now, bool came);
@@ -70,7 +69,7 @@ class Observer {
   std::vector<std::vector<Sighting>> sightings_;
   std::vector<std::vector<Span>> moving_;
 
-  std::vector<std::jthread> threads_;
+  std::deque<Thread> threads_;
 };
 
 }  // namespace perch::lab

@@ -1,11 +1,8 @@
 #include "lab/steps/conductor.h"
 
-#include <future>
-
 #include "lab/operator/terminal.h"
 #include "lab/steps/operations.h"
 #include "lab/steps/step_player.h"
-#include "runtime/system.h"
 
 namespace perch::lab {
 namespace {
@@ -30,7 +27,10 @@ struct Backlog {
 class Conductor {
  public:
   Conductor(const Plan& plan, const Layout& layout, Stage& stage, const ConductOptions& options)
-      : desk_(plan, layout, options.sites, stage), configs_(desk_), options_(options), sample_(desk_) {}
+      : desk_(plan, layout, options.sites, options.transport, stage),
+        configs_(desk_),
+        options_(options),
+        sample_(desk_) {}
 
   History run() {
     history_.steps.resize(desk_.scenario().steps.size());
@@ -50,16 +50,16 @@ class Conductor {
 
  private:
   template <class Outcome>
-  std::vector<std::future<Outcome>> side_by_side(Outcome (Configs::*work)(uint32_t)) {
-    std::vector<std::future<Outcome>> results;
+  std::deque<Future<Outcome>> side_by_side(Outcome (Configs::*work)(uint32_t)) {
+    std::deque<Future<Outcome>> results;
     for (uint32_t site = 0; site < desk_.apis.size(); ++site) {
-      results.push_back(std::async(std::launch::async, work, &configs_, site));
+      results.emplace_back(std::bind_front(work, &configs_, site));
     }
     return results;
   }
 
   Result<> in_every_site(Result<> (Configs::*work)(uint32_t)) {
-    for (std::future<Result<>>& future : side_by_side(work)) {
+    for (Future<Result<>>& future : side_by_side(work)) {
       if (Result<> result = future.get(); !result) return result;
     }
     return Ok{};
@@ -91,17 +91,17 @@ class Conductor {
   }
 
   Result<> prepare() {
-    Time began = runtime::monotonic_now();
+    Time began = scheduler().now();
     if (!wait_for([&] { return desk_.stage.pulse().all_present; }, kLongestGathering)) {
       return fail("some machines did not show up");
     }
-    if (desk_.layout.machines() > 1) began = runtime::monotonic_now();
+    if (desk_.layout.machines() > 1) began = scheduler().now();
     if (Result<> up = await("starting", [&](const Progress&) { return missing_nodes(); }); !up) return up;
     desk_.give(cue::Phase::fleet_up);
-    say("The fleet is up after {:.1f} s.", to_seconds(runtime::monotonic_now() - began));
+    say("The fleet is up after {:.1f} s.", to_seconds(scheduler().now() - began));
 
-    const auto converging = [&, since = runtime::monotonic_now()](const Progress& peers) {
-      note_cold_start(peers, runtime::monotonic_now() - since);
+    const auto converging = [&, since = scheduler().now()](const Progress& peers) {
+      note_cold_start(peers, scheduler().now() - since);
       return unconverged(peers);
     };
     if (Result<> applied = apply_config(); !applied) return applied;
@@ -111,7 +111,7 @@ class Conductor {
     if (Result<> done = await("converging", converging); !done) return done;
 
     const Progress peers = desk_.stage.pulse().peers;
-    history_.converge = runtime::monotonic_now() - began;
+    history_.converge = scheduler().now() - began;
     history_.routes_total = peers.routes;
     say("{} customers with {} sessions and {} routes have converged after {:.1f} s.",
         grouped(configs_.present()), grouped(peers.sessions), grouped(peers.routes),
@@ -133,7 +133,7 @@ class Conductor {
   Result<> await(std::string_view doing, const std::function<Backlog(const Progress&)>& backlog,
                  Duration patience = kStartPatience) {
     uint64_t least = UINT64_MAX;
-    for (std::function<bool()> patient;; std::this_thread::sleep_for(2 * kTick)) {
+    for (std::function<bool()> patient;; scheduler().sleep_for(2 * kTick)) {
       const Pulse pulse = desk_.stage.pulse();
       if (!history_.reached_zero && !pulse.troubles.empty()) return Error{pulse.troubles.front()};
       const Backlog left = backlog(pulse.peers);
@@ -201,7 +201,7 @@ class Conductor {
   }
 
   void strike_zero() {
-    const Time zero = runtime::monotonic_now();
+    const Time zero = scheduler().now();
     history_.reached_zero = true;
     history_.zero_since_1970 = std::chrono::system_clock::now().time_since_epoch();
     history_.windows = {Duration{}};
@@ -268,7 +268,7 @@ class Conductor {
     if (!quiet) say_at(desk_.clock.now(), "{}", quiet.error().message);
     if (options_.leave_running) return;  // a person may have changed the config
 
-    for (std::future<Result<Customers>>& future : side_by_side(&Configs::not_stored)) {
+    for (Future<Result<Customers>>& future : side_by_side(&Configs::not_stored)) {
       if (const Result<Customers> lost = future.get(); lost) {
         history_.not_stored.insert(history_.not_stored.end(), lost->begin(), lost->end());
       } else if (!desk_.any_fault_in({desk_.clock.now()})) {

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "lab/fleet/keys.h"
+#include "lab/operator/api.h"
 #include "lab/operator/cue.h"
 
 namespace perch::lab {
@@ -13,6 +14,7 @@ struct ConductOptions {
   std::function<void()> at_zero = [] {};
   bool leave_running = false;  // until the lab is interrupted
   Contexts sites;
+  Transport transport;
 };
 
 // Plays a scenario as its operator: waits for the fleet, applies the config, waits until all tables have

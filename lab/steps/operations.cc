@@ -1,7 +1,5 @@
 #include "lab/steps/operations.h"
 
-#include <future>
-
 namespace perch::lab {
 namespace {
 
@@ -69,7 +67,7 @@ Result<> await_drained(Desk& desk, const Nodes& nodes) {
     if (!stuck.lasts(state.summary + std::to_string(copied))) {
       return fail("{}it has stopped making progress", state.summary);
     }
-    std::this_thread::sleep_for(
+    scheduler().sleep_for(
         std::clamp((desk.clock.now() - began) / kPollsPerDrain, kPollInterval, 5 * kPollInterval));
   }
 }
@@ -113,11 +111,11 @@ Customers customers_on(const Desk& desk, const Nodes& nodes) {
 Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains) {
   std::map<uint32_t, DrainLog> logs;
   for (const NodeName node : nodes) logs[node.site].nodes.push_back(node);
-  std::vector<std::future<Result<>>> results;
+  std::deque<Future<Result<>>> results;
   for (auto& [site, log] : logs)
-    results.push_back(std::async(std::launch::async, drain_in_site, std::ref(desk), std::ref(log)));
+    results.emplace_back(std::bind_front(drain_in_site, std::ref(desk), std::ref(log)));
   Result<> outcome = Ok{};
-  for (std::future<Result<>>& future : results) {
+  for (Future<Result<>>& future : results) {
     if (Result<> result = future.get(); !result) outcome = result;
   }
   for (const auto& [site, log] : logs) {
@@ -147,7 +145,7 @@ Result<> move(Desk& desk, CustomerIndex index, std::optional<NodeName> to) {
   if (!accepted.ok()) return Error{accepted.problem};
 
   const auto target = field<std::string>(accepted.body, "to");
-  for (Patience patience(desk, kStuck);; std::this_thread::sleep_for(kPollInterval)) {
+  for (Patience patience(desk, kStuck);; scheduler().sleep_for(kPollInterval)) {
     const Answer now = api.get(path + "?config=false");
     const auto move = field<Json>(now.body, "move");
     if (now.worth_repeating() || !move.is_null()) {

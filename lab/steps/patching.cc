@@ -1,7 +1,5 @@
 #include "lab/steps/patching.h"
 
-#include <future>
-
 #include "lab/steps/operations.h"
 
 namespace perch::lab {
@@ -101,12 +99,11 @@ class SitePatching {
 
 Result<> patch_all(Desk& desk, uint32_t step, StepLog& log) {
   std::deque<SitePatching> sites;
-  std::vector<std::future<Result<>>> results;
+  std::deque<Future<Result<>>> results;
   for (uint32_t site = 0; site < desk.apis.size(); ++site) {
     if (const uint32_t at_once = desk.scenario().lab.sites_at_once; site >= at_once)
-      results[site - at_once].wait();
-    results.push_back(
-        std::async(std::launch::async, &SitePatching::run, &sites.emplace_back(desk, step, site)));
+      results[site - at_once].get();
+    results.emplace_back(std::bind_front(&SitePatching::run, &sites.emplace_back(desk, step, site)));
   }
   Result<> outcome = Ok{};
   for (size_t site = 0; site < sites.size(); ++site) {

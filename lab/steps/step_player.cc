@@ -54,11 +54,11 @@ StepPlayer::StepPlayer(Desk& desk, Configs& configs, uint32_t number, const Step
 }
 
 void StepPlayer::start() {
-  thread_ = std::jthread([this] { play(); });
+  thread_.emplace([this](const std::stop_token&) { play(); });
 }
 
 StepLog StepPlayer::join() {
-  thread_ = {};
+  thread_.reset();
   std::ranges::sort(log_.touched);
   log_.touched.erase(std::unique(log_.touched.begin(), log_.touched.end()), log_.touched.end());
   return log_;
@@ -173,7 +173,7 @@ Result<> StepPlayer::provision(const step::Provision& provision) {
   if (Result<> added = configs_.add(coming); !added) return added;
   if (leaving.size() < provision.remove * desk_.apis.size()) return fail("the group has too few members");
 
-  for (Patience patience(desk_, 30s);; std::this_thread::sleep_for(kLookInterval)) {
+  for (Patience patience(desk_, 30s);; scheduler().sleep_for(kLookInterval)) {
     const auto waiting = std::ranges::count_if(coming, [&](CustomerIndex customer) {
       return !desk_.observer.placement(customer).value_or(Placement{}).serving;
     });

@@ -48,7 +48,7 @@ class StepPlayer {
   StepLog log_;
   Probing probing_;
   std::unique_ptr<QueryFlood> queries_;
-  std::jthread thread_;
+  std::optional<Thread> thread_;
 };
 
 }  // namespace perch::lab
