@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/archive.h"
 #include "security/identity.h"
 
@@ -10,12 +12,16 @@ namespace perch::sim {
 class CheapCredentials final : public security::Introducer {
  public:
   // Another `edition` is another key for the same node.
-  CheapCredentials(const security::Identity& identity, uint32_t edition)
-      : own_{identity, uint64_t{identity.address.value} << 16 | edition << 1 | 1}, bytes_(save(own_)) {}
+  CheapCredentials(
+      const security::Identity& identity, uint32_t edition, std::function<void()> on_meeting = [] {})
+      : own_{identity, uint64_t{identity.address.value} << 16 | edition << 1 | 1},
+        bytes_(save(own_)),
+        on_meeting_(std::move(on_meeting)) {}
 
   [[nodiscard]] Bytes certificate() const override { return bytes_; }
 
   [[nodiscard]] Result<security::Acquaintance> meet(Bytes certificate) const override {
+    on_meeting_();
     const Certificate theirs = load<Certificate>(certificate).value();
     security::Acquaintance met{theirs.identity};
     store_be(met.secret.data(), own_.key * theirs.key);
@@ -39,6 +45,7 @@ class CheapCredentials final : public security::Introducer {
 
   Certificate own_;
   Buffer bytes_;
+  std::function<void()> on_meeting_;
 };
 
 }  // namespace perch::sim

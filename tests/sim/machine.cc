@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kRound = 50us;
 constexpr size_t kSocketDatagrams = 500;
 
+runtime::Socket socket_at(uint16_t port) {
+  return port == kFabricPort ? runtime::Socket::fabric : runtime::Socket::outside;
+}
+
 }  // namespace
 
 void speak_as(const Timeline& timeline, std::string_view name) {
@@ -33,7 +37,31 @@ Machine::Machine(std::string name, Ipv4Address address, Timeline& timeline, Unde
   underlay.plug(address, *this);
 }
 
+Machine::~Machine() {
+  if (loop_) loop_->end();
+  node_.reset();
+}
+
+void Machine::run_on(Core& core, const Profile& profile) {
+  loop_ = std::make_unique<TimedLoop>(timeline_, core, profile, [this] {
+    if (notices_)
+      notices_->write([this](const Datagram& notice) { underlay_.send({address_, kFabricPort}, notice); });
+    return notices_ != nullptr;
+  });
+}
+
+void Machine::charge(Duration cpu) {
+  if (loop_) loop_->charge(cpu);
+}
+
+void Machine::note_work(Cost cost) { charge(Duration(cost)); }
+
+void Machine::charge_message(size_t bytes) {
+  if (loop_) loop_->charge_message(bytes);
+}
+
 Time Machine::now() const {
+  if (loop_) return loop_->read_clock();
   busy_until_ = std::max(busy_until_, timeline_.now()) + (is_in_round_ ? step_cost_ : Duration{});
   const Duration since = busy_until_.time_since_epoch();
   return Time(offset_ + since + std::chrono::duration_cast<Duration>(since * drift_));
@@ -50,10 +78,12 @@ void Machine::start() {
   powered_ = true;
   ++life_;
   node_ = boot_(*this);
+  if (loop_) return loop_->start(*node_);
   run_at(timeline_.now());
 }
 
 void Machine::stop(bool politely) {
+  if (loop_) loop_->end();
   underlay_.drop_streams(address_, politely);
   ++life_;
   node_.reset();
@@ -89,10 +119,19 @@ Station::Presence Machine::presence() const {
 }
 
 void Machine::send(runtime::Socket socket, std::span<const Datagram> datagrams) {
+  if (loop_) loop_->charge_sending(socket, datagrams);
+  if (was_killed_in_round()) return;
   for (const Datagram& datagram : datagrams) {
     if (tap_) tap_(*this, socket, true, datagram);
     underlay_.send({address_, socket == runtime::Socket::fabric ? kFabricPort : kOutsidePort}, datagram);
   }
+}
+
+runtime::StreamId Machine::connect(Endpoint to) { return underlay_.connect(address_, to.address); }
+
+void Machine::send(runtime::StreamId stream, Bytes message) {
+  charge_message(message.size());
+  if (!was_killed_in_round()) underlay_.send(stream, message);
 }
 
 void Machine::close(runtime::StreamId stream) {
@@ -101,26 +140,29 @@ void Machine::close(runtime::StreamId stream) {
 }
 
 void Machine::receive(Endpoint from, uint16_t port, Buffer datagram) {
+  if (node_ && loop_) return loop_->receive(socket_at(port), from, std::move(datagram));
   if (!node_ || letters_.size() >= kSocketDatagrams) return;
-  letters_.push_back(
-      {port == kFabricPort ? runtime::Socket::fabric : runtime::Socket::outside, from, std::move(datagram)});
+  letters_.push_back({socket_at(port), from, std::move(datagram)});
   run_at(timeline_.now());
 }
 
 void Machine::receive(runtime::StreamId stream, Buffer message) {
-  post([this, stream, message = std::move(message)] {
+  post(stream, [this, stream, message = std::move(message)] {
+    if (loop_ && secured_.insert(stream).second) charge(kHandshakeCost);
+    charge_message(message.size());
     if (!closed_.contains(stream)) node_->on_message(stream, message);
   });
 }
 
 void Machine::receive_close(runtime::StreamId stream, runtime::CloseReason reason) {
-  post([=, this] {
+  post(stream, [=, this] {
     if (!closed_.contains(stream)) node_->on_closed(stream, reason);
   });
 }
 
-void Machine::post(std::function<void()> task) {
+void Machine::post(runtime::StreamId stream, std::function<void()> task) {
   if (!node_) return;
+  if (loop_) return loop_->post(stream, std::move(task));
   tasks_.push_back(std::move(task));
   run_at(timeline_.now());
 }
@@ -136,7 +178,18 @@ void Machine::run_at(Time when) {
   });
 }
 
+uint64_t Machine::overflows(runtime::Socket socket) const { return loop_ ? loop_->overflows(socket) : 0; }
+
+Time Machine::control_drained_at() const {
+  return loop_ ? loop_->intake().control_drained_at() : Network::control_drained_at();
+}
+
+uint64_t Machine::control_overflows() const { return loop_ ? loop_->intake().control_overflows() : 0; }
+
+runtime::Load Machine::load() const { return loop_ ? loop_->load() : runtime::Load{}; }
+
 Time Machine::drained_at(runtime::Socket socket) const {
+  if (loop_) return loop_->intake().drained_at(socket);
   return socket == runtime::Socket::outside && timeline_.now() < outside_unread_until_ ? Time{} : now();
 }
 

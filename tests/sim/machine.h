@@ -1,9 +1,11 @@
 #pragma once
 
-// A simulated machine with one process on it, and a clock that is neither right nor steady.
+// A simulated machine with one process on it, and a clock that is neither right nor steady. The process takes
+// no time unless it is given a core.
 
 #include <variant>
 
+#include "timed_loop.h"
 #include "underlay.h"
 
 namespace perch::sim {
@@ -25,7 +27,16 @@ class Machine final : public Station, public runtime::Network {
   // Its clock runs `drift` faster than true time.
   Machine(std::string name, Ipv4Address address, Timeline& timeline, Underlay& underlay, Duration offset,
           double drift, Boot boot);
-  ~Machine() override { node_.reset(); }
+  ~Machine() override;
+
+  // Before start(). The process's work then takes that core's time, and its clock is right.
+  void run_on(Core& core, const Profile& profile);
+  void charge(Duration cpu);
+  void charge_message(size_t bytes);
+
+  // These two are for a process on a core. Stops nest.
+  void set_stopped(bool stopped) { loop_->set_stopped(stopped); }
+  [[nodiscard]] Duration cpu_time() const { return loop_->thread().cpu_time(); }
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] Ipv4Address address() const { return address_; }
@@ -56,18 +67,23 @@ class Machine final : public Station, public runtime::Network {
   void leave_outside_unread_for(Duration span) { outside_unread_until_ = timeline_.now() + span; }
 
   // Runs `task` in the process, if the present one lives to do it.
-  void post(std::function<void()> task);
+  void post(std::function<void()> task) { post(runtime::StreamId{}, std::move(task)); }
   [[nodiscard]] uint32_t life() const { return life_; }
 
   [[nodiscard]] Time now() const override;
+  void note_work(Cost cost) override;
   [[nodiscard]] Time true_time() const { return timeline_.now(); }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override;
   [[nodiscard]] Time drained_at(runtime::Socket socket) const override;
+  [[nodiscard]] uint64_t overflows(runtime::Socket socket) const override;
+  [[nodiscard]] Time control_drained_at() const override;
+  [[nodiscard]] uint64_t control_overflows() const override;
+  [[nodiscard]] runtime::Load load() const override;
   void set_busy_notices(std::shared_ptr<const runtime::BusyNotices> notices) override {
     notices_ = std::move(notices);
   }
-  runtime::StreamId connect(Endpoint to) override { return underlay_.connect(address_, to.address); }
-  void send(runtime::StreamId stream, Bytes message) override { underlay_.send(stream, message); }
+  runtime::StreamId connect(Endpoint to) override;
+  void send(runtime::StreamId stream, Bytes message) override;
   void close(runtime::StreamId stream) override;
   [[nodiscard]] bool is_connected(runtime::StreamId stream) const override {
     return underlay_.is_connected(stream);
@@ -86,10 +102,14 @@ class Machine final : public Station, public runtime::Network {
     Buffer bytes;
   };
 
+  void post(runtime::StreamId stream, std::function<void()> task);
   void stop(bool politely);
   void run_at(Time when);
   void run();
   void send_notices(uint32_t starvation);
+  [[nodiscard]] bool was_killed_in_round() const {
+    return loop_ && loop_->thread().is_current() && loop_->thread().is_ending();
+  }
 
   std::string name_;
   Ipv4Address address_;
@@ -103,6 +123,8 @@ class Machine final : public Station, public runtime::Network {
   std::shared_ptr<const runtime::BusyNotices> notices_;
   uint32_t starvation_ = 0;  // changes when one ends
   std::unique_ptr<runtime::Node> node_;
+  std::unique_ptr<TimedLoop> loop_;
+  std::set<runtime::StreamId> secured_;  // whose handshake has been charged
   uint32_t life_ = 0;
   bool powered_ = true;
   bool paused_ = false;

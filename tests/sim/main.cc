@@ -7,7 +7,28 @@
 #include <spdlog/spdlog.h>
 
 #include "claims.h"
+#include "lab/scenario/parse.h"
 #include "lasting.h"
+#include "play.h"
+
+namespace perch::sim {
+namespace {
+
+Outcome play_file(const std::string& file, const Hardware& hardware, uint64_t seed) {
+  Result<lab::Scenario> scenario = lab::load_scenario(file);
+  if (!scenario) return {.violations = {scenario.error().message}};
+  scenario->seed = seed;
+  const Result<lab::Report> report = play(*scenario, hardware);
+  if (!report) return {.violations = {report.error().message}};
+  spdlog::info("{}", report->dump());
+  return {.violations = violations_of(*report),
+          .digest = std::hash<std::string>{}(report->dump()),
+          .packets = report->value("packets_sent", uint64_t{}),
+          .resets = report->value("session_resets", uint64_t{})};
+}
+
+}  // namespace
+}  // namespace perch::sim
 
 int main(int argc, char** argv) {
   using namespace perch::sim;
@@ -24,7 +45,20 @@ int main(int argc, char** argv) {
                   [](uint64_t seed) { return Outcome{.violations = test_a_claim(seed).violations}; });
   std::string chosen;
   app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
+  std::string file;
+  Hardware hardware;
+  auto* scenario =
+      app.add_option("--scenario", file, "Play this file of perch-lab, on nodes that take CPU time")
+          ->excludes("--ordeal");
+  app.add_flag("--one-core", hardware.one_core, "All its nodes and peers share one core")->needs(scenario);
+  app.add_option("--slowdown", hardware.slowdown, "Its cores are so many times slower")
+      ->needs(scenario)
+      ->check(CLI::Range(0.1, 1000.0));
   CLI11_PARSE(app, argc, argv);
+  if (!file.empty()) {
+    chosen = std::filesystem::path(file).stem();
+    by_name[chosen] = std::bind_front(play_file, file, hardware);
+  }
   spdlog::set_level(count == 0 ? spdlog::level::info : spdlog::level::off);
 
   bool passed = true;

@@ -11,8 +11,12 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 
-Ipv4Address address_of(uint32_t role, int index) {
-  return {0x7f010001 + (role << 8) + static_cast<uint32_t>(index)};
+controller::Request request_for(std::string method, const std::string& path, std::string body) {
+  const std::pair<std::string, std::string> target = absl::StrSplit(path, '?');
+  controller::Request request{.method = std::move(method), .path = target.first, .body = std::move(body)};
+  for (const auto argument : absl::StrSplit(target.second, '&', absl::SkipEmpty()))
+    request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(argument, '=')));
+  return request;
 }
 
 // A controller and its connection to etcd, which end together.
@@ -52,8 +56,11 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
       random_{seed},
       etcd_([&timeline](Duration delay, support::Task task) { timeline.after(delay, std::move(task)); },
             mix(seed)) {
+  const auto address_of = [&](uint32_t role, int index) {
+    return Ipv4Address{shape.first_address.value + (role << 8) + static_cast<uint32_t>(index)};
+  };
   for (int i = 0; i < shape.controllers; ++i) {
-    controllers_.push_back(&add(fmt::format("controller-{}", i), address_of(0, i),
+    controllers_.push_back(&add(fmt::format("controller-{}", i), address_of(0, i), kControllerProfile,
                                 [this](Machine& m) { return boot_controller(m); }));
   }
   const auto member = [this](auto make, security::NodeRole role) {
@@ -62,31 +69,35 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
           .self = {machine.name(), Incarnation{random_.next()}, {machine.address(), kFabricPort}},
           .rack = shape_.racks.try_emplace(machine.name(), machine.name()).first->second,
           .formats = shape_.formats.try_emplace(machine.name(), kFormats).first->second,
+          .linger = shape_.next_core ? TimedLoop::kLinger : Duration{},
+          .memory_bytes = shape_.memory_bytes,
           .copy_bytes_per_s = shape_.copy_bytes_per_s,
           .resident_bytes = [this, &machine] { return resident_bytes_[machine.name()]; },
           .introducer = std::make_shared<CheapCredentials>(
-              security::Identity{machine.name(), role, machine.address()}, machine.life() / 2)};
+              security::Identity{machine.name(), role, machine.address()}, machine.life() / 2,
+              [&machine] { machine.charge(kHandshakeCost); })};
       for (const Machine* controller : controllers_)
         settings.controllers.push_back({controller->address(), kFabricPort});
       return make(settings, machine);
     };
   };
   for (int i = 0; i < shape.io_nodes; ++i) {
-    io_nodes_.push_back(
-        &add(fmt::format("io-{}", i), address_of(1, i), member(io::make_io_node, security::NodeRole::io)));
+    io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), kIoProfile,
+                             member(io::make_io_node, security::NodeRole::io)));
   }
   for (int i = 0; i < shape.hosts; ++i) {
-    hosts_.push_back(
-        &add(fmt::format("host-{}", i), address_of(2, i), member(host::make_host, security::NodeRole::host)));
+    hosts_.push_back(&add(fmt::format("host-{}", i), address_of(2, i), kHostProfile,
+                          member(host::make_host, security::NodeRole::host)));
   }
   for (Machine* machine : all_) machine->start();
 }
 
-Machine& Site::add(std::string name, Ipv4Address address, Machine::Boot boot) {
+Machine& Site::add(std::string name, Ipv4Address address, const Profile& profile, Machine::Boot boot) {
   const Duration offset = from_seconds(random_.unit() * 1e6);
   const double drift = (2 * random_.unit() - 1) * shape_.drift;
   machines_.push_back(std::make_unique<Machine>(std::move(name), address, timeline_, underlay_, offset, drift,
                                                 std::move(boot)));
+  if (shape_.next_core) machines_.back()->run_on(shape_.next_core(), profile);
   all_.push_back(machines_.back().get());
   return *all_.back();
 }
@@ -133,11 +144,7 @@ void Site::post_without_ticket(std::string path, const nlohmann::json& body, Ans
 
 void Site::call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer) {
   const auto shared = await(std::move(answer));
-  const std::pair<std::string, std::string> target = absl::StrSplit(path, '?');
-  controller::Request request{
-      .method = std::move(method), .path = target.first, .body = body.is_null() ? "" : body.dump()};
-  for (const auto argument : absl::StrSplit(target.second, '&', absl::SkipEmpty()))
-    request.query.insert(std::pair<std::string, std::string>(absl::StrSplit(argument, '=')));
+  controller::Request request = request_for(std::move(method), path, body.is_null() ? "" : body.dump());
   Machine& controller = *controllers_[random_.below(controllers_.size())];
   if (request.method == "GET" || request.query.contains("ticket"))
     return ask(controller, std::move(request), shared);
@@ -149,20 +156,30 @@ void Site::call(std::string method, const std::string& path, const nlohmann::jso
       }));
 }
 
+void Site::call_at(Machine& controller, std::string method, const std::string& path, std::string body,
+                   Answer answer) {
+  ask(controller, request_for(std::move(method), path, std::move(body)),
+      std::make_shared<Answer>(std::move(answer)));
+}
+
 void Site::ask(Machine& controller, controller::Request request, const std::shared_ptr<Answer>& answer) {
   if (!controller.is_up()) return timeline_.after(1ms, [answer] { answer_once(*answer, 503, {}); });
   controller.post([=, this, &controller] {
-    running_.at(controller.address())->handle(request, [=, this](const controller::Response& response) {
-      timeline_.after(1ms, [=, this] {
-        if (!response.forward_to) {
-          return answer_once(*answer, response.status,
-                             nlohmann::json::parse(response.render ? response.render() : response.body));
-        }
-        controller::Request forwarded = request;
-        forwarded.forwarded = true;
-        ask(*at(*response.forward_to), std::move(forwarded), answer);
-      });
-    });
+    controller.charge(kRequestCost);
+    controller.charge_message(request.body.size());
+    running_.at(controller.address())
+        ->handle(request, [=, this, &controller](const controller::Response& response) {
+          controller.charge_message(response.body.size());
+          timeline_.after(1ms, [=, this] {
+            if (!response.forward_to) {
+              return answer_once(*answer, response.status,
+                                 nlohmann::json::parse(response.render ? response.render() : response.body));
+            }
+            controller::Request forwarded = request;
+            forwarded.forwarded = true;
+            ask(*at(*response.forward_to), std::move(forwarded), answer);
+          });
+        });
   });
 }
 

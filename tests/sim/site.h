@@ -7,6 +7,7 @@
 #include "base/format.h"
 #include "controller/controller.h"
 #include "machine.h"
+#include "node/settings.h"
 #include "support/memory_etcd.h"
 
 namespace perch::sim {
@@ -19,6 +20,9 @@ struct Shape {
   uint64_t copy_bytes_per_s = 1'000'000;
   std::map<std::string, Formats> formats;    // of the nodes that do not speak all
   std::map<std::string, std::string> racks;  // of the nodes that have none of their own
+  uint64_t memory_bytes = node::Settings{}.memory_bytes;
+  Ipv4Address first_address{0x7f010001};  // of the controllers; the next two /24s have I/O nodes and hosts
+  std::function<Core&()> next_core;       // asked once for each node; without it, nodes take no time
 };
 
 class Site {
@@ -44,11 +48,15 @@ class Site {
   using Answer = std::function<void(int status, const nlohmann::json& body)>;
   void call(std::string method, const std::string& path, const nlohmann::json& body, Answer answer = {});
 
+  // At that controller, with no ticket of its own and no time limit.
+  void call_at(Machine& controller, std::string method, const std::string& path, std::string body,
+               Answer answer);
+
   // As a careless script would, at each controller in turn.
   void post_without_ticket(std::string path, const nlohmann::json& body, Answer answer);
 
  private:
-  Machine& add(std::string name, Ipv4Address address, Machine::Boot boot);
+  Machine& add(std::string name, Ipv4Address address, const Profile& profile, Machine::Boot boot);
   std::unique_ptr<runtime::Node> boot_controller(Machine& machine);
   [[nodiscard]] bool has_quorum(const Machine& controller) const;
   std::shared_ptr<Answer> await(Answer answer);
