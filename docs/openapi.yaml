@@ -589,11 +589,12 @@ components:
         numbering: *numbering
         customers:
           type: array
-          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
+          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
+        has_tenants: {type: boolean, description: "Absent from a site of format 4, whose routes name no tenant"}
         held_numbering: *numbering
         held:
           type: array
-          items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, shared_with: *shared_with}}
+          items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, extranet_targets: *names, shared_with: *shared_with}}
     Problem:
       type: object
       required: [kind, message, nodes, customers, count]

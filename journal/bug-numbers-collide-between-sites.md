@@ -1,6 +1,6 @@
 # Customers of two sites can be given one hand-written RD or route target
 
-Bug M5. Open. Effect: isolation.
+Bug M5. Fixed. Effect: isolation.
 
 **Found by** a review from outside, at d166386.
 
@@ -12,16 +12,16 @@ one number also handed out the same route targets, RDs and MACs.
 **Tried.** What controllers hand out is now made of both the site's number and its pool, so one number for two sites no longer joins
 their customers. An RD has room for only the last 23 bits of the address.
 
-For values that are written by hand no site can do better alone. An operator who gives `florist` in Frankfurt the target of `bank` in
+Values that are written by hand were then given up, with a proof: an operator who gives `florist` in Frankfurt the target of `bank` in
 Amsterdam by mistake, and one who means them to share a VPN, send Frankfurt the same requests, and the reflectors send it the same
-routes. Frankfurt must accept the second, as it must a target shared with a router that is not Perch, so it accepts the first. To
-tell them apart, sites would have to know and ask each other, and the brief has no site depend on another. So this is given up.
+routes. That holds only while sharing need not be said in the config, and a route does not say whose it is.
 
-**Test.** `tests/controller/unnumbered_sites_test.cc`: `SitesWithOneNumber`, `SitesWithOnePool` and `ASmallPool` pass.
-`TwoSites.DoNotGiveStrangersOneHandWrittenRouteTarget` is expected to fail.
+**Fix.** Each site still accepts the target, but [routes name their tenant](tenant-marks.md), and the two sandboxes refuse each
+other's. The status says so. A sandbox [leaves an RD](colliding-rds.md) under which it sees a stranger's route. Both entries say what is left.
 
-**Cost.** All new customers get route targets of the form ADDRESS:NUMBER. These come round again after 256 ids for each address
-of the pool, and those in use are then passed over.
+**Test.** `tests/interop/test_tenants.py`, with two sites behind BIRD, FRR and GoBGP, through moves; and `tests/bgp/tenant_test.cc`. The
+earlier test wanted one of the sites to refuse the config, which no site can know to do. For what controllers hand out,
+`tests/controller/unnumbered_sites_test.cc`.
 
-**Until it is fixed.** List every site in the fleet file, and run `perch check` after each change that did not go
-through `perch apply`.
+**Cost.** A new VPN whose customers have different names in different sites must say so, by `tenant`, `vpn.shared_targets` or
+`--share-targets`.

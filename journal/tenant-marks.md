@@ -23,9 +23,10 @@ them. Non-transitive ones are not sent to neighbours. Format 4 does both too, so
 in a site that has not been upgraded.
 
 The first design let the importer alone decide. Then a stranger whose `with` was `"*"` got the routes of a customer to
-whom a restore had returned the target, which the old holds had prevented. The sender's own list cannot travel: it can
-have 64 names for each of 128 targets. So a route has one more community for each of its targets that is shared with
-*somebody*.
+whom a restore had returned the target, which the old holds had prevented. The second added a community for each target that the
+sender shares with *somebody*. But a hub could then not dismiss one of its partners in another site. So a route has a 40-bit
+digest of each target and partner, and the importer tries its own name and each prefix of it. A config can have 64 names
+for each of 128 targets, so after eight partners a route says `"*"`, and the importer's list decides alone.
 
 The check does not depend on the next hop, as the sandbox's mark does: a router that puts itself there must not open a VPN.
 
@@ -73,4 +74,5 @@ those of labels, for which see [A13](bug-restored-label-that-was-passed-on.md).
 - Routes with no mark are imported as before: those of other vendors, of sites at format 4, and those whose mark ended at
   the edge of an AS.
 - If a mistake was there before the upgrade, it becomes an extranet. `perch check` still reports it.
-- A customer that shares a target with one partner can be imported by a stranger who has that target and names it, or `"*"`.
+- A customer whose routes say `"*"`, by its config or for want of room, can be imported by a stranger who has the target
+  and names it.

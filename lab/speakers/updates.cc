@@ -28,7 +28,8 @@ constexpr uint8_t kTransitive = 0x40;
 constexpr uint8_t kExtendedLength = 0x10;
 constexpr uint8_t kAsSequence = 2;
 constexpr uint8_t kRouteTargetSubtype = 2;
-constexpr uint16_t kSandboxMarkType = 0xc050;
+constexpr std::array<uint16_t, 3> kSandboxMarkTypes{0xc050, 0xc051,
+                                                    0xc052};     // its address, tenant and sharing
 constexpr uint64_t kMplsInUdpCommunity = 0x030c'0000'0000'000d;  // RFC 9012, 4.1
 constexpr uint8_t kLabelAndDistinguisherBits = 88;
 constexpr size_t kDistinguisherBytes = 8;
@@ -120,8 +121,8 @@ void read_extended_communities(Reader& in, Safi safi, Path& path) {
     const uint64_t community = in.u64();
     if ((community >> 48 & 0xff) == kRouteTargetSubtype) {
       path.targets.push_back(community);
-    } else if (safi != Safi::vpn ||
-               (community >> 48 != kSandboxMarkType && community != kMplsInUdpCommunity)) {
+    } else if (safi != Safi::vpn || (std::ranges::count(kSandboxMarkTypes, community >> 48) == 0 &&
+                                     community != kMplsInUdpCommunity)) {
       path.foreign = true;
     }
   }

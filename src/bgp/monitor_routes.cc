@@ -133,7 +133,8 @@ void Monitor::walk(Buffer& out, const Peers& peers, const routing::Table& table)
                  each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
         });
         // The table may not have come round to such a path yet.
-        if (watch == watches_.end() || table.discards(find(peers, watch->key)->id(), path.attributes))
+        if (watch == watches_.end() ||
+            table.discards(find(peers, watch->key)->id(), path.via, path.attributes))
           return true;
         report_routes(out, watch->header, path.via, &path.attributes, prefix.family(),
                       routing::packed({&prefix, 1}));

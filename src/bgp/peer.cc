@@ -142,6 +142,7 @@ void Peer::restart(PeerContext& context) {
   stop_export(context.table);
   awaited_ = {};
   late_clients_until_ = kNever;
+  refused_ = {};
   has_sent_table_ = told_ = false;
   if (stale_until > context.now) {
     stale_.inherit(routes(context), stale_until);
@@ -289,6 +290,7 @@ void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) 
   stop_export(context.table);
   awaited_ = {};
   late_clients_until_ = kNever;
+  refused_ = {};
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {

@@ -8,6 +8,7 @@
 #include "bgp/advertisement.h"
 #include "bgp/peer_config.h"
 #include "bgp/recovery.h"
+#include "bgp/refused_routes.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
@@ -121,6 +122,7 @@ class Peer {
   [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }
   [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;      // those that are not stale
   [[nodiscard]] bool is_closed_by_host() const { return is_closed_by_host_; }  // which was full
+  [[nodiscard]] const RefusedRoute* refused_route() const { return refused_.oldest(); }
   [[nodiscard]] bool retired() const { return id_ == routing::kNoPeer; }
   [[nodiscard]] bool fits(const routing::Table& table) const {
     return retired() ? session_.established() == nullptr : table.has_peer(id_);
@@ -132,11 +134,15 @@ class Peer {
             stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
             owes_end_of_rib_, view_changed_, awaits_bfd_, bfd_down_in_restart_, refused_next_hop_,
             overstepped_, has_sent_table_, told_);
+    archive(refused_, rd_choice_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
  private:
   class Listener;
+
+  // The RD under which a reflector is sent our routes. It goes only forward; see leave_configured_rd().
+  enum class RdChoice : uint8_t { configured, changing, by_address };
 
   void enrol(PeerContext& context, const PeerConfig& config);
   void stop(PeerContext& context, const Notification& why, Time until);
@@ -150,7 +156,9 @@ class Peer {
   // peer_input.cc
   void import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice);
   void announce(PeerContext& context, const Channel& channel, const Update& update,
-                const Announcement& routes, bool is_from_sandbox, UpdateSlice& slice);
+                const Announcement& routes, const routing::Via& marks, UpdateSlice& slice);
+  void note_discarded(const routing::Via& via, const routing::Attributes& attributes,
+                      std::span<const Prefix> prefixes);
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
   void renumber(PeerContext& context);
@@ -170,7 +178,10 @@ class Peer {
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
-  void update_import_targets(PeerContext& context, std::span<const config::ExtendedCommunity> before);
+  void update_vpn_imports(PeerContext& context, const config::Customer& before);
+  void leave_configured_rd();
+  [[nodiscard]] config::RouteDistinguisher configured_rd() const;
+  [[nodiscard]] config::RouteDistinguisher advertised_rd() const;
 
   [[nodiscard]] AdjRibIn routes(const PeerContext& context) const { return {context.table, id_}; }
 
@@ -180,6 +191,7 @@ class Peer {
   Session session_;
   StaleRoutes stale_;
   PeerCounters counters_;
+  RefusedRoutes refused_;  // in this session
   Time last_update_{};
   Time stale_since_{};  // when it was last heard in the first session that has left stale routes
   Time late_clients_until_ = kNever;   // while a reflector's End-of-RIB sweeps no stale routes
@@ -188,6 +200,7 @@ class Peer {
   Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
   AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
+  RdChoice rd_choice_ = RdChoice::configured;
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;

@@ -121,6 +121,7 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
     const config::Core& core = router().site.core;
     return {.policy = vpn_policy(table, vpn.import_policy),
             .targets = vpn.import_targets,
+            .tenancy = routing::Shared(routing::Tenancy::of(router().customer)),
             .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt};
   }
   const config::Neighbour neighbour = this->neighbour();
@@ -153,6 +154,7 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;
     view.rewrite.mark = sandbox_mark(own_next_hop({}, Family::ipv4)->v4());
+    view.rewrite.tenancy = routing::Shared(routing::Tenancy::of(router().customer));
     view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {
     view.policy = table.policy(neighbour.export_policy);

@@ -2,6 +2,7 @@
 
 #include "bgp/monitor.h"
 #include "bgp/sandbox_mark.h"
+#include "bgp/tenant_mark.h"
 
 namespace perch::bgp {
 namespace {
@@ -118,7 +119,11 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
   if (update.end_of_rib) return on_end_of_rib(context, *update.end_of_rib);
 
   auto& communities = update.attributes.extended_communities;
-  const bool is_from_sandbox = is_reflector() && take_sandbox_mark(update);
+  routing::Via marks;
+  if (is_reflector()) {
+    marks.is_sandbox = take_sandbox_mark(update);
+    marks.tenant_mark = routing::Shared(take_tenant_mark(update.attributes));
+  }
   // Only the operator's config may say which VPN a route belongs to.
   if (!is_reflector())
     communities.erase(std::remove_if(communities.begin(), communities.end(), is_route_target),
@@ -129,12 +134,12 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
                       communities.end());
   for (const NlriList& nlri : update.withdrawn) withdraw(context, nlri, slice);
   for (const Announcement& routes : update.announced) {
-    if (!routes.nlri.empty()) announce(context, channel, update, routes, is_from_sandbox, slice);
+    if (!routes.nlri.empty()) announce(context, channel, update, routes, marks, slice);
   }
 }
 
 void Peer::announce(PeerContext& context, const Channel& channel, const Update& update,
-                    const Announcement& routes, bool is_from_sandbox, UpdateSlice& slice) {
+                    const Announcement& routes, const routing::Via& marks, UpdateSlice& slice) {
   // Our own route, reflected back (RFC 4456, 8).
   if (update.originator_id == session_.settings().router_id) return withdraw(context, routes.nlri, slice);
   const auto next_hop = usable_next_hop(routes);
@@ -152,7 +157,9 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
                                    : routing::NextHop{Kind::neighbour, *next_hop, circuit_},
                    .router_id = update.originator_id.value_or(channel.received().router_id),
                    .cluster_list_length = update.cluster_list_length,
-                   .is_sandbox = is_from_sandbox};
+                   .is_sandbox = marks.is_sandbox,
+                   .tenant_mark = marks.tenant_mark};
+  const bool is_kept = !context.table.discards(id_, via, update.attributes);
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
@@ -160,10 +167,24 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       return context.table.announce(id_, via, update.attributes, rest, allowance);
     });
-    if (context.monitor == nullptr) return;
-    const bool is_kept = !context.table.discards(id_, update.attributes);
-    context.monitor->on_routes(*this, via, is_kept ? &update.attributes : nullptr, prefixes);
+    refused_.remove(via.rd, prefixes);
+    if (!is_kept) note_discarded(via, update.attributes, prefixes);
+    if (context.monitor != nullptr)
+      context.monitor->on_routes(*this, via, is_kept ? &update.attributes : nullptr, prefixes);
   });
+}
+
+void Peer::note_discarded(const routing::Via& via, const routing::Attributes& attributes,
+                          std::span<const Prefix> prefixes) {
+  const config::Customer& customer = config_.router().customer;
+  const std::string& tenant = via.tenant_mark->tenant;
+  if (tenant.empty() || tenant == customer.tenant_or_name()) return;
+  if (via.rd == configured_rd()) leave_configured_rd();
+  const auto& targets = customer.vpn.import_targets;
+  const auto target = std::ranges::find_if(targets, [&](auto each) { return attributes.has(each); });
+  if (target == targets.end()) return;
+  refused_.add({.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target},
+               prefixes);
 }
 
 void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice) {
@@ -171,6 +192,7 @@ void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& sli
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       return context.table.withdraw(id_, tag.rd, rest, allowance);
     });
+    refused_.remove(tag.rd, prefixes);
     if (context.monitor != nullptr) context.monitor->on_routes(*this, {.rd = tag.rd}, nullptr, prefixes);
   });
 }

@@ -5,6 +5,7 @@
 #include "bgp/peer.h"
 #include "bgp/render.h"
 #include "bgp/update_writer.h"
+#include "config/numbering.h"
 
 namespace perch::bgp {
 namespace {
@@ -20,6 +21,11 @@ constexpr Duration kDeliveryTime = 5s;
 
 bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
   return std::ranges::find(targets, target) != targets.end();
+}
+
+bool imports_all_of(const config::Vpn& vpn, const config::Vpn& other) {
+  return std::ranges::all_of(other.import_targets,
+                             [&](auto target) { return contains(vpn.import_targets, target); });
 }
 
 }  // namespace
@@ -47,11 +53,29 @@ void Peer::start_refreshes(routing::Table& table) {
   }
 }
 
+config::RouteDistinguisher Peer::configured_rd() const {
+  return config_.router().customer.identity.rd.value_or(config::RouteDistinguisher{});
+}
+
+config::RouteDistinguisher Peer::advertised_rd() const {
+  if (rd_choice_ == RdChoice::configured) return configured_rd();
+  return config::rd_by_address(session_.settings().router_id, 0);
+}
+
+// A stranger has been given our RD. The reflector passes on one route for each RD and prefix, so wherever the
+// two customers have the same prefix, one of them loses it. Our routes are sent again under an RD that nobody
+// else has, and each is then withdrawn under the old one. See journal/colliding-rds.md.
+void Peer::leave_configured_rd() {
+  if (rd_choice_ != RdChoice::configured) return;
+  rd_choice_ = RdChoice::by_address;
+  if (!exporting_ || advertised_rd() == configured_rd()) return;
+  rd_choice_ = RdChoice::changing;
+  refreshes_ = {true, true};
+}
+
 Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   start_refreshes(context.table);
-  const config::Identity& identity = config_.router().customer.identity;
-  const VpnTag tag{identity.rd.value_or(config::RouteDistinguisher{}),
-                   identity.label.value_or(config::Label{})};
+  const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
   const routing::ByFamily<IpAddress> next_hops{
       config_.own_next_hop(key().address, Family::ipv4).value_or(IpAddress{}),
       config_.own_next_hop(key().address, Family::ipv6).value_or(IpAddress{})};
@@ -71,8 +95,13 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
     } else {
       writer.announce(batch.attributes, batch.prefixes);
     }
+    if (rd_choice_ == RdChoice::changing)
+      UpdateWriter(messages, vpn(batch.family), {}, {configured_rd()}).withdraw(batch.prefixes);
     prefixes += batch.count;
   });
+  if (rd_choice_ == RdChoice::changing && !refreshes_.ipv4 && !refreshes_.ipv6 &&
+      !context.table.has_updates(id_))
+    rd_choice_ = RdChoice::by_address;
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
@@ -137,7 +166,7 @@ bool Peer::keeps_routes_of_predecessor(const Recovery& recovery) const {
 void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   const Channel* channel = session_.established();
   if (channel == nullptr) return;
-  if (is_reflector()) update_import_targets(context, before.router().customer.vpn.import_targets);
+  if (is_reflector()) update_vpn_imports(context, before.router().customer);
   if (!exporting_) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   for (const Family family : kFamilies) {
@@ -175,14 +204,18 @@ void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunit
 
 // Routes of a new target may have been sent already, and discarded (RFC 4364, 4.3.2). A new membership alone
 // would not bring those back from a reflector that sends only what it has not sent before.
-void Peer::update_import_targets(PeerContext& context, std::span<const config::ExtendedCommunity> before) {
-  update_memberships(context.now, before);
-  const auto& targets = config_.router().customer.vpn.import_targets;
-  if (!std::ranges::all_of(targets, [&](auto target) { return contains(before, target); }))
+// Other partners or another tenant can likewise bring routes in, or take some away.
+void Peer::update_vpn_imports(PeerContext& context, const config::Customer& before) {
+  const config::Customer& customer = config_.router().customer;
+  update_memberships(context.now, before.vpn.import_targets);
+  const bool changes_tenancy = routing::Tenancy::of(customer) != routing::Tenancy::of(before);
+  const bool may_gain = changes_tenancy || !imports_all_of(before.vpn, customer.vpn);
+  const bool may_lose = changes_tenancy || !imports_all_of(customer.vpn, before.vpn);
+  if (may_gain || (may_lose && refused_route() != nullptr)) {
+    refused_ = {};  // those that are still refused will come again
     ask_for_routes_again(context);
-  const bool has_lost_one =
-      !std::ranges::all_of(before, [&](auto target) { return contains(targets, target); });
-  if (has_lost_one && context.monitor != nullptr) context.monitor->start_afresh(*this);
+  }
+  if (may_lose && context.monitor != nullptr) context.monitor->start_afresh(*this);
 }
 
 void Peer::ask_for_routes_again(PeerContext& context) {

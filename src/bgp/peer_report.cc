@@ -113,6 +113,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
     row["session"]["end_of_rib_received"] = awaited_.empty();
     row["session"]["end_of_rib_sent"] = !owes_end_of_rib_;
   }
+  if (advertised_rd() != configured_rd()) row["replacement_rd"] = config::to_string(advertised_rd());
   if (stale_.deadline() != kNever) row["stale_timer_s"] = to_seconds(stale_.deadline() - now);
   if (const Time until = session_.idle_until(); until > now && until != kNever) {
     row["retry_in_s"] = to_seconds(until - now);

@@ -3,6 +3,7 @@
 #include "bgp/as_path.h"
 #include "bgp/backbone_filter.h"
 #include "bgp/encapsulation.h"
+#include "bgp/tenant_mark.h"
 #include "bgp/update_writer.h"
 
 namespace perch::bgp {
@@ -53,6 +54,7 @@ void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attri
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
   attributes.add(kMplsInUdpCommunity);
   if (rewrite.mark) attributes.add(*rewrite.mark);
+  add_tenant_mark(*rewrite.tenancy, attributes);
 }
 
 void encode_aggregator(Buffer& out, Type type, routing::Aggregator aggregator, bool four_byte_as) {
@@ -95,9 +97,11 @@ const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
 
 // Empty if attributes of that size may be sent.
 std::string why_too_large(const Rewrite& rewrite, const Attributes& attributes, size_t encoded_bytes) {
-  const size_t counted =
-      encoded_bytes - sizeof(kMplsInUdpCommunity) - (rewrite.mark ? sizeof(*rewrite.mark) : 0);
+  const size_t counted = encoded_bytes - sizeof(kMplsInUdpCommunity) -
+                         (rewrite.mark ? sizeof(*rewrite.mark) : 0) - tenant_mark_bytes(attributes);
   std::string reason = rewrite.internal ? why_over_limit(rewrite.backbone_filter, attributes, counted) : "";
+  if (reason.empty() && rewrite.internal && encoded_bytes > config::kMostReflectedBytes)
+    return "with its tenant's mark, its attributes are more than reflectors pass on";
   if (!reason.empty() || encoded_bytes <= kMaxAttributeBytes) return reason;
   return "its attributes do not fit an UPDATE";  // RFC 4271, 9.2
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "bgp/refused_routes.h"
 
 namespace perch::bgp {
 
@@ -17,6 +18,7 @@ struct SessionStates {
   uint32_t shortest_hold_s = 0;  // that a session which is up has negotiated; zero if none is
   // In a recovery in which some peer has been told, those that have not; see told_peers.h.
   std::optional<std::vector<uint32_t>> untold;
+  std::optional<RefusedRoute> refused;  // one of them, if any route is refused for its tenant
 };
 
 }  // namespace perch::bgp

@@ -28,6 +28,7 @@ SessionStates Speaker::session_states() const {
     }
     if (peer.is_reflector()) {
       states.has_reflector_fallen |= has_fallen;
+      if (const RefusedRoute* route = peer.refused_route()) states.refused = *route;
       if (is_up)
         std::erase_if(states.reflectors_down,
                       [&](Ipv4Address each) { return IpAddress::from(each) == peer.key().address; });

@@ -70,10 +70,11 @@ class CommandLine {
   }
 
   CLI::App& with_fleet_checks(CLI::App& command) {
-    // Joins customers of different names in two sites. Off, as that looks just like a typing error that mixes
-    // two customers' routes. Give it once, when it is meant. Nothing was measured; see journal/one-fleet.md.
+    // Joins customers of different tenants in two sites. Off, as that looks just like a typing error that
+    // mixes two customers' routes. Give it once, when it is meant. Nothing was measured; see
+    // journal/one-fleet.md.
     command.add_flag("--share-targets", arguments_.share_targets,
-                     "Allow route targets that other sites' customers have under other names");
+                     "Make an extranet of each route target that other sites' tenants have too");
     // Lets a change through while another site is unreachable. Off, as a collision would go unseen. Give it
     // if the change cannot wait, and run `perch check` later. Nothing was measured; see journal/one-fleet.md.
     command.add_flag("--unchecked", arguments_.unchecked, "Do not compare its numbers with the other sites'");

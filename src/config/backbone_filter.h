@@ -28,5 +28,6 @@ struct BackboneFilter {
 // reflectors add to ours: ORIGINATOR_ID, CLUSTER_LIST and LLGR_STALE.
 inline constexpr uint16_t kMostAsPathLength = 255;
 inline constexpr uint16_t kMostAttributeBytes = 3000;
+inline constexpr uint16_t kMostReflectedBytes = 3048;  // with the sandbox's own communities
 
 }  // namespace perch::config

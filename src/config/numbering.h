@@ -16,6 +16,11 @@ constexpr uint64_t as_and_number(Asn asn, uint8_t site_number, uint32_t serial) 
          (serial & kMaxSerial);
 }
 
+// An RD of type 1 (RFC 4364, 4.2), which is unique because the sandbox's address is.
+constexpr RouteDistinguisher rd_by_address(Ipv4Address address, uint16_t number) {
+  return RouteDistinguisher{uint64_t{1} << 48 | uint64_t{address.value} << 16 | number};
+}
+
 // The number of the site, among those with that AS, that has handed it out or may.
 constexpr std::optional<uint8_t> issuer_of(RouteDistinguisher rd, Asn asn) {
   const auto number = static_cast<uint8_t>(raw(rd) >> kSerialBits);

@@ -58,6 +58,10 @@ void measure_sessions(const Cell& cell, Metrics& metrics) {
       {"reflector_down", {}}, {"sessions_down", {}}, {"gateways_down", {}}, {"host_full", {}}};
   for (const SessionFault& fault : find_session_faults(cell))
     customers[fault.kind].insert(fault.customers.begin(), fault.customers.end());
+  metrics.add(
+      {"customers_refusing_routes", "Customers that are offered a stranger's routes by a target of theirs."},
+      customers["routes_refused"].size());
+  customers.erase("routes_refused");
   for (const auto& [kind, names] : customers) {
     metrics.add(
         {"customers_without_sessions",

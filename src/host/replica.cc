@@ -20,6 +20,12 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
   report.set_shortest_hold_s(states.shortest_hold_s);
   report.set_neighbours_up(states.neighbours_up);
   report.set_neighbours_fallen(states.neighbours_fallen);
+  if (!states.refused) return;
+  proto::ReplicaReport::RefusedRoute& refused = *report.mutable_refused();
+  refused.set_prefix(to_string(states.refused->prefix));
+  refused.set_next_hop(to_string(states.refused->next_hop));
+  refused.set_tenant(states.refused->tenant);
+  refused.set_target(raw(states.refused->target));
 }
 
 }  // namespace

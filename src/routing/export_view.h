@@ -25,6 +25,7 @@ struct Rewrite {
   std::optional<Asn> remove_private_as;  // the peer's AS, which stays so that the peer can see a loop
   std::vector<ExtendedCommunity> targets;
   std::optional<ExtendedCommunity> mark;   // of a sandbox; added like a target
+  Shared<Tenancy> tenancy;                 // named on the route if `internal`
   config::BackboneFilter backbone_filter;  // applies if `internal`
 
   bool operator==(const Rewrite&) const = default;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "routing/policy.h"
+#include "routing/route.h"
 
 namespace perch::routing {
 
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
-// nothing from the peer. The exception is a route of another VPN, which is discarded (RFC 4364, 4.3.2).
+// nothing from the peer. The exception is a route of another VPN or tenant, which is discarded (RFC
+// 4364, 4.3.2).
 struct ImportRules {
   Policy policy;
   std::vector<Asn> own_asns;  // a path that has one of these more than `allowas_in` times is a loop
@@ -15,13 +17,16 @@ struct ImportRules {
   bool bfd_down = false;  // BFD failed during the peer's graceful restart, so its routes are a last resort
   std::optional<ExtendedCommunity> site_of_origin;        // added to every route
   std::optional<std::vector<ExtendedCommunity>> targets;  // a VPN route must carry one of them
-  std::vector<Ipv4Address> silent_next_hops;              // in order; routes by these PEs are a last resort
-  std::vector<Ipv4Address> lost_next_hops;                // in order; routes by these are filtered
-  std::optional<Prefix> reachable_pes;  // with no gateway, routes by PEs outside it are filtered
+  Shared<Tenancy> tenancy;                    // and be of a tenant that this admits by that target
+  std::vector<Ipv4Address> silent_next_hops;  // in order; routes by these PEs are a last resort
+  std::vector<Ipv4Address> lost_next_hops;    // in order; routes by these are filtered
+  std::optional<Prefix> reachable_pes;        // with no gateway, routes by PEs outside it are filtered
 
-  [[nodiscard]] bool discards(const Attributes& attributes) const {
-    const auto is_carried = [&](ExtendedCommunity target) { return attributes.has(target); };
-    return targets && std::ranges::none_of(*targets, is_carried);
+  [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {
+    const auto imports_by = [&](ExtendedCommunity target) {
+      return attributes.has(target) && tenancy->admits(*via.tenant_mark, target);
+    };
+    return targets && std::ranges::none_of(*targets, imports_by);
   }
   bool operator==(const ImportRules&) const = default;
 };

@@ -6,6 +6,8 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "config/identifiers.h"
+#include "routing/shared.h"
+#include "routing/tenancy.h"
 
 namespace perch::routing {
 
@@ -54,6 +56,7 @@ struct Via {
   uint16_t cluster_list_length = 0;
   bool is_sandbox = false;  // the next hop says that it is one
   Unusable unusable = Unusable::no;
+  Shared<TenantMark> tenant_mark;
 
   bool operator==(const Via&) const = default;
 };

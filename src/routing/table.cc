@@ -131,7 +131,7 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                        std::span<const Prefix> prefixes, Cost allowance) {
   if (prefixes.empty()) return 0;
   const Cost until = state_->spent + allowance;
-  if (discards(id, attributes)) return withdraw(id, via.rd, prefixes, allowance);
+  if (discards(id, via, attributes)) return withdraw(id, via.rd, prefixes, allowance);
 
   prefetch_all(*state_, prefixes);
   const Family family = prefixes.front().family();
@@ -164,8 +164,8 @@ size_t Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<con
   });
 }
 
-bool Table::discards(PeerId peer, const Attributes& attributes) const {
-  return state_->peer(peer).rules->discards(attributes);
+bool Table::discards(PeerId peer, const Via& via, const Attributes& attributes) const {
+  return state_->peer(peer).rules->discards(via, attributes);
 }
 
 bool Table::is_congested() const { return is_log_full(*state_); }

@@ -79,7 +79,7 @@ class Table {
   void set_import_rules(PeerId peer, ImportRules rules);
 
   // Whether announce() takes such routes of the peer for withdrawals, as they are another VPN's.
-  [[nodiscard]] bool discards(PeerId peer, const Attributes& attributes) const;
+  [[nodiscard]] bool discards(PeerId peer, const Via& via, const Attributes& attributes) const;
 
   // Drops the peer's routes whose next hop is not on a circuit with these addresses.
   void renumber(PeerId peer, std::span<const Prefix> addresses);

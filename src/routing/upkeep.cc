@@ -48,7 +48,7 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   if (!peer.addresses.empty() && !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
     return {};
   Attributes attributes = paths.received(id);
-  if (peer.rules->discards(attributes)) return {};
+  if (peer.rules->discards(paths[path.source].via, attributes)) return {};
   Held<AttributesId> received = paths.hold(path.received);
 
   if (paths[path.source].generation < peer.in[prefix.family()].tag_below) {  // RFC 9494, 4.2

@@ -167,6 +167,37 @@ def test_a_target_spans_sites_only_on_purpose(perch, write):
     assert "64500:4242 spans site-0/bank site-1/bank site-2/florist" in name("site-1", "bank", "florist", exits=0)
 
 
+def test_share_targets_is_recorded_in_every_site_and_outlasts_the_next_apply(perch, write):
+    def extranets(name):
+        return perch.json("get", "customer", name)["config"]["vpn"].get("extranet_targets")
+
+    west = write(customer("acme-west", 931000, vpn=vpn("64500:4545") | {"export_targets": ["64500:4545", "64500:4546"]}))
+    east = write(customer("acme-east", 931000, vpn=vpn("64500:4545")))
+    perch("--site", "site-0", "apply", "-f", west)
+    perch("--site", "site-1", "apply", "-f", east, "--share-targets", "--check")
+    perch("--site", "site-1", "apply", "-f", east, "--share-targets", "--unchecked", exits=2)
+    assert extranets("site-0/acme-west") is None
+
+    perch("--site", "site-1", "apply", "-f", east, "--share-targets")
+    perch("--site", "site-0", "apply", "-f", west)
+    perch("--site", "site-1", "apply", "-f", east)
+    perch("--site", "site-2", "apply", "-f", east)
+    for name in "site-0/acme-west", "site-1/acme-east", "site-2/acme-east":
+        assert extranets(name) == ["64500:4545"]
+        perch("delete", "customer", name)
+
+
+def test_a_tenant_or_partners_span_sites_with_no_flag(perch, write):
+    def naming(other):
+        return vpn("64500:4646") | {"shared_targets": [{"target": "64500:4646", "with": [other]}]}
+
+    perch("--site", "site-0", "apply", "-f", write(customer("dairy", 932000, vpn=naming("grocer"))))
+    perch("--site", "site-1", "apply", "-f", write(customer("farm", 932000, vpn=naming("grocer"), tenant="dairy")))
+    perch("--site", "site-2", "apply", "-f", write(customer("dairy", 932000, vpn=vpn("64500:4646"), tenant="x")), exits=2)
+    perch("--site", "site-2", "apply", "-f", write(customer("grocer", 932000, vpn=naming("dairy"))))
+    assert "64500:4646 spans site-0/dairy site-1/farm site-2/grocer" in perch("check", exits=None).stdout
+
+
 def test_advice_names_its_site(perch, write):
     trial = perch("--site", "site-1", "apply", "-f", write(customer("tailor", 937000)), "--confirm-within", "1h")
     try:

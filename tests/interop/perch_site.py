@@ -8,9 +8,10 @@ from world import eventually
 
 
 class Site:
-    def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None):
+    def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site"):
         """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
-        self.world = world
+        self.world, self.folder = world, folder
+        self._prefix = "" if folder == "site" else f"{folder}-"  # keeps a second site's data and logs apart
         counts = {"controller": controllers, "io": io_nodes, "host": hosts}
         names = [f"{role}-{i}" for role, count in counts.items() for i in range(count)]
         self.machines = {name: world.machine(name) for name in names if io_apart and name.startswith("io")}
@@ -18,11 +19,11 @@ class Site:
                           for name in names}
         self.processes = {}
         nodes = " ".join(f"--{name.split('-')[0]} {name}={address}" for name, address in self.addresses.items())
-        world.run(f"perch init site --site test {nodes}")
+        world.run(f"perch init {folder} --site test {nodes}")
         for name in self.names("controller"):
-            world.run(f"echo 'data_dir: /run/{name}' >>site/{name}/node.yaml")
+            world.run(f"echo 'data_dir: /run/{self._prefix}{name}' >>{folder}/{name}/node.yaml")
         for name in self.names("io") + self.names("host") if node_settings else []:
-            world.run(f"echo '{node_settings}' >>site/{name}/node.yaml")
+            world.run(f"echo '{node_settings}' >>{folder}/{name}/node.yaml")
         for name in names:
             self.start(name)
         eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))
@@ -37,7 +38,7 @@ class Site:
     def start(self, name):
         role = name.split("-")[0]
         self.processes[name] = self.machines.get(name, self.world).start(
-            name, f"perchd {role} --config {self.world.folder}/site/{name}/node.yaml")
+            self._prefix + name, f"perchd {role} --config {self.world.folder}/{self.folder}/{name}/node.yaml")
 
     def kill(self, *names, silently=False):
         """A silent loss is that of the whole machine: nothing is left to refuse a connection."""
@@ -52,7 +53,7 @@ class Site:
         return [name for name, process in self.processes.items() if not process.running()]
 
     def perch(self, arguments, **options):
-        return self.world.run(f"perch --config site/admin.yaml {arguments}", **options)
+        return self.world.run(f"perch --config {self.folder}/admin.yaml {arguments}", **options)
 
     def json(self, arguments):
         return json.loads(self.perch(f"{arguments} --json"))

@@ -93,14 +93,25 @@ Json identity_in(const config::Customer& customer) {
   return view;
 }
 
+// With whom a customer that a file changes would share its targets.
+void overlay_sharing(Json& view, const config::Customer& customer) {
+  view["tenant"] = customer.tenant_or_name();
+  view["shared_with"] = Json::object();
+  for (const auto& [target, with] : customer.vpn.shared_targets)
+    view["shared_with"][config::to_string(target)] = with;
+  if (!customer.vpn.extranet_targets) return;
+  view["extranet_targets"] = Json::array();
+  for (const auto target : *customer.vpn.extranet_targets)
+    view["extranet_targets"].push_back(config::to_string(target));
+}
+
 bool are_partners(const SharedTarget& shared, const std::string& one, const std::string& other) {
-  const std::set<std::string>& others = shared.customers.at(other);
-  if (std::ranges::any_of(shared.customers.at(one), [&](const auto& name) { return others.contains(name); }))
-    return true;
-  if (!shared.consents.contains(one) || !shared.consents.contains(other)) return false;
-  for (const auto& [name, with] : shared.consents.at(one)) {
-    for (const auto& [partner, partners_with] : shared.consents.at(other)) {
-      if (config::names_customer(with, partner) && config::names_customer(partners_with, name)) return true;
+  for (const auto& [name, user] : shared.users.at(one)) {
+    for (const auto& [others_name, partner] : shared.users.at(other)) {
+      if (user.tenant == partner.tenant) return true;
+      if (config::names_customer(user.with, partner.tenant) &&
+          config::names_customer(partner.with, user.tenant))
+        return true;
     }
   }
   return false;
@@ -121,27 +132,38 @@ std::set<std::string> find_collisions(const Identities& fleet) {
   return found;
 }
 
-bool SharedTarget::has_namesake(const std::string& site) const {
-  return std::ranges::any_of(customers, [&](const auto& other) {
+bool SharedTarget::has_partner_of(const std::string& site) const {
+  const auto lists_extranet = [&](const std::string& each) {
+    return std::ranges::any_of(users.at(each), [](const auto& user) { return user.second.lists_extranet; });
+  };
+  return std::ranges::any_of(users, [&](const auto& other) {
     return other.first != site &&
-           std::ranges::find_first_of(other.second, customers.at(site)) != other.second.end();
+           (are_partners(*this, site, other.first) || (lists_extranet(site) && lists_extranet(other.first)));
   });
 }
 
 bool SharedTarget::is_one_vpn() const {
-  std::vector<std::string> joined{customers.begin()->first};
+  std::vector<std::string> joined{users.begin()->first};
   for (size_t i = 0; i < joined.size(); ++i) {
-    for (const auto& [site, names] : customers) {
+    for (const auto& [site, of_site] : users) {
       if (std::ranges::count(joined, site) == 0 && are_partners(*this, joined[i], site))
         joined.push_back(site);
     }
   }
-  return joined.size() == customers.size();
+  return joined.size() == users.size();
+}
+
+std::map<std::string, std::set<std::string>> SharedTarget::names_by_site() const {
+  std::map<std::string, std::set<std::string>> names;
+  for (const auto& [site, of_site] : users) {
+    for (const auto& [name, user] : of_site) names[site].insert(name);
+  }
+  return names;
 }
 
 std::string SharedTarget::holders() const {
   std::vector<std::string> names;
-  for (const auto& [site, of_site] : customers) {
+  for (const auto& [site, of_site] : names_by_site()) {
     for (const std::string& name : of_site) names.push_back(site + "/" + name);
   }
   const size_t more = names.size() - std::min(names.size(), kMaxHoldersNamed);
@@ -155,16 +177,21 @@ std::vector<SharedTarget> find_shared_targets(const Identities& fleet) {
     for (const Json& customer : customers_in(identities)) {
       const std::string name = customer.value("name", "");
       const Json shared_with = customer.value("shared_with", Json::object());
+      const auto extranets = customer.value("extranet_targets", std::set<std::string>());
       for (const std::string target : customer.value("targets", Json::array())) {
         SharedTarget& entry = all.try_emplace(target, SharedTarget{target}).first->second;
-        entry.customers[site].insert(name);
-        if (shared_with.contains(target)) shared_with.at(target).get_to(entry.consents[site][name]);
+        entry.users[site].try_emplace(
+            name, SharedTarget::User{
+                      .tenant = customer.value("tenant", name),
+                      .with = shared_with.value(target, std::vector<std::string>()),
+                      .is_in_extranet = extranets.contains(target) || !identities.contains("has_tenants"),
+                      .lists_extranet = extranets.contains(target)});
       }
     }
   }
   std::vector<SharedTarget> shared;
   for (auto& [target, entry] : all) {
-    if (entry.customers.size() > 1) shared.push_back(std::move(entry));
+    if (entry.users.size() > 1) shared.push_back(std::move(entry));
   }
   return shared;
 }
@@ -190,9 +217,12 @@ void overlay(Json& identities, const config::Document& document) {
   for (const config::Customer& customer : document.customers) {
     const Json written = identity_in(customer);
     if (const auto place = places.find(customer.name); place != places.end()) {
-      customers[place->second].update(written);
+      Json& view = customers[place->second];
+      const Json stored = view;
+      view.update(written);
+      if (view != stored) overlay_sharing(view, customer);
     } else if (written.size() > 1) {
-      customers.push_back(written);
+      overlay_sharing(customers.emplace_back(written), customer);
     }
   }
 }

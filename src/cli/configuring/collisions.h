@@ -17,15 +17,23 @@ std::set<std::string> find_collisions(const Identities& fleet);
 
 // A route target that several sites use.
 struct SharedTarget {
+  struct User {
+    std::string tenant;
+    std::vector<std::string> with;
+    bool is_in_extranet = false;  // or will be, once its site is upgraded from format 4
+    bool lists_extranet = false;
+  };
+
   std::string target;
-  std::map<std::string, std::set<std::string>> customers;                           // by site
-  std::map<std::string, std::map<std::string, std::vector<std::string>>> consents;  // by site and customer
+  std::map<std::string, std::map<std::string, User>> users;  // by site and name
 
-  // Whether a customer that has it in `site` has it in another site too, under the same name.
-  [[nodiscard]] bool has_namesake(const std::string& site) const;
+  // Whether the config of a customer in `site` joins it to one in another site.
+  [[nodiscard]] bool has_partner_of(const std::string& site) const;
 
-  // Whether all its sites hang together by customers that have one name, or that name each other for it.
+  // Whether all its sites hang together by customers of one tenant, or that name each other for it.
+  // An extranet does not count, as an upgrade makes one of a mistake too.
   [[nodiscard]] bool is_one_vpn() const;
+  [[nodiscard]] std::map<std::string, std::set<std::string>> names_by_site() const;
   [[nodiscard]] std::string holders() const;
 };
 std::vector<SharedTarget> find_shared_targets(const Identities& fleet);

@@ -1,6 +1,7 @@
 #include "cli/configuring/delivery.h"
 
 #include "cli/configuring/collisions.h"
+#include "cli/configuring/extranets.h"
 #include "cli/sites/fleet.h"
 
 namespace perch::cli {
@@ -64,15 +65,15 @@ Uses uses_in(const Identities& fleet) {
   return uses;
 }
 
-// The routes of two customers who were given one target by accident would mix, with no error anywhere.
+// Two strangers' sandboxes would refuse each other's routes, but other vendors' PEs would mix them.
 std::set<std::string> find_strangers(const Identities& before, const Identities& after) {
   Uses taken = uses_in(after);
   for (const auto& known : uses_in(before)) taken.erase(known);
   std::set<std::string> found;
   const auto search = [&](const Identities& fleet, std::string_view remark) {
     for (const SharedTarget& shared : find_shared_targets(fleet)) {
-      for (const auto& [site, names] : shared.customers) {
-        if (taken.contains({site, shared.target}) && !shared.has_namesake(site))
+      for (const auto& [site, users] : shared.users) {
+        if (taken.contains({site, shared.target}) && !shared.has_partner_of(site))
           found.insert(fmt::format("{} would be shared by {}{}", shared.target, shared.holders(), remark));
       }
     }
@@ -113,12 +114,14 @@ Delivery address(const Target& target, const std::string& path) {
   return {std::move(file), Client(chosen)};
 }
 
-void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {
+std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries) {
   const std::optional<Target> fleet = whole_fleet(arguments.api);
-  if (!fleet || arguments.unchecked) return;
+  if (fleet && arguments.unchecked && arguments.share_targets)
+    give_up(Cause::bad_input, "--share-targets must tell the other sites, so it cannot go with --unchecked");
+  if (!fleet || arguments.unchecked) return {};
   Identities before;
   Identities after = proposals(deliveries, before);
-  if (after.empty()) return;
+  if (after.empty() && !arguments.share_targets) return {};
   if (arguments.confirm_within_s != 0) {
     for (auto& [site, identities] : after) hold_for_trial(identities, before.at(site));
   }
@@ -141,6 +144,7 @@ void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deli
   refuse_if_any(collisions, "it would collide with another site");
   if (!arguments.share_targets)
     refuse_if_any(find_strangers(before, after), "give --share-targets if these are meant to be one VPN");
+  return join_extranets(*fleet, arguments.share_targets, before, after, deliveries);
 }
 
 }  // namespace perch::cli

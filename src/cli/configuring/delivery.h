@@ -17,6 +17,7 @@ Delivery address(const Target& target, const std::string& path);
 
 // Against every site in the fleet file, chosen or not. They are asked only if a file brings a number of its
 // own that its site does not have yet. Throws a Failure at any collision that is not there already.
-void check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries);
+// Returns what else must be stored for --share-targets; see extranets.h.
+std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries);
 
 }  // namespace perch::cli

@@ -32,6 +32,7 @@ struct Targets {
 struct Sandbox {
   std::string name;
   Ipv4Address address;
+  std::optional<config::RouteDistinguisher> rd;
   Targets imported;
   Targets exported;  // with those that its policies add
 };
@@ -59,6 +60,12 @@ std::vector<std::string> in_birds_notation(const Targets& targets) {
 // FRR prints a padded target like the plain one with the same numbers.
 std::string frr_value_of_padded(config::ExtendedCommunity target) {
   return fmt::format("{}:{}", raw(target) >> 16 & UINT32_MAX, raw(target) & UINT16_MAX);
+}
+
+// 64500L:7, which is of type 2, is written 2:64500:7.
+std::string in_birds_notation(config::RouteDistinguisher rd) {
+  std::string text = config::to_string(rd);
+  return std::erase(text, 'L') == 0 ? text : "2:" + text;
 }
 
 // These let the provider's own AS stand in a path: `allowas_in` admits such routes, and a hub site that
@@ -100,6 +107,8 @@ template bgp perch {{
     std::string accept;
     for (const std::string& target : in_birds_notation(client.imported))
       accept += fmt::format("  if {} ~ bgp_ext_community then accept;\n", target);
+    // A sandbox that sees a stranger's route under its own RD changes to another.
+    if (client.rd) accept += fmt::format("  if net.rd = {} then accept;\n", in_birds_notation(*client.rd));
     std::string own;
     for (const std::string& target : in_birds_notation(client.exported))
       own += fmt::format("  own = add(own, {});\n", target);
@@ -399,7 +408,8 @@ Sandbox sandbox_of(config::Customer customer) {
   const Targets imported = sort_by_notation(std::exchange(customer.vpn.import_targets, {}));
   std::vector<config::ExtendedCommunity> exported;
   for (const auto& used : config::targets_used_by(customer)) exported.push_back(used.target);
-  return {customer.name, *customer.identity.address, imported, sort_by_notation(exported)};
+  return {customer.name, *customer.identity.address, customer.identity.rd, imported,
+          sort_by_notation(exported)};
 }
 
 }  // namespace

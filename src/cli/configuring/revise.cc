@@ -60,7 +60,7 @@ Json submit(Client& client, const Arguments& arguments, const std::string& path,
 Json submit_file(Client& client, const Arguments& arguments, const std::string& path, const ConfigFile& file,
                  Query query) {
   try {
-    return submit(client, arguments, path, file.text, std::move(query));
+    return submit(client, arguments, path, file.body(), std::move(query));
   } catch (const Failure& failure) {
     if (failure.cause != Cause::bad_input || failure.path == "comment") throw;
     file.refuse(config::line_of(file.text, failure.path), failure.message);
@@ -100,14 +100,27 @@ void report(Client& client, const Arguments& arguments, const Json& answer,
   wait_if_asked(client, arguments, answer, document);
 }
 
+void rehearse(Arguments arguments, std::vector<Delivery>& deliveries, const char* path, const Query& query) {
+  arguments.dry_run = true;
+  for (auto& [file, client] : deliveries) submit_file(client, arguments, path, file, query);
+}
+
+// These await no confirmation: an extranet joins nobody to a customer that has left it.
+void store_extranets(Arguments arguments, std::vector<Delivery>& others) {
+  arguments.confirm_within_s = 0;
+  for (auto& [file, client] : others) {
+    submit_file(client, arguments, "/v1/apply", file, {});
+    for (const config::Customer& customer : file.document.customers) {
+      fmt::print(stderr, "{}/{} {} the shared targets in vpn.extranet_targets\n", client.site().name,
+                 customer.name, arguments.dry_run ? "would list" : "now lists");
+    }
+  }
+}
+
 // Sites share no transaction, so each file is checked before any is stored.
 void deliver_to_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries, const char* path,
                       const Query& query) {
-  Arguments rehearsal = arguments;
-  rehearsal.dry_run = true;
-  for (auto& [file, client] : deliveries) {
-    if (deliveries.size() > 1 && !arguments.dry_run) submit_file(client, rehearsal, path, file, query);
-  }
+  if (deliveries.size() > 1 && !arguments.dry_run) rehearse(arguments, deliveries, path, query);
   Json answers = Json::object();
   for (auto& [file, client] : deliveries) {
     const std::string& site = client.site().name;
@@ -164,7 +177,10 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
                                  client.site().name));
   }
   for (Delivery& delivery : deliveries) check_that_backup_is_the_sites(arguments, delivery);
-  check_against_fleet(arguments, deliveries);
+  if (std::vector<Delivery> others = check_against_fleet(arguments, deliveries); !others.empty()) {
+    rehearse(arguments, deliveries, path, query);
+    store_extranets(arguments, others);
+  }
   for (const Delivery& delivery : deliveries) warn_of_fast_bfd(delivery.file);
   if (is_fleet(arguments.api)) return deliver_to_fleet(arguments, deliveries, path, query);
   auto& [file, client] = deliveries.front();

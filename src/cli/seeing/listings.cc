@@ -115,7 +115,7 @@ void check(const Arguments& arguments) {
   if (arguments.json) {
     Json targets = Json::array();
     for (const SharedTarget& each : shared)
-      targets.push_back({{"target", each.target}, {"customers", each.customers}});
+      targets.push_back({{"target", each.target}, {"customers", each.names_by_site()}});
     print_json(
         {{"collisions", collisions}, {"shared_targets", targets}, {"unreachable", answers.unreachable()}});
   } else {

@@ -160,14 +160,16 @@ Answer list_identities(const Call& call) {
   Json held = Json::array();
   for (const auto& [id, record] : catalog.vacated().records()) {
     if (id != Vacated::kUnknown && !record.targets.empty())
-      held.push_back({{"name", record.customer}, {"targets", targets_view(record.targets)}});
+      held.push_back({{"name", record.customer},
+                      {"tenant", record.tenant_or_name()},
+                      {"targets", targets_view(record.targets)}});
   }
   std::function<std::optional<Changes>()> on_trial = [] { return std::nullopt; };
   if (const RevisionRecord* trial = catalog.history().open_trial())
     on_trial = catalog.history().changes_in(*trial);
   Response response = deferred([site = call.cell().site, records = stored_customers(call.cell()),
                                 held = std::move(held), on_trial = std::move(on_trial)] {
-    Json view{{"customers", Json::array()}, {"held", held}};
+    Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
     if (site) view["numbering"] = numbering_view(*site);
     for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
     const Changes changes = on_trial().value_or(Changes{});

@@ -1,5 +1,7 @@
 #include "controller/api/session_problems.h"
 
+#include "config/text.h"
+
 namespace perch::controller {
 namespace {
 
@@ -62,6 +64,28 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
   for (auto& [address, group] : switches) add(group, cell.switches.name_of(address), {});
 }
 
+// One fault for all, with the first as its example, since a shared service can have thousands of customers.
+void add_refused_routes(const Cell& cell, std::vector<SessionFault>& faults) {
+  SessionFault fault{"routes_refused"};
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Sessions* sessions = sessions_of(customer, cell);
+    if (!sessions || !sessions->has_refused()) continue;
+    fault.customers.push_back(name);
+    if (!fault.message.empty()) continue;
+    const proto::ReplicaReport::RefusedRoute& route = sessions->refused();
+    fault.message = fmt::format(
+        "{0} refuses routes of tenant {1} that carry its {2}, such as {3} from {4}. If they are meant to be "
+        "one VPN, "
+        "add {{target: \"{2}\", with: [{1}]}} to its vpn.shared_targets, and {{target: \"{2}\", with: "
+        "[{5}]}} to the "
+        "other's; if not, give one of them another target",
+        name, route.tenant(), config::to_string(config::ExtendedCommunity{route.target()}), route.prefix(),
+        route.next_hop(), customer.config().tenant_or_name());
+  }
+  if (!fault.customers.empty()) faults.push_back(std::move(fault));
+}
+
 }  // namespace
 
 std::vector<SessionFault> find_session_faults(const Cell& cell) {
@@ -103,6 +127,7 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     faults.push_back(std::move(full));
   }
   if (without_routers > 1) add_router_faults(cell, faults);
+  add_refused_routes(cell, faults);
   return faults;
 }
 

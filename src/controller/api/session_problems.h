@@ -14,8 +14,8 @@ struct SessionFault {
 };
 
 // One for each reflector to which customers lack a session, for each gate or switch behind which most
-// customers have lost all their routers, for the customers that no gateway of the core answers, and for those
-// whose host had no memory for a session.
+// customers have lost all their routers, for the customers that no gateway of the core answers, for those
+// whose host had no memory for a session, and for those that refuse routes for their tenant.
 std::vector<SessionFault> find_session_faults(const Cell& cell);
 
 }  // namespace perch::controller

@@ -163,12 +163,16 @@ Json numbering_view(const config::Site& site) {
 Json identity_view(const config::Customer& customer) {
   const config::Identity& identity = customer.identity;
   Json view{{"name", customer.name},
+            {"tenant", customer.tenant_or_name()},
             {"address", to_string(identity.address.value_or(Ipv4Address{}))},
             {"mac", to_string(identity.mac.value_or(MacAddress{}))},
             {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
             {"targets", targets_view(config::targets_used_by(customer))}};
   for (const auto& [target, with] : customer.vpn.shared_targets)
     view["shared_with"][config::to_string(target)] = with;
+  if (!customer.vpn.extranet_targets) return view;
+  for (const auto target : *customer.vpn.extranet_targets)
+    view["extranet_targets"].push_back(config::to_string(target));
   return view;
 }
 

@@ -63,6 +63,11 @@ MPLS_IN_UDP = struct.pack("!HIH", 0x030c, 0, 13)  # RFC 9012, 4.1
 SANDBOX_MARK = b"\xc0\x50"  # docs/bgp.md, "Toward the backbone"
 
 
+def tenant_mark(name):
+    """docs/bgp.md, "Tenants"."""
+    return b"".join(struct.pack("!HB5s", 0xc051, start // 5, name[start:].encode()) for start in range(0, len(name), 5))
+
+
 def check_identity(story, _):
     """Wherever it runs, a sandbox has one next hop, label, RD and target. BIRD tries to add another customer's target."""
     address = socket.inet_aton(story.identity["address"])
@@ -72,7 +77,7 @@ def check_identity(story, _):
         for update in (each for each in story.told(peer) if each.announced):
             attributes = update.attributes
             reach = attributes.get(wire.MP_REACH, bytes(4))
-            sent = (reach[reach[3]:4 + reach[3]], attributes.get(wire.EXTENDED, b"").removesuffix(SANDBOX_MARK + address + bytes(2)),
+            sent = (reach[reach[3]:4 + reach[3]], attributes.get(wire.EXTENDED, b"").removesuffix(SANDBOX_MARK + address + bytes(2) + tenant_mark(story.name)),
                     {entry[1:12] for entry in wire.entries(reach[5 + reach[3]:])})
             if sent != own:
                 yield Violation("one_owner", "identity", update.at, f"{story.name} sent {update.announced[0]} to {peer} with {sent}")

@@ -3,6 +3,7 @@ import struct
 
 from .router import Route, Router, kind_of, sandbox_mark
 
+TENANT_MARK = ("generic:0xc051", "generic:0xc052")
 EXTENDED = {"rt": "target", "ro": "origin"}
 ATTRIBUTES = {"standard": "bgp_community", "extended": "bgp_ext_community", "large": "bgp_large_community"}
 
@@ -26,6 +27,7 @@ def parse_path(rd, prefix, text):
     next_hop = attributes["next_hop"].split()[0].removeprefix("::ffff:")
     if rd:
         communities.discard("generic:{:#x}:{:#x}".format(*struct.unpack("!II", sandbox_mark(next_hop))))
+        communities = {each for each in communities if not each.startswith(TENANT_MARK)}
         communities.discard("generic:0x30c0000:0xd")  # MPLS in UDP
 
     def number(name):

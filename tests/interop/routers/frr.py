@@ -7,6 +7,7 @@ from .router import Route, Router, family_of
 
 MPLS_IN_UDP = "ET:13"
 SANDBOX_MARK = "UNK:192, 80"  # it shows only the type of a community that it does not know
+TENANT_MARK = "UNK:192, 8[12]"
 WELL_KNOWN = {"graceful-shutdown": "65535:0", "llgr-stale": "65535:6", "blackhole": "65535:666",
               "no-export": "65535:65281", "no-advertise": "65535:65282"}
 # Its daemons insist that their user is in this group. The file is the test's own, as its mounts are.
@@ -29,6 +30,7 @@ def map_name(route):
 def parse_path(rd, prefix, path):
     def words(key):
         text = path.get(key, {}).get("string", "")
+        text = re.sub(TENANT_MARK, "", text) if rd else text
         return (text.replace(SANDBOX_MARK, "", 1).replace(MPLS_IN_UDP, "", 1) if rd else text).split()
 
     communities = [WELL_KNOWN.get(word, word) for word in words("community")] + words("largeCommunity")

@@ -17,6 +17,10 @@ def parse_extended(community):
     return f"{community['type']:#x}:{community.get('value')}"  # the other seven bytes of an unknown one, in base64
 
 
+def is_tenant_mark(community):
+    return community.startswith("0xc0:") and base64.b64decode(community[5:])[0] in (0x51, 0x52)
+
+
 def parse_path(path):
     attributes = {attribute["type"]: attribute for attribute in path["attrs"]}
 
@@ -29,6 +33,7 @@ def parse_path(path):
     communities += [f"{c['ASN']}:{c['LocalData1']}:{c['LocalData2']}" for c in value(LARGE, "value", [])]
     nlri, next_hop = path["nlri"], value(NEXT_HOP, "nexthop") or value(MP_REACH, "nexthop")
     if "rd" in nlri:
+        communities = [each for each in communities if not is_tenant_mark(each)]
         mark = sandbox_mark(next_hop)
         communities = set(communities) - {f"{mark[0]:#x}:{base64.b64encode(mark[1:]).decode()}"}
     return Route(nlri["prefix"], tuple(asn for segment in value(AS_PATH, "as_paths", []) for asn in segment["asns"]),

@@ -5,6 +5,7 @@ from .router import Route, Router
 FAMILIES = {"ipv4": "IPv4", "ipv6": "IPv6"}
 MPLS_IN_UDP = "[12] 0xd"
 SANDBOX_MARK = "[80] 0xc050000000000000"  # it blanks the value
+TENANT_MARK = ("[81] 0xc051", "[82] 0xc052")
 WELL_KNOWN = {"GRACEFUL_SHUTDOWN": "65535:0", "BLACKHOLE": "65535:666", "NO_EXPORT": "65535:65281",
               "NO_ADVERTISE": "65535:65282"}
 
@@ -27,6 +28,7 @@ def parse_path(path):
     *rd, prefix = path["prefix"].removeprefix("rd ").split()
     if rd and SANDBOX_MARK in communities:
         communities.remove(SANDBOX_MARK)
+        communities = [each for each in communities if not each.startswith(TENANT_MARK)]
         communities.remove(MPLS_IN_UDP)
     return Route(prefix, tuple(map(int, path["aspath"].split())), frozenset(communities), path["metric"] or None,
                  path["localpref"], path["exit_nexthop"].removeprefix("::ffff:"), rd[0] if rd else None)
