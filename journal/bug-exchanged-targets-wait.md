@@ -1,6 +1,6 @@
 # Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts
 
-Bug A63. Open. Effect: recovery.
+Bug A63. Fixed. Effect: recovery.
 
 **Found by** a developer.
 
@@ -10,8 +10,9 @@ Bug A63. Open. Effect: recovery.
 
 **Tried.** Making both anew, as `restore --replace` does. That ended the wait, but took running customers down for 120 s, and [hit some that had exchanged nothing](bug-former-partners-are-held-back.md), as a host that refuses config looks like one that is late. It was undone. A config without the held target, sent first, would need a revision of its own.
 
-**Test.** Expected to fail: `tests/controller/shared_targets_test.cc`: `ExchangedTargets.GoBackByThemselves`. The way out is tested beside it.
+**Fix.** [Routes name their tenant](tenant-marks.md), so neither need wait, and the holds of targets from lost writes are gone.
+
+**Test.** `tests/controller/shared_targets_test.cc`: `ExchangedTargets.GoBackByThemselves`, which also asks that neither is restarted
+and that neither can import the other's routes.
 
 **Cost.** None.
-
-**Until it is fixed.** Take the target off one of them. Give it back once the other's config has been in effect for 120 s.

@@ -13,3 +13,5 @@ Bug A64. Fixed. Effect: isolation.
 **Test.** `tests/controller/shared_targets_test.cc`: `ExchangedTargets.StayHeldThoughAFirewallRejectsTheHosts`, and for the new start of the 120 s `AreHeldForTheWholeTimeAgainIfTheirHostsMayHaveRunThem`.
 
 **Cost.** If a held-back customer's host has crashed, its targets stay held until 120 s after that host is restarted or fenced. The status advises that fence ([Z61](bug-hold-waits-for-an-unadvised-fence.md)).
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

@@ -13,3 +13,5 @@ Bug A62. Fixed. Effect: recovery.
 **Test.** `tests/controller/shared_targets_test.cc`: `FormerPartners.*`, `ExchangedTargets.KeepNoCustomersDownForLongerThanTheirRoutesLive`, and as controls `IsNotReturnedThough*`.
 
 **Cost.** I/O nodes remember a target for 300 s, so one that passed between strangers so shortly before the backup or the disk ended still keeps a customer that is down waiting for 120 s.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

@@ -16,7 +16,7 @@ with another label. Route targets are still held for 120 s, since a new user of 
 reflector.
 
 **Test.** `tests/interop/test_identity_reuse.py`; `tests/controller/shared_targets_test.cc`:
-`ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteToItCanLive`
+`ADeletedCustomersLabelGoesToNoOtherTenantAtItsAddress`
 
 **Cost.** Such an apply is refused for 300 s, and a new leader starts them again. The record of what a customer gave up
 has a new field.

@@ -16,3 +16,5 @@ return at once, and no hold without a revision is ever passed over for a custome
 **Test.** `tests/controller/shared_targets_test.cc`: `OutlastTheDeletionAndReturnOfACustomerThatTheyHoldBack`.
 
 **Cost.** Such a rollback is refused until the target is free.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

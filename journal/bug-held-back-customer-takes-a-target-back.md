@@ -13,3 +13,5 @@ Bug A56. Fixed. Effect: isolation.
 **Test.** `tests/controller/shared_targets_test.cc`: `OutlastAChangeOfACustomerThatTheyHoldBackAndItsRollback`.
 
 **Cost.** None.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

@@ -13,3 +13,5 @@ Bug Z61. Fixed. Effect: status.
 **Test.** `tests/controller/shared_targets_test.cc`: `ExchangedAndDown.*`. `StayHeldThoughAFirewallRejectsTheHosts` shows that no fence is advised for a host that other nodes hear.
 
 **Cost.** None. The wait itself stays, and so do the 120 s after the fence.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

@@ -20,3 +20,5 @@ that is in doubt. What the stored config itself gives back is [A13](bug-restored
 
 **Cost.** Availability: after such a loss a new customer with a hand-written target waits up to 120 s, and one with a hand-written
 label 300 s, counted from the end of the era's gathering or from a later election. A complete report has the age of its process, and a backup may have a hold with the id 4294967295.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. Labels still are.

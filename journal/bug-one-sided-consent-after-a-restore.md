@@ -13,3 +13,5 @@ Bug A65. Fixed. Effect: isolation.
 **Test.** `tests/controller/shared_targets_test.cc`: `PassedOnTarget.IsNotReturnedThoughTheStrangerNamedTheCustomer`, and as controls `FormerPartners.*`.
 
 **Cost.** Partners whose joining is lost, and that are down as well, wait for 120 s.
+
+**Since then.** [Routes name their tenant](tenant-marks.md), and targets are no longer held after lost writes. The tests of that wait gave way to `PassedOnTarget.*` and `ExchangedTargets.*`, which ask that no route leak.

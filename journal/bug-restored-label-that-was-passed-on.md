@@ -1,6 +1,6 @@
 # A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too
 
-Bug A13. Open. Effect: isolation.
+Bug A13. Fixed. Effect: isolation.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -11,16 +11,21 @@ a tester saw its router get the stranger's routes from BIRD, after a loss of pow
 
 **Cause.** No disk and no process of the site knows of the second customer.
 
-**Tried.** Given up, with a proof. What is left of the site is bit for bit what is left when nothing changed after the backup, so any
-rule acts alike in both. The only rule that is safe here keeps every restored customer down for 300 s. It would do so after each
-loss of a whole site, for config that is safe unless somebody reused a label by hand. That breaks the promise that a restore brings
-the customers back, in nearly all cases for the sake of this one. And for a target no wait would help, as the second customer's other
-sites use it for good. [H3](bug-holds-lost-with-io-nodes.md) guards all that is not in the stored config.
+**Tried.** It was given up, with a proof: what is left of the site is bit for bit what is left when nothing changed after the backup, so
+the only safe rule keeps every restored customer down for 300 s. That considers only what the restore can do.
+
+Keeping hand-written labels in a range of their own, and holding back only customers that have one, was considered. But
+the labels that are handed out cover all 20 bits, configs already have hand-written ones anywhere, and a site that writes all its
+labels by hand would stay down for five minutes after each such restore. A new label for each restored customer would
+make its own config file invalid.
+
+**Fix.** For targets, [routes name their tenant](tenant-marks.md). Packets do not, so a label is never passed on: at its address, a
+deleted customer's label is refused to every other tenant, and is not handed out. Then the lost writes cannot have done it.
+A restore or a rollback may still bring back what was once accepted, after the 300 s.
 
 **Test.** `tests/controller/shared_targets_test.cc`: `CoverALabelOfTheBackupThatTheLostWritesHadPassedOn` and
-`PassedOnTarget.IsNotReturnedThoughTheIoNodesHaveRestarted`, expected to fail
+`PassedOnTarget.LeaksNoRouteThoughTheIoNodesHaveRestarted`. They had asked that the customer stay down; now they ask that nothing
+leak. With BIRD, `tests/interop/test_tenants.py`.
 
-**Cost.** None known.
-
-**Until it is fixed.** Take a backup whenever you give a customer's former label or route target to another. If yours is older than
-such a change, take the deleted customer, or the target, out of it before you restore it.
+**Cost.** One record in etcd for each of the last 10,000 deleted customers; older labels are forgotten. A backup has the newest that
+fit into 256 kB. An operator who reuses an address must give another of its million labels, or none.

@@ -1,7 +1,7 @@
 #pragma once
 
-// The route distinguishers that the controllers of a numbered site hand out. Each holds that number, so
-// sites need not ask each other. The top bit keeps them clear of those that operators choose by hand.
+// The route distinguishers that controllers hand out. Each holds its sandbox's address, so sites need not ask
+// each other. Those of format 4, which customers keep, hold the site's number instead.
 
 #include "config/site.h"
 

@@ -24,11 +24,6 @@ std::vector<SharedTarget> targets_used_by(const Customer& customer) {
   return used;
 }
 
-bool adds_target(const Customer& before, const Customer& after) {
-  const auto target = &SharedTarget::target;
-  return !std::ranges::includes(targets_used_by(before), targets_used_by(after), {}, target, target);
-}
-
 void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> targets) {
   customer.vpn.extranet_targets.reset();
   if (targets.empty()) return;

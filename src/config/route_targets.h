@@ -9,8 +9,6 @@ namespace perch::config {
 // All that it imports, exports or adds in a policy, in order of value. `with` is empty where it shares none.
 std::vector<SharedTarget> targets_used_by(const Customer& customer);
 
-bool adds_target(const Customer& before, const Customer& after);
-
 // Sets `vpn.extranet_targets` to those of `targets` that the customer uses, in order. With none it is unset.
 void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> targets);
 

@@ -6,7 +6,6 @@
 
 #include "host/host.h"
 
-#include "config/route_targets.h"
 #include "host/frame_path.h"
 #include "host/pings.h"
 #include "host/queries.h"
@@ -153,11 +152,6 @@ void Host::assign(Time now, const proto::Assign& order) {
   const CustomerId id{order.customer()};
   const Suspect suspect(id);
   auto config = config_in(order);
-  if (config && order.gains_no_target()) {
-    const Replica* present = replicas_.find(id);
-    if (present == nullptr || config::adds_target(present->latest_config().customer, config->customer))
-      config.reset();
-  }
   if (replicas_.find(id) == nullptr) {
     // The leader takes a report of nothing for a sign that it must send the config.
     if (!config) return report_soon(id);

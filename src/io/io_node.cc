@@ -12,8 +12,8 @@
 #include "base/archive.h"
 #include "config/bfd_timers.h"
 #include "io/captures.h"
-#include "io/claim_log.h"
 #include "io/inbound.h"
+#include "io/label_log.h"
 #include "io/outbound.h"
 #include "io/path_comparison.h"
 #include "io/report.h"
@@ -86,7 +86,7 @@ class IoNode final : public node::Member {
   Outbound outbound_;
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   Captures captures_;
-  ClaimLog claims_;
+  LabelLog labels_;
   Interruptions interruptions_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
   std::set<CustomerId> held_;                                             // those that are not dropped
@@ -278,7 +278,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     }
     keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
-    claims_.note(now, *config);
+    labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
     customer.bfd_silence = config::bfd_silence(config->customer);
@@ -513,7 +513,7 @@ Time IoNode::retire(Time now, Customer& customer) {
 
   if (customer.state == State::deleted) customer.gate.release(now, Epoch{~0u});
   classifier_.remove(customer);
-  claims_.let_go(now, customer.id);
+  labels_.let_go(now, customer.id);
   customer.attachment = {};
   customer.state = State::dropped;
   customer.watches.clear();
@@ -535,8 +535,8 @@ void IoNode::measure(Metrics& metrics) {
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
   std::set<CustomerId> customers = take_changed();
-  if (all) claims_.forget_expired(now);
-  if (report.complete()) claims_.report(report);
+  if (all) labels_.forget_expired(now);
+  if (report.complete()) labels_.report(report);
   if (all) {
     customers.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = interruptions_.stand_ins();

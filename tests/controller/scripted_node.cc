@@ -79,13 +79,10 @@ void ScriptedNode::assign(const proto::Assign& order) {
   stage_.on_assign(order);
   const CustomerId id{order.customer()};
   auto config = load<config::Router>(bytes_of(order.config()), Format(order.config_format()));
-  if (config && order.gains_no_target() &&
-      (!held_.contains(id) || config::adds_target(held_.at(id).config.customer, config->customer)))
-    config.reset();
   if (!config && !held_.contains(id)) return void(dropped_.insert(id));
   Holding& holding = held_[id];
   if (config) holding.config = *config;
-  if (config && is_gate_) claims_.note(machine_.now(), *config);
+  if (config && is_gate_) labels_.note(*config);
   const Term term = ownership::from_proto(order.term());
   if (stage_.gates_recall_terms && term.members.epoch < holding.term.members.epoch) return;
   EXPECT_GE(term.members.epoch, holding.term.members.epoch);
@@ -105,7 +102,7 @@ void ScriptedNode::release(const proto::Release& order) {
         << self_.node << " is still needed";
   }
   held_.erase(id);
-  claims_.let_go(machine_.now(), id);
+  labels_.let_go(machine_.now(), id);
   dropped_.insert(id);
 }
 
@@ -345,8 +342,8 @@ void ScriptedNode::report(bool complete) {
   if (all) figures_at_ = now + 1s;
   proto::Report report;
   report.set_complete(complete);
-  if (all) claims_.forget_expired(now);
-  if (complete) claims_.report(report);
+  if (all) labels_.forget_expired(now);
+  if (complete) labels_.report(report);
   report.set_overloaded(stage_.overloaded.contains(self_.node));
   report.set_short_of_cpu(stage_.short_of_cpu.contains(self_.node));
   report.set_leaving(departure_.has_value());

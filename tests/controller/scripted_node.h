@@ -6,7 +6,7 @@
 
 #include "../sim/machine.h"
 #include "config/site.h"
-#include "io/claim_log.h"
+#include "io/label_log.h"
 #include "node/controller_link.h"
 #include "node/departure.h"
 
@@ -123,7 +123,7 @@ class ScriptedNode final : public runtime::Node {
   std::optional<node::Departure> departure_;
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;
-  io::ClaimLog claims_;
+  io::LabelLog labels_;
   std::vector<CustomerId> diverged_;
   std::vector<proto::FromNode> held_answers_;
   std::map<Incarnation, Process> watched_;

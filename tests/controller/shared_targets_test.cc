@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
+#include "base/archive.h"
+#include "bgp/tenant_mark.h"
+#include "routing/import_rules.h"
 #include "security/token.h"
 #include "test_site.h"
 
@@ -10,6 +12,7 @@ namespace perch::controller::test {
 namespace {
 
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 constexpr auto kTarget = "64500:7";
 
@@ -22,8 +25,40 @@ Json member(const std::string& name, const Names& with = {}, const std::string& 
 
 Json outsider(const std::string& name) { return {{"name", name}}; }
 
+// By the rules that sandboxes run.
+bool imports_routes_of(const config::Customer& receiver, const config::Customer& sender) {
+  routing::Attributes route;
+  for (const config::ExtendedCommunity target : sender.vpn.export_targets) route.add(target);
+  bgp::add_tenant_mark(routing::Tenancy::of(sender), route);
+  const routing::Via via{.tenant_mark = routing::Shared(bgp::take_tenant_mark(route))};
+  const routing::ImportRules rules{.targets = receiver.vpn.import_targets,
+                                   .tenancy = routing::Shared(routing::Tenancy::of(receiver))};
+  return !rules.discards(via, route);
+}
+
 class SharedTargets : public testing::Test, protected TestSite {
  protected:
+  SharedTargets() {
+    stage.on_assign = [this, check = stage.on_assign](const proto::Assign& order) {
+      check(order);
+      if (const auto config = load<config::Router>(bytes_of(order.config())))
+        configs_run_.push_back(config->customer);
+    };
+  }
+
+  // Who has been able to get whose routes, even if reflectors kept every route for ever.
+  [[nodiscard]] std::set<std::string> leaks() const {
+    std::set<std::string> found;
+    EXPECT_FALSE(configs_run_.empty());
+    for (const config::Customer& receiver : configs_run_) {
+      for (const config::Customer& sender : configs_run_) {
+        if (receiver.name != sender.name && imports_routes_of(receiver, sender))
+          found.insert(sender.name + " to " + receiver.name);
+      }
+    }
+    return found;
+  }
+
   // Returns the revision.
   Json store(const std::vector<Json>& customers) {
     const Answer answer = apply(customers);
@@ -41,6 +76,9 @@ class SharedTargets : public testing::Test, protected TestSite {
   }
 
   void remove(const std::string& name) { EXPECT_EQ(call("DELETE", "/v1/customers/" + name).status, 200); }
+
+ private:
+  std::vector<config::Customer> configs_run_;  // all that a node has ever been sent
 };
 
 TEST_F(SharedTargets, APastedTargetIsRefusedWhereverItStands) {
@@ -70,6 +108,7 @@ TEST_F(SharedTargets, BothSidesMustConsent) {
   expect_refusal({member("florist")}, "florist does not name bank");
   store({member("florist", {"bank"})});
   expect_refusal({member("stranger", {"bank", "florist"})}, "does not name stranger");
+  EXPECT_THAT(leaks(), testing::ElementsAre("bank to florist", "florist to bank"));
 }
 
 TEST_F(SharedTargets, ConsentIsForOneTargetOnly) {
@@ -112,8 +151,7 @@ TEST_F(SharedTargets, ADeletedCustomersTargetIsHeldWhileReflectorsMayHaveItsRout
   expect_refusal({member("florist")}, "was used by customer bank", 409);
   run_for(25s);
   store({member("florist")});
-  run_for(180s);  // its label is held for longer
-  EXPECT_TRUE(etcd.list("perch/state/vacated/").entries.empty());
+  EXPECT_THAT(get("/v1/identities")["held"], IsEmpty());
 }
 
 TEST_F(SharedTargets, ATargetIsHeldForAsLongAsTheOwnerHasNotHeardThatItIsGivenUp) {
@@ -181,7 +219,7 @@ TEST_F(SharedTargets, ARollbackUndoesASharingButDoesNotHandATargetOver) {
   EXPECT_THAT(answer.message(), HasSubstr("is still used by customer stranger"));
 }
 
-TEST_F(SharedTargets, ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteToItCanLive) {
+TEST_F(SharedTargets, ADeletedCustomersLabelGoesToNoOtherTenantAtItsAddress) {
   store({outsider("bank")});
   const Json identity = get("/v1/customers/bank")["config"]["identity"];
   const auto heir = [&](const char* name, int label_step) {
@@ -200,18 +238,37 @@ TEST_F(SharedTargets, ADeletedCustomersLabelIsHeldAtItsAddressForAsLongAsARouteT
   replace_leader();
   expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
   run_for(305s);
-  store({heir("stranger", 0)});
+  replace_leader();
+  expect_refusal({heir("stranger", 0)}, "was customer bank's", 409);
+  EXPECT_EQ(etcd.list("perch/state/vacated/").entries.size(), 2) << "one for each label";
+  Json renamed = heir("renamed", 0);
+  renamed["tenant"] = "bank";
+  store({renamed});
 }
 
-// One edit would delete the customer that has them, and bring back the one that had them long ago.
-TEST_F(SharedTargets, AHandWrittenAddressAndLabelDoNotPassOnAtOnceByARollback) {
+TEST_F(SharedTargets, ADeletedCustomersLabelIsNotHandedOutAtItsAddress) {
+  store({outsider("first")});
+  const int third_label = get("/v1/customers/first")["config"]["identity"]["label"].get<int>() + 2;
+  store({{{"name", "bank"}, {"identity", {{"address", "100.64.128.9"}, {"label", third_label}}}}});
+  remove("bank");
+  run_for(305s);
+  store({{{"name", "florist"}, {"identity", {{"address", "100.64.128.9"}}}}});
+  EXPECT_EQ(get("/v1/customers/florist")["config"]["identity"]["label"], third_label + 1);
+}
+
+// A backup of another history can hold such a customer, and so can one of format 4.
+TEST_F(SharedTargets, AHandWrittenAddressAndLabelDoNotPassOnAtOnceByARestoreOrARollback) {
   const auto holder = [](const char* name) {
     return Json{{"name", name}, {"identity", {{"address", "100.64.128.9"}, {"label", 5000}}}};
   };
+  TestSite other;
+  ASSERT_EQ(other.apply({holder("florist")}).status, 200);
   const Json revision = store({holder("bank")});
   remove("bank");
+  EXPECT_EQ(call("POST", "/v1/restore", other.get("/v1/backup")).status, 409);
   run_for(305s);
-  store({holder("florist")});
+  ASSERT_EQ(call("POST", "/v1/restore", other.get("/v1/backup")).status, 200);
+  ASSERT_TRUE(settles());
   const Answer answer = call("POST", "/v1/rollback", {{"to", revision}});
   EXPECT_EQ(answer.status, 409);
   EXPECT_THAT(answer.message(), HasSubstr("belongs to customer florist"));
@@ -243,14 +300,17 @@ class HoldsAfterARestore : public SharedTargets {
     ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
   }
 
+  // The stranger may be refused, or else be kept apart.
   void expect_holds_after_restoring(const Json& backup) {
     restore(backup);
     replace_leader();
+    apply({member("stranger")});
     run_for(100s);
-    expect_refusal({member("stranger")}, "was used by customer bank", 409);
     expect_refusal({heir}, "was customer bank's", 409);
     run_for(210s);
-    EXPECT_EQ(apply({heir, member("stranger")}).status, 200);
+    expect_refusal({heir}, "was customer bank's", 409);
+    store({member("stranger")});
+    EXPECT_THAT(leaks(), IsEmpty());
   }
 
   void restart_io_nodes() {
@@ -263,19 +323,15 @@ class HoldsAfterARestore : public SharedTargets {
 
   bool has_started(const std::string& name) { return !customer(name)["owner"].is_null(); }
 
-  // Nobody can say what bank had, so whoever may be taking it is stored, and waits.
+  // Nobody can say which label bank had, so whoever may be taking it is stored, and waits.
   void expect_blind_holds() {
     run_for(5s);
     ASSERT_EQ(apply({heir, member("stranger")}).status, 200);
     replace_leader();
-    run_for(100s);
-    expect_refusal({member("florist", {}, "64500:8")}, "may have been another customer's", 409);
-    EXPECT_THAT(customer("stranger").dump(), HasSubstr("target:64500:7 may have been another customer's"));
-    EXPECT_FALSE(has_started("stranger"));
-    run_for(30s);
+    run_for(290s);
     EXPECT_TRUE(has_started("stranger"));
-    EXPECT_EQ(apply({member("florist", {}, "64500:8")}).status, 200);
-    run_for(160s);
+    EXPECT_THAT(leaks(), IsEmpty());
+    EXPECT_THAT(customer("heir").dump(), HasSubstr("may have been another customer's"));
     EXPECT_FALSE(has_started("heir"));
     EXPECT_TRUE(settles(20s));
     EXPECT_EQ(call("POST", "/v1/restore?replace=true", get("/v1/backup")).status, 200);
@@ -287,6 +343,22 @@ class HoldsAfterARestore : public SharedTargets {
 TEST_F(HoldsAfterARestore, CoverACustomerThatWasDeletedBeforeTheBackup) {
   add_and_delete_bank();
   expect_holds_after_restoring(get("/v1/backup"));
+}
+
+// Its routes on other vendors' PEs name no tenant.
+TEST_F(HoldsAfterARestore, CoverATargetThatWasGivenUpBeforeTheBackup) {
+  add_and_delete_bank();
+  restore(get("/v1/backup"));
+  replace_leader();
+  run_for(100s);
+  expect_refusal({member("stranger")}, "was used by customer bank", 409);
+}
+
+TEST_F(HoldsAfterARestore, CoverALabelThatWasRetiredBeforeTheBackup) {
+  add_and_delete_bank();
+  run_for(305s);
+  restore(get("/v1/backup"));
+  expect_refusal({heir}, "was customer bank's", 409);
 }
 
 TEST_F(HoldsAfterARestore, CoverACustomerThatOnlyTheLostWritesKnew) {
@@ -350,10 +422,11 @@ TEST_F(HoldsAfterARestore, CoverACustomerThatIsCreatedBeforeTheRestartIsKnown) {
   const Listing before = etcd.list("");
   power_off("io-0");
   set_etcd_back_to(before);
-  ASSERT_EQ(apply({member("stranger")}).status, 200);
+  heir["identity"]["label"] = 5000;
+  ASSERT_EQ(apply({heir}).status, 200);
   start("io-0");
-  run_for(100s);
-  EXPECT_FALSE(has_started("stranger"));
+  run_for(290s);
+  EXPECT_FALSE(has_started("heir"));
   EXPECT_TRUE(settles(30s));
 }
 
@@ -375,55 +448,30 @@ TEST_F(HoldsAfterARestore, DelayNothingIfTheRestartIsOlderThanAnyRoute) {
   store({heir, member("stranger")});
 }
 
-// Between the backup and the loss, the label went from the restored customer to the lost one.
+// No disk and no process is left that could know of the heir, so the label must never have gone to it.
 TEST_F(HoldsAfterARestore, CoverALabelOfTheBackupThatTheLostWritesHadPassedOn) {
-  const KnownBug bug("A13", "has_started");
   add_bank();
   const Json backup = get("/v1/backup");
   remove("bank");
   run_for(305s);
-  store({heir});
+  const bool is_sent_the_heirs_packets = apply({heir}).status == 200 && settles();
   for (const std::string& name : names("host")) power_off(name);
   restart_io_nodes();
   for (const std::string& name : names("host")) start(name);
   restore(backup);
   run_for(20s);
-  EXPECT_FALSE(has_started("bank"));
+  EXPECT_EQ(has_started("bank"), !is_sent_the_heirs_packets);
 }
 
-TEST_F(HoldsAfterARestore, OutlastAChangeOfACustomerThatTheyHoldBackAndItsRollback) {
-  Json both = member("bank");
-  both["vpn"]["export_targets"].push_back("64500:998");
-  store({both});
-  const Json backup = get("/v1/backup");
-  remove("bank");
-  run_for(125s);
-  store({member("stranger")});
-  restore(backup);
-  run_for(1s);
-  const Json restored = get("/v1/history")["revision"];
-  both["vpn"] = {{"export_targets", {"64500:998"}}};
-  ASSERT_EQ(apply({both}).status, 200);
-  ASSERT_TRUE(within(20s, [&] { return customer("bank")["state"] == "serving"; }));
-  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
-  ASSERT_EQ(answer.status, 409) << answer.body;
-  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
-}
-
-TEST_F(HoldsAfterARestore, HoldBackACustomerThatASoleSurvivorStillHasRunning) {
+TEST_F(HoldsAfterARestore, AreNotNeededForTheTargetOfADeletedCustomerThatAnOldDiskStillHasRunning) {
   add_bank();
   const Listing before = etcd.list("");
   remove("bank");
   run_for(125s);
   store({member("stranger")});
   set_etcd_back_to(before);
-  run_for(30s);
-  EXPECT_NE(customer("bank")["state"], "serving");
-  EXPECT_THAT(get("/v1/status").dump(), HasSubstr("was used by customer stranger"));
-  replace_leader();
-  run_for(100s);
-  EXPECT_NE(customer("bank")["state"], "serving");
-  EXPECT_TRUE(settles(30s));
+  EXPECT_TRUE(settles());
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
 // In the lost writes bank has gone from kTarget to another, and runs on.
@@ -440,108 +488,57 @@ class PassedOnTarget : public HoldsAfterARestore {
     run_for(125s);
   }
 
-  bool is_in_effect(const std::string& name) {
-    const Json shown = customer(name);
-    return shown["revision_in_effect"] == shown["revision"];
-  }
-
-  void expect_bank_to_run_on_until_the_target_is_free() {
-    const int cold_starts = stage.cold_starts;
-    run_for(10s);
-    replace_leader();
-    run_for(100s);
-    EXPECT_EQ(customer("bank")["state"], "serving");
-    EXPECT_FALSE(is_in_effect("bank"));
-    EXPECT_THAT(get("/v1/status").dump(),
-                HasSubstr("not running the stored config: target:64500:7 was used by customer stranger"));
-    EXPECT_TRUE(settles(30s));
-    EXPECT_EQ(stage.cold_starts, cold_starts);
+  void expect_the_stored_config_with_no_restart_or_leak() {
+    EXPECT_TRUE(settles());
+    EXPECT_EQ(stage.cold_starts, 0);
+    EXPECT_THAT(leaks(), IsEmpty());
   }
 
   Json backup;
   Listing disk;
 };
 
-TEST_F(PassedOnTarget, IsNotReturnedToARunningCustomerByARestore) {
+TEST_F(PassedOnTarget, LeaksNoRouteWhenARestoreReturnsIt) {
   store({member("stranger")});
   restore(backup);
-  expect_bank_to_run_on_until_the_target_is_free();
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(PassedOnTarget, IsNotReturnedToARunningCustomerByASoleSurvivor) {
+TEST_F(PassedOnTarget, LeaksNoRouteWhenAnOldDiskReturnsIt) {
   store({member("stranger")});
   set_etcd_back_to(disk);
-  expect_bank_to_run_on_until_the_target_is_free();
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(PassedOnTarget, IsNotReturnedBeforeTheIoNodesHaveSaidWhoHadIt) {
+TEST_F(PassedOnTarget, LeaksNoRouteWhileTheIoNodesAreCutOff) {
   store({member("stranger")});
   cut(names("controller"), names("io"));
   set_etcd_back_to(disk);
   run_for(5s);
   heal();
-  expect_bank_to_run_on_until_the_target_is_free();
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(PassedOnTarget, IsNotReturnedByAChangeAndItsRollback) {
-  store({member("stranger")});
-  set_etcd_back_to(disk);
-  const Json restored = get("/v1/history")["revision"];
-  Json bank = member("bank");
-  bank["vpn"] = {{"export_targets", {kOther}}};
-  store({bank});
-  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
-  ASSERT_EQ(answer.status, 409) << answer.body;
-  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
-}
-
-TEST_F(PassedOnTarget, IsNotNamedToTheCustomerThatWaitsForIt) {
-  store({member("stranger")});
-  name_admin_token(token = "admin");
-  set_etcd_back_to(disk);
-  ASSERT_THAT(customer("bank").dump(), HasSubstr("stranger"));
-  const Json own{
-      {"name", "own"}, {"role", "customer"}, {"customer", "bank"}, {"sha256", security::hash_token("own")}};
-  ASSERT_EQ(call("POST", "/v1/tokens", own).status, 200);
-  token = "own";
-  EXPECT_TRUE(customer("bank").contains("problem"));
-  EXPECT_THAT(customer("bank").dump(), testing::Not(HasSubstr("stranger")));
-}
-
-TEST_F(PassedOnTarget, IsReturnedAtOnceIfNobodyElseHasHadIt) {
-  restore(backup);
-  EXPECT_TRUE(settles());
-}
-
-TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerSharedItWithAll) {
+TEST_F(PassedOnTarget, LeaksNoRouteThoughTheStrangerSharedItWithAll) {
   store({member("stranger", {"*"})});
   restore(backup);
-  expect_bank_to_run_on_until_the_target_is_free();
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerNamedTheCustomer) {
+TEST_F(PassedOnTarget, LeaksNoRouteThoughTheStrangerNamedTheCustomer) {
   store({member("stranger", {"bank"})});
   restore(backup);
-  expect_bank_to_run_on_until_the_target_is_free();
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(PassedOnTarget, IsNotReturnedThoughTheIoNodesHaveRestarted) {
-  const KnownBug bug("A13", "has_started");
+TEST_F(PassedOnTarget, LeaksNoRouteThoughTheIoNodesHaveRestarted) {
   store({member("stranger")});
   for (const std::string& name : names("host")) power_off(name);
   restart_io_nodes();
   for (const std::string& name : names("host")) start(name);
   restore(backup);
-  run_for(20s);
-  EXPECT_FALSE(has_started("bank"));
-}
-
-TEST_F(PassedOnTarget, IsNotReturnedThoughTheStrangerChangesAgain) {
-  store({member("stranger")});
-  restore(backup);
-  run_for(5s);
-  ASSERT_EQ(apply({member("stranger", {}, "64500:999")}).status, 200);
-  expect_bank_to_run_on_until_the_target_is_free();
+  EXPECT_TRUE(settles(20s));
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
 // In the lost writes, bank and stranger have each taken the other's.
@@ -557,120 +554,16 @@ class ExchangedTargets : public PassedOnTarget {
 };
 
 TEST_F(ExchangedTargets, GoBackByThemselves) {
-  const KnownBug bug("A63", "settles.300s");
   set_etcd_back_to(disk);
-  EXPECT_TRUE(settles(300s));
+  expect_the_stored_config_with_no_restart_or_leak();
 }
 
-TEST_F(ExchangedTargets, GoBackWithNoRestartIfOneIsTakenOffAsTheStatusAdvises) {
-  const int cold_starts = stage.cold_starts;
-  const Json id = customer("bank")["id"];
-  set_etcd_back_to(disk);
-  run_for(130s);
-  for (const char* name : {"bank", "stranger"}) {
-    EXPECT_EQ(customer(name)["state"], "serving");
-    EXPECT_FALSE(is_in_effect(name));
-  }
-  EXPECT_THAT(get("/v1/status").dump(), HasSubstr("they have exchanged targets"));
-  ASSERT_EQ(apply({member("bank", {}, "64500:1002")}).status, 200);
-  ASSERT_TRUE(settles(130s));
-  run_for(125s);
-  store({member("bank", {}, kOther)});
-  EXPECT_EQ(customer("bank")["id"], id);
-  EXPECT_EQ(stage.cold_starts, cold_starts);
-}
-
-TEST_F(ExchangedTargets, KeepNoCustomersDownForLongerThanTheirRoutesLive) {
+TEST_F(ExchangedTargets, KeepNoCustomerDown) {
   for (const std::string& name : names("host")) power_off(name);
   set_etcd_back_to(disk);
   for (const std::string& name : names("host")) start(name);
-  run_for(100s);
-  EXPECT_NE(customer("bank")["state"], "serving");
-  EXPECT_TRUE(settles(40s));
-}
-
-TEST_F(ExchangedTargets, StayHeldThoughAFirewallRejectsTheHosts) {
-  set_etcd_back_to(disk);
-  const auto between_them = [&](auto change) {
-    for (const std::string& controller : names("controller")) {
-      for (const std::string& host : names("host")) {
-        const Ipv4Address one = machine(controller).address();
-        const Ipv4Address other = machine(host).address();
-        (underlay.*change)(one, other, sim::Underlay::Cut::rejects);
-        (underlay.*change)(other, one, sim::Underlay::Cut::rejects);
-      }
-    }
-  };
-  between_them(&sim::Underlay::cut);
-  run_for(140s);
-  EXPECT_THAT(get("/v1/status").dump(), testing::Not(HasSubstr("perch fence host")));
-  between_them(&sim::Underlay::mend);
-  run_for(10s);
-  for (const char* name : {"bank", "stranger"}) {
-    EXPECT_EQ(customer(name)["state"], "serving");
-    EXPECT_FALSE(is_in_effect(name));
-  }
-}
-
-TEST_F(ExchangedTargets, AreHeldForTheWholeTimeAgainIfTheirHostsMayHaveRunThem) {
-  // The hosts of their next terms are up, and hold nothing.
-  for (const std::string& name : names("host")) power_off(name);
-  for (const std::string& name : names("host")) {
-    stage.deaf_to_assigns.insert(name);
-    start(name);
-  }
-  run_for(2s);
-  set_etcd_back_to(disk);
-  const auto is_held = [&] {
-    return get("/v1/status").dump().find("exchanged targets") != std::string::npos;
-  };
-  run_for(60s);
-  ASSERT_TRUE(is_held());
-  cut(names("controller"), names("host"));
-  run_for(5s);
-  heal();
-  run_for(110s);
-  EXPECT_TRUE(is_held());
-  run_for(20s);
-  EXPECT_FALSE(is_held());
-}
-
-// Every host has crashed, and the bank's shadow stays off.
-class ExchangedAndDown : public ExchangedTargets {
- protected:
-  void go_down() {
-    for (const std::string& name : names("host")) power_off(name);
-    set_etcd_back_to(disk);
-    for (const std::string& name : names("host")) {
-      if (name != off) start(name);
-    }
-  }
-
-  Names commands() {
-    Names commands;
-    const Json status = get("/v1/status");
-    for (const Json& problem : status["problems"]) {
-      if (problem.contains("command")) commands.push_back(problem["command"]);
-    }
-    return commands;
-  }
-
-  const std::string off = customer("bank")["shadow"];
-};
-
-TEST_F(ExchangedAndDown, AreServedAfterTheFenceThatTheStatusAdvises) {
-  go_down();
-  run_for(20s);
-  ASSERT_EQ(commands(), Names{"perch fence " + off}) << get("/v1/status");
-  ASSERT_EQ(post("fence", {off}).status, 200);
-  EXPECT_EQ(commands(), Names{});
-  EXPECT_TRUE(settles(130s));
-}
-
-TEST_F(ExchangedAndDown, NeedNoOperatorIfThereIsAPowerStatusHook) {
-  has_power_hook = true;
-  go_down();
-  EXPECT_TRUE(settles(140s));
+  EXPECT_TRUE(settles(20s));
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
 // Two customers that have a target each, and at times share both.
@@ -750,21 +643,6 @@ TEST_F(HoldsAfterARestore, DelayNoCustomerThatHasHadItsTargetAllAlong) {
   EXPECT_TRUE(settles());
 }
 
-TEST_F(HoldsAfterARestore, OutlastTheDeletionAndReturnOfACustomerThatTheyHoldBack) {
-  add_bank();
-  const Json backup = get("/v1/backup");
-  remove("bank");
-  run_for(125s);
-  store({member("stranger")});
-  restore(backup);
-  run_for(1s);
-  const Json restored = get("/v1/history")["revision"];
-  remove("bank");
-  const Answer answer = call("POST", "/v1/rollback", {{"to", restored}});
-  ASSERT_EQ(answer.status, 409) << answer.body;
-  EXPECT_THAT(answer.message(), HasSubstr("was used by customer stranger"));
-}
-
 TEST_F(HoldsAfterARestore, LetALostCustomerBeAppliedAgainAtOnce) {
   const Listing before = etcd.list("");
   add_bank();
@@ -774,23 +652,22 @@ TEST_F(HoldsAfterARestore, LetALostCustomerBeAppliedAgainAtOnce) {
   store({bank});
 }
 
-TEST_F(HoldsAfterARestore, CoverATargetThatOnlyTheLostWritesGaveToACustomer) {
+TEST_F(HoldsAfterARestore, AreNotNeededForATargetThatOnlyTheLostWritesGaveToACustomer) {
   const Listing before = etcd.list("");
   store({member("florist")});
   set_etcd_back_to(before);
-  run_for(100s);
-  expect_refusal({member("stranger")}, "was used by customer florist", 409);
-  run_for(30s);
   store({member("stranger")});
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
-TEST_F(HoldsAfterARestore, CoverWhatAnIoNodeThatIsCutOffMayKnow) {
+TEST_F(HoldsAfterARestore, AreNotNeededForATargetThatAnIoNodeWhichIsCutOffMayKnow) {
   const Listing before = etcd.list("");
   add_and_delete_bank();
   machine("io-0").pause();
   set_etcd_back_to(before);
-  const Answer answer = apply({member("florist", {}, "64500:8")});
-  EXPECT_THAT(answer.message(), HasSubstr("no route target is free yet"));
+  ASSERT_EQ(apply({member("florist")}).status, 200);
+  run_for(5s);
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
 TEST(HeldBackCustomer, IsNotToldWhomItWaitsFor) {

@@ -80,8 +80,7 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
   if (state == "serving") {
     if (customer.revision_in_effect() < customer.committed.revision &&
         cell.now() > customer.revised_at + kTimeToTakeEffect)
-      return Trouble{.kind = Kind::behind,
-                     .cause = cell.may_gain_no_target(customer) ? customer.obstacle : ""};
+      return Trouble{Kind::behind};
     if (is_protected_as_site_allows(customer, cell.fleet, cell.now())) return std::nullopt;
     if (const Process* unheard = unheard_member(customer, cell))
       return Trouble{.kind = Kind::unprotected,
@@ -228,20 +227,6 @@ void add_deletions(const Leader& leader, Json& status) {
                   customers.size() == 1 ? "customer" : "customers", fmt::join(nodes, " and "));
   status["problems"].push_back(
       customers_problem("config_not_in_effect", message, nodes, std::move(customers)));
-}
-
-void add_holds(const Leader& leader, Json& status) {
-  const Vacated& vacated = leader.catalog.vacated();
-  Trouble trouble{.kind = Trouble::Kind::waiting_for_fence,
-                  .cause = "the route targets that they had in lost writes are held until 120 s after that"};
-  std::vector<std::string> customers;
-  for (const CustomerId id : vacated.deadlocked_heirs()) {
-    const Customer& heir = leader.cell.customers.at(id);
-    const std::vector<Process> hosts = vacated.hosts_to_fence(heir);
-    if (!hosts.empty()) customers.push_back(heir.name());
-    for (const Process& host : hosts) trouble.nodes.insert(host.node);
-  }
-  if (!customers.empty()) status["problems"].push_back(problem_view(trouble, std::move(customers)));
 }
 
 // What the site was built without, so that nothing is amiss.
@@ -460,7 +445,6 @@ Json status_view(const Leader& leader) {
   add_missing_roles(cell, status);
   add_sessions(cell, status);
   add_deletions(leader, status);
-  add_holds(leader, status);
   add_racks(leader, status);
   add_hosts_together(cell, status);
   add_unnamed_racks(cell, status);

@@ -363,7 +363,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   if (const auto conflict = vacated_.check_targets(takers))
     return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
   for (const Change& change : plan.changes) {
-    if (const auto problem = change.before ? std::nullopt : vacated_.check_label(change.record->config))
+    const bool returns = edit.document->backup.has_value();
+    if (const auto problem =
+            change.before ? std::nullopt : vacated_.check_label(change.record->config, returns))
       return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
       return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
@@ -374,18 +376,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
                         "or is fenced; see `perch status`"},
                        Rejection::Kind::not_free_yet};
     }
-    if (!change.before) continue;
-    if (!cell_.era.is_gathering) {
-      const auto problem = vacated_.check_unknown(*change.before, change.record->config);
-      if (problem) return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
-      continue;
-    }
-    const char* taken = adds_vni(change.before->config(), change.record->config)      ? "VNI"
-                        : adds_target(change.before->config(), change.record->config) ? "route target"
-                                                                                      : nullptr;
-    if (taken) {
+    if (change.before && cell_.era.is_gathering && adds_vni(change.before->config(), change.record->config)) {
       return Rejection{
-          {path_of(change.index), fmt::format("no {} is free yet, as {}", taken, cell_.era.obstacle())},
+          {path_of(change.index), fmt::format("no VNI is free yet, as {}", cell_.era.obstacle())},
           Rejection::Kind::not_free_yet};
     }
   }
@@ -417,7 +410,8 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
   }
   for (Change& change : changes) {
     if (problem || change.before) continue;
-    problem = claims_.complete(change.record->config.identity, change.id, site);
+    problem = claims_.complete(change.record->config.identity, change.id, site,
+                               std::bind_front(&Vacated::has_label, &vacated_));
     if (problem) problem = problem->under(path_of(change.index));
     claims_.add(change.record->config);
   }

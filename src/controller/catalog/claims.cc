@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint64_t kRouteTarget = 0x0002;  // RFC 4360, 4: type and subtype
 constexpr uint64_t kByAddress = 0x0100;    // RFC 4360, 3.2: with an IPv4 address in place of the AS
-constexpr uint64_t kRdByAddress = 1;       // RFC 4364, 4.2
 constexpr uint32_t kFirstLabel = 16;       // RFC 3032, 2.1
 constexpr uint32_t kLabels = (1 << 20) - kFirstLabel;
 constexpr uint32_t kLabelsPerSite = kLabels / 256;
@@ -24,8 +23,6 @@ MacAddress mac_for(uint8_t site, uint32_t serial) {
   store_be(mac.octets.data() + 2, serial);
   return mac;
 }
-
-bool is_unnumbered(const config::Site& site) { return site.number == 0; }
 
 uint64_t address_and_number(uint32_t address, uint32_t serial) {
   return uint64_t{address} << 16 | (serial & 0xffff);
@@ -117,7 +114,7 @@ uint64_t Claims::Taken::search(uint64_t from, uint64_t limit, auto is_free) {
 }
 
 std::optional<config::Problem> Claims::complete(config::Identity& identity, CustomerId id,
-                                                const config::Site& site) {
+                                                const config::Site& site, const LabelFilter& is_retired) {
   const auto is_free = [this](Kind kind, uint64_t value) { return !holders_.contains({kind, value}); };
   const Prefix pool = site.core.sandbox_addresses.network();
   if (!identity.address) {
@@ -136,17 +133,17 @@ std::optional<config::Problem> Claims::complete(config::Identity& identity, Cust
     if (is_free(Kind::mac, number_of(mac_for(site.number, serial))))
       identity.mac = mac_for(site.number, serial);
   }
-  for (uint32_t step = 0; !identity.rd; ++step) {
-    const uint32_t address = identity.address->value;
-    const uint64_t rd = is_unnumbered(site) ? kRdByAddress << 48 | address_and_number(address, raw(id) + step)
-                                            : config::as_and_number(site.asn, site.number, address + step);
-    if (is_free(Kind::rd, rd)) identity.rd = config::RouteDistinguisher{rd};
+  for (auto number = static_cast<uint16_t>(site.number << 8 | (raw(id) & 0xff)); !identity.rd; ++number) {
+    const config::RouteDistinguisher rd = config::rd_by_address(*identity.address, number);
+    if (is_free(Kind::rd, raw(rd))) identity.rd = rd;
   }
   // A label means something only at its sandbox's address, so a site that outgrows its range does no harm.
   if (!identity.label) {
     identity.label =
         config::Label{label_at(labels_.search(label_serial(id, site), UINT64_MAX, [&](uint64_t serial) {
-          return is_free(Kind::label, label_at(serial));
+          const uint32_t label = label_at(serial);
+          return is_free(Kind::label, label) &&
+                 !(is_retired && is_retired(*identity.address, config::Label{label}));
         }))};
   }
   return std::nullopt;

@@ -2,6 +2,7 @@
 
 // What no two customers of a site may share, and the identities that the controller hands out.
 
+#include <functional>
 #include <map>
 
 #include "base/ids.h"
@@ -12,6 +13,8 @@ namespace perch::controller {
 
 class Claims {
  public:
+  using LabelFilter = std::function<bool(Ipv4Address, config::Label)>;
+
   // Both take a customer whose identity may be incomplete.
   void add(const config::Customer& customer);
   void remove(const config::Customer& customer);
@@ -24,7 +27,8 @@ class Claims {
   // deleted customer had is the last to be used again. MAC and RD hold both the site's number and the
   // sandbox's address, since another site may have been given the same number.
   [[nodiscard]] std::optional<config::Problem> complete(config::Identity& identity, CustomerId id,
-                                                        const config::Site& site);
+                                                        const config::Site& site,
+                                                        const LabelFilter& is_retired = {});
 
  private:
   enum class Kind : uint8_t { vni, address, mac, rd, label };
@@ -46,8 +50,8 @@ class Claims {
   Taken labels_;
 };
 
-// What a new customer's identity takes from the ranges of other sites. No site need be asked: an RD holds the
-// number of the site that hands it out, and any address outside our pool may be in another's.
+// What a new customer's identity takes from the ranges of other sites. No site need be asked: an RD of format
+// 4 holds the number of the site that handed it out, and any address outside our pool may be in another's.
 std::optional<config::Problem> find_trespass(const config::Identity& identity, const config::Site& site);
 
 // The label that a customer is handed, unless it is taken.

@@ -219,8 +219,8 @@ void Eras::restore_claims() {
   if (claims_.empty()) return;
   const LongStep step(cell_.ledger);
   for (auto& [gate, claims] : std::exchange(claims_, {})) {
-    for (config::Hold& claim : claims) {
-      if (claim.id > 0 && claim.id <= raw(catalog_.last_id())) catalog_.vacated().hold_lost(std::move(claim));
+    for (const config::Hold& claim : claims) {
+      if (claim.id > 0 && claim.id <= raw(catalog_.last_id())) catalog_.vacated().hold_lost(claim);
     }
   }
   catalog_.vacated().hold_back_heirs();

@@ -1,6 +1,5 @@
 #include "controller/catalog/vacated.h"
 
-#include "config/text.h"
 #include "controller/catalog/claims.h"
 
 namespace perch::controller {
@@ -11,6 +10,9 @@ using config::kStaleRouteLifetime;
 
 // As archived. So many always fit into the room that config/size.h leaves in a backup.
 constexpr size_t kMaxHoldBytes = 256 << 10;
+
+// Each is a record in etcd. A backup that is older than so many deletions is of little use.
+constexpr size_t kMaxRetiredLabels = 10'000;
 
 std::vector<config::SharedTarget> targets_given_up(const config::Customer& before,
                                                    const config::Customer* next) {
@@ -23,74 +25,21 @@ std::vector<config::SharedTarget> targets_given_up(const config::Customer& befor
   return targets;
 }
 
-std::string doubt_about(const std::string& what, std::chrono::seconds held_for) {
-  return fmt::format(
-      "{} may have been another customer's in the writes that etcd has lost, and an I/O node that would know "
-      "has ended; it is free {} s after all I/O nodes have reported or are fenced",
-      what, held_for.count());
-}
-
-bool may_be_running(const Customer& customer, const Fleet& fleet) {
-  bool may = false;
-  if (!customer.record.term) return may;
-  customer.record.term->for_each_term([&](const Members& members) {
-    members.for_each_host([&](const Process& host) {
-      may |= !fleet.certainly_gone(host) && (!fleet.up(host) || customer.replica(host) != nullptr);
-    });
-  });
-  return may;
-}
-
-// The route targets that may have passed on in the lost writes. A dated hold is of a change that etcd knows,
-// which was checked against every customer that has a term.
-class UndatedHolds {
- public:
-  struct Conflict {
-    CustomerId holder{};
-    std::string message;
-  };
-
-  explicit UndatedHolds(const std::map<CustomerId, VacatedRecord>& records) {
-    for (const auto& [id, record] : records) {
-      if (id == Vacated::kUnknown || record.revision != Revision{}) continue;
-      for (const config::SharedTarget& use : record.targets)
-        holds_[use.target].push_back({id, &record.customer, &use.with});
-    }
-  }
-
-  [[nodiscard]] std::vector<Conflict> against(const config::Customer& customer) const {
-    std::vector<Conflict> conflicts;
-    for (const config::SharedTarget& use : config::targets_used_by(customer)) {
-      const auto found = holds_.find(use.target);
-      if (found == holds_.end()) continue;
-      for (const auto& [id, name, with] : found->second) {
-        const bool is_named = config::names_customer(*with, customer.name);
-        if (*name == customer.name || (is_named && config::names_customer(use.with, *name))) continue;
-        conflicts.push_back(
-            {id,
-             fmt::format("{} was used by customer {}, and {} does not name {} for it in vpn.shared_targets",
-                         config::to_string(use.target), *name, is_named ? customer.name : *name,
-                         is_named ? *name : customer.name)});
-      }
-    }
-    return conflicts;
-  }
-
- private:
-  struct Hold {
-    CustomerId id{};
-    const std::string* name = nullptr;
-    const std::vector<std::string>* with = nullptr;
-  };
-
-  std::map<config::ExtendedCommunity, std::vector<Hold>> holds_;
-};
-
 }  // namespace
 
-Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records)
-    : cell_(cell), records_(std::move(records)) {
-  for (const auto& [id, record] : records_) add_to_indexes(id);
+Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records) : cell_(cell) {
+  for (auto& [id, record] : records) add(id, std::move(record));
+}
+
+void Vacated::add(CustomerId id, VacatedRecord record) {
+  if (record.address && record.label) labels_[{record.address, record.label}].insert(id);
+  if (record.is_retired) {
+    retired_by_age_.emplace(record.revision, id);
+    retired_[id] = std::move(record);
+  } else {
+    records_[id] = std::move(record);
+    add_to_indexes(id);
+  }
 }
 
 // A record may since have lost the key, so the caller checks it.
@@ -126,8 +75,7 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   record.customer = customer.name();
   record.tenant = customer.config().tenant;
   // One that may have been held back from these targets must not take them back at once.
-  const bool may_be_held = !customer.record.term || (cell_.predates_era(customer) &&
-                                                     (cell_.era.is_gathering || !customer.held_back.empty()));
+  const bool may_be_held = !customer.record.term;
   const bool holds_undated = record.revision == Revision{} && !record.targets.empty();
   record.revision = may_be_held || holds_undated ? Revision{} : revision;
   record.vnis.merge(vnis);
@@ -139,6 +87,7 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
   if (!next) {
     record.address = customer.config().identity.address;
     record.label = customer.config().identity.label;
+    labels_[{record.address, record.label}].insert(customer.id);
     Dismissal& dismissal = dismissals_[customer.id] = {cell_.now()};
     if (const std::optional<Term>& term = customer.record.term) {
       term->for_each_term([&](const Members& members) {
@@ -198,15 +147,10 @@ void Vacated::review_heirs() {
   if (heirs_.empty()) return;
   const LongStep step(cell_.ledger);
   const TargetUsers former = former_users();
-  const UndatedHolds undated(records_);
-  const Targets known = known_targets();
   const auto obstacle_to = [&](const Customer& heir) -> std::string {
     if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
-    if (const auto problem = check_label(heir.config())) return problem->message;
-    if (heir.record.term) {
-      const auto conflicts = undated.against(heir.config());
-      return conflicts.empty() ? "" : conflicts.front().message;
-    }
+    if (const auto problem = check_label(heir.config(), /*returns=*/true)) return problem->message;
+    if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
@@ -214,9 +158,7 @@ void Vacated::review_heirs() {
         returns_at_once(heir.config(), heir.stored->revision))
       conflict = former_users(heir.stored->revision).check_as_former(edits);
     if (conflict) return conflict->problem.message;
-    if (heir.id <= cell_.era.last_earlier_id) return "";
-    const std::string doubt = doubt_about_label(heir);
-    return doubt.empty() ? doubt_about_targets(heir.config(), known) : doubt;
+    return heir.id <= cell_.era.last_earlier_id ? "" : doubt_about_label(heir);
   };
   std::erase_if(heirs_, [&](CustomerId id) {
     Customer* heir = cell_.find(id);
@@ -224,53 +166,6 @@ void Vacated::review_heirs() {
     cell_.to_plan.insert(id);
     return (heir->held_back = may_be_held_back(*heir) ? obstacle_to(*heir) : "").empty();
   });
-  for (const CustomerId id : deadlocked_heirs())
-    cell_.find(id)->held_back +=
-        "; they have exchanged targets, so if both run, take it off one of them for a while";
-}
-
-// A held-back customer that runs does not let go of what the lost writes gave it. These are the ones that
-// both wait for such a customer and are waited for.
-std::vector<CustomerId> Vacated::deadlocked_heirs() const {
-  if (heirs_.empty()) return {};
-  const UndatedHolds undated(records_);
-  std::set<std::pair<CustomerId, CustomerId>> waits;
-  for (const CustomerId id : heirs_) {
-    const Customer* heir = cell_.find(id);
-    if (!heir || heir->deleted || !cell_.predates_era(*heir)) continue;
-    for (const UndatedHolds::Conflict& conflict : undated.against(heir->config()))
-      waits.emplace(id, conflict.holder);
-  }
-  for (;;) {
-    std::set<CustomerId> waiting;
-    std::set<CustomerId> awaited;
-    for (const auto& [heir, holder] : waits) {
-      waiting.insert(heir);
-      awaited.insert(holder);
-    }
-    const auto will_end = [&](const auto& wait) {
-      return !awaited.contains(wait.first) || !waiting.contains(wait.second);
-    };
-    if (std::erase_if(waits, will_end) == 0) return {waiting.begin(), waiting.end()};
-  }
-}
-
-std::vector<Process> Vacated::hosts_to_fence(const Customer& heir) const {
-  if (!heir.record.term) return {};
-  const Fleet& fleet = cell_.fleet;
-  std::vector<Process> hosts;
-  bool is_running = false;
-  heir.record.term->for_each_term([&](const Members& members) {
-    members.for_each_host([&](const Process& host) {
-      if (fleet.certainly_gone(host)) return;
-      if (fleet.may_be_off(host, cell_.now())) {
-        hosts.push_back(host);
-      } else {
-        is_running |= !fleet.up(host) || heir.replica(host) != nullptr;
-      }
-    });
-  });
-  return is_running ? std::vector<Process>() : hosts;
 }
 
 std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
@@ -305,17 +200,29 @@ bool Vacated::returns_at_once(const config::Customer& customer, Revision created
          });
 }
 
-std::vector<config::Hold> Vacated::holds() const {
+std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRecord>& records) {
   std::vector<config::Hold> holds;
-  if (holds_unknown()) holds.push_back({raw(kUnknown), "unknown"});
-  size_t bytes = 0;
-  for (const auto& [id, record] : records_) {
-    if (id == kUnknown) continue;
-    config::Hold hold{raw(id), record.customer, record.address, record.label, record.targets};
-    if ((bytes += save(hold).size()) > kMaxHoldBytes) break;
-    if (hold.label || !hold.targets.empty()) holds.push_back(std::move(hold));
+  if (records.contains(Vacated::kUnknown)) holds.push_back({raw(Vacated::kUnknown), "unknown"});
+  for (auto it = records.rbegin(); it != records.rend(); ++it) {
+    const auto& [id, record] = *it;
+    if (id == Vacated::kUnknown || (!record.label && record.targets.empty())) continue;
+    holds.push_back({raw(id), record.customer, record.address, record.label, record.targets, record.tenant,
+                     record.is_retired});
   }
+  // If there is no room for all, the retired labels of the oldest customers are left out.
+  std::ranges::stable_sort(holds, {}, &config::Hold::retired);
+  size_t bytes = 0;
+  const auto overflows = [&](const config::Hold& hold) {
+    return (bytes += save(hold).size()) > kMaxHoldBytes;
+  };
+  holds.erase(std::ranges::find_if(holds, overflows), holds.end());
   return holds;
+}
+
+std::vector<config::Hold> Vacated::holds() const {
+  std::map<CustomerId, VacatedRecord> all = retired_;
+  all.insert(records_.begin(), records_.end());
+  return holds_for_backup(all);
 }
 
 // Nobody knows how much of their time has passed, so it starts again.
@@ -326,36 +233,31 @@ void Vacated::restore(const std::vector<config::Hold>& holds) {
       hold_unknown();
       continue;
     }
-    records_[id] = {
-        .customer = hold.name, .address = hold.address, .targets = hold.targets, .label = hold.label};
-    add_to_indexes(id);
-    cell_.ledger.put(keys::vacated(id), records_[id]);
+    if (records_.contains(id) || retired_.contains(id)) continue;
+    VacatedRecord record{.customer = hold.name,
+                         .address = hold.address,
+                         .targets = hold.targets,
+                         .label = hold.label,
+                         .tenant = hold.tenant,
+                         .is_retired = hold.retired && hold.address && hold.label};
+    cell_.ledger.put(keys::vacated(id), record);
+    add(id, std::move(record));
   }
 }
 
 // Its time starts when the era has gathered, since the gates may be serving it until then.
-void Vacated::hold_lost(config::Hold claim) {
+void Vacated::hold_lost(const config::Hold& claim) {
   const CustomerId id{claim.id};
   const Customer* customer = cell_.find(id);
-  const bool is_stored = customer && !customer->deleted;
-  if (is_stored) {
-    const std::vector<config::SharedTarget> kept = config::targets_used_by(customer->config());
-    std::erase_if(claim.targets, [&](const config::SharedTarget& use) {
-      return std::ranges::binary_search(kept, use.target, {}, &config::SharedTarget::target);
-    });
-    if (claim.targets.empty()) return;
-  }
+  if ((customer && !customer->deleted) || !claim.address || !claim.label || retired_.contains(id)) return;
   VacatedRecord& record = records_[id];
-  if (record.customer.empty()) record.customer = is_stored ? customer->name() : claim.name;
   record.revision = {};
-  if (!is_stored && !record.label && claim.address && claim.label) {
+  if (!record.label) {
+    record.customer = claim.name;
+    record.tenant = claim.tenant;
     record.address = claim.address;
     record.label = claim.label;
-  }
-  std::set<config::ExtendedCommunity> held;
-  for (const config::SharedTarget& use : record.targets) held.insert(use.target);
-  for (config::SharedTarget& use : claim.targets) {
-    if (held.insert(use.target).second) record.targets.push_back(std::move(use));
+    labels_[{record.address, record.label}].insert(id);
   }
   let_go_at_.erase(id);
   add_to_indexes(id);
@@ -364,56 +266,21 @@ void Vacated::hold_lost(config::Hold claim) {
 
 void Vacated::hold_unknown() {
   let_go_at_.erase(kUnknown);
-  cell_.ledger.put(keys::vacated(kUnknown), records_[kUnknown] = {.targets = {{}}, .label = config::Label{}});
+  cell_.ledger.put(keys::vacated(kUnknown), records_[kUnknown] = {.label = config::Label{}});
   hold_back_heirs();
 }
 
-// Those whose last user is known, and whose consent is checked. Needed only while unknown ones are held.
-Vacated::Targets Vacated::known_targets() const {
-  Targets known;
-  if (!holds_unknown()) return known;
-  const auto add = [&](const std::vector<config::SharedTarget>& uses) {
-    for (const config::SharedTarget& use : uses) known.insert(use.target);
-  };
-  for (const auto& [id, record] : records_) {
-    if (id != kUnknown) add(record.targets);
-  }
-  for (const auto& [id, customer] : cell_.customers) {
-    if (customer.deleted) continue;
-    const bool is_older = id <= cell_.era.last_earlier_id;
-    if (is_older || customer.record.term) add(config::targets_used_by(customer.config()));
-    if (!is_older && customer.stored->own_target == own_target(id, *cell_.site))
-      known.insert(customer.stored->own_target);
-  }
-  return known;
-}
-
-std::string Vacated::doubt_about_targets(const config::Customer& customer, const Targets& known) const {
-  if (!holds_unknown() || records_.at(kUnknown).targets.empty()) return "";
-  for (const config::SharedTarget& use : config::targets_used_by(customer)) {
-    if (!known.contains(use.target)) return doubt_about(config::to_string(use.target), kStaleRouteLifetime);
-  }
-  return "";
-}
-
+// A label whose last holder is known has passed check_label().
 std::string Vacated::doubt_about_label(const Customer& customer) const {
   const config::Identity& identity = customer.config().identity;
-  const auto was_its_own = [&](const auto& entry) {
-    return entry.second->address == identity.address && entry.second->label == identity.label;
-  };
   if (!holds_unknown() || identity.label == own_label(customer.id, *cell_.site) ||
-      std::ranges::any_of(find(by_address_, identity.address), was_its_own))
+      has_label(*identity.address, *identity.label))
     return "";
-  return doubt_about(fmt::format("label {} at {}", raw(*identity.label), *identity.address), kLongestHold);
-}
-
-std::optional<config::Problem> Vacated::check_unknown(const Customer& customer,
-                                                      const config::Customer& next) const {
-  const bool will_wait = customer.id > cell_.era.last_earlier_id && !customer.held_back.empty();
-  if (!holds_unknown() || will_wait || targets_given_up(next, &customer.config()).empty())
-    return std::nullopt;
-  std::string doubt = doubt_about_targets(next, known_targets());
-  return doubt.empty() ? std::nullopt : std::optional(config::Problem{"vpn", std::move(doubt)});
+  return fmt::format(
+      "label {} at {} may have been another customer's in the writes that etcd has lost, and an I/O node "
+      "that would know "
+      "has ended; it is free {} s after all I/O nodes have reported or are fenced",
+      raw(*identity.label), *identity.address, kLongestHold.count());
 }
 
 const Process* Vacated::awaited_gate() const {
@@ -423,20 +290,43 @@ const Process* Vacated::awaited_gate() const {
   return nullptr;
 }
 
-std::optional<config::Problem> Vacated::check_label(const config::Customer& customer) const {
-  for (const auto& entry : find(by_address_, customer.identity.address)) {
-    const VacatedRecord& record = *entry.second;
-    if (record.address != customer.identity.address || record.label != customer.identity.label ||
-        record.customer == customer.name)
-      continue;
-    return config::Problem{
-        "identity.label",
-        fmt::format(
-            "{} at {} was customer {}'s, whose packets may still be sent there; give another, or wait "
-            "until {} s after that customer's sandbox has let it go",
-            raw(*record.label), *record.address, record.customer, kLongestHold.count())};
+std::optional<config::Problem> Vacated::check_label(const config::Customer& customer, bool returns) const {
+  const auto holders = labels_.find({customer.identity.address, customer.identity.label});
+  if (holders == labels_.end()) return std::nullopt;
+  for (const CustomerId id : holders->second) {
+    const VacatedRecord& record = (retired_.contains(id) ? retired_ : records_).at(id);
+    const bool is_its_own =
+        record.customer == customer.name || record.tenant_or_name() == customer.tenant_or_name();
+    if (is_its_own || (returns && record.is_retired)) continue;
+    const std::string why_not = returns ? fmt::format(
+                                              "whose packets may still be sent there; wait until {} s after "
+                                              "that customer's sandbox has let it go",
+                                              kLongestHold.count())
+                                        : "and goes to no other tenant, who could get that customer's "
+                                          "packets; give another label, or none";
+    return config::Problem{"identity.label", fmt::format("{} at {} was customer {}'s, {}", raw(*record.label),
+                                                         *record.address, record.customer, why_not)};
   }
   return std::nullopt;
+}
+
+void Vacated::retire(CustomerId id, VacatedRecord record) {
+  for (const CustomerId earlier : std::set(labels_.at({record.address, record.label}))) {
+    if (retired_.contains(earlier)) forget_retired(earlier);
+  }
+  record.is_retired = true;
+  cell_.ledger.put(keys::vacated(id), record);
+  add(id, std::move(record));
+  if (retired_.size() > kMaxRetiredLabels) forget_retired(retired_by_age_.begin()->second);
+}
+
+void Vacated::forget_retired(CustomerId id) {
+  const VacatedRecord record = std::move(retired_.extract(id).mapped());
+  retired_by_age_.erase({record.revision, id});
+  const auto holders = labels_.find({record.address, record.label});
+  holders->second.erase(id);
+  if (holders->second.empty()) labels_.erase(holders);
+  cell_.ledger.erase(keys::vacated(id));
 }
 
 bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) const {
@@ -477,8 +367,7 @@ Duration Vacated::let_go_for(CustomerId id, const VacatedRecord& record) {
   const bool is_undated = customer && customer->record.term && record.revision == Revision{};
   const Revision needed = is_undated ? cell_.revision_of(*customer) : record.revision;
   const bool may_have_them = customer && customer->revision_at_owner < needed &&
-                             (customer->held_back.empty() || may_be_running(*customer, cell_.fleet));
-  if (may_have_them && !customer->held_back.empty()) let_go_at_.erase(id);  // it may have only seemed down
+                             (customer->held_back.empty() || customer->record.term);
   if (!record.gates.empty() || cell_.era.is_gathering || may_have_them) return 0s;
   return cell_.now() - let_go_at_.try_emplace(id, cell_.now()).first->second;
 }
@@ -504,10 +393,14 @@ void Vacated::tick() {
       ++it;
       continue;
     }
-    cell_.ledger.erase(keys::vacated(id));
-    let_go_at_.erase(id);
     by_address_.erase({record.address, id});
     by_name_.erase({record.customer, id});
+    if (record.address && record.label) {
+      retire(id, std::move(record));
+    } else {
+      cell_.ledger.erase(keys::vacated(id));
+    }
+    let_go_at_.erase(id);
     it = records_.erase(it);
     has_freed = true;
   }

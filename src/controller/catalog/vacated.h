@@ -3,12 +3,16 @@
 // VNIs and addresses that a customer has given up. A gate that has not heard so would still take their frames
 // for that customer, so no other may have them until every gate of its terms has heard, or is gone.
 //
-// Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s after
-// its sandbox has stopped sending them, and another customer that took the target would import those. So is a
-// deleted customer's label at its address, to which whoever keeps such a route goes on sending.
+// Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s.
+// Another tenant's sandbox would refuse those of our sandbox, but other vendors' PEs neither name nor check a
+// tenant.
 //
-// When etcd has lost writes, the I/O nodes tell what those writes held. If one of them cannot, every label
-// and target is held that somebody else may have had: all but those that follow from a new customer's id.
+// Packets name no tenant either. So a deleted customer's label, at its address, is held for as long as a
+// route to it can live, and is then retired: it goes to no other tenant, as a restore may bring the first one
+// back.
+//
+// When etcd has lost writes, the I/O nodes tell which labels those gave out. If one of them cannot, every
+// label is held that does not follow from a new customer's id.
 
 #include "config/document.h"
 #include "controller/catalog/target_users.h"
@@ -18,8 +22,8 @@ namespace perch::controller {
 
 class Vacated {
  public:
-  // The key of a record that stands for any customer. Its target and its label are placeholders, which
-  // expire as real ones do.
+  // The key of a record that stands for any customer. Its label is a placeholder, which expires as real ones
+  // do.
   static constexpr CustomerId kUnknown{UINT32_MAX};
 
   Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records);
@@ -40,35 +44,32 @@ class Vacated {
   // it.
   [[nodiscard]] bool returns_at_once(const config::Customer& customer, Revision created) const;
 
-  // Fails if a new customer would get the packets that are still sent to a deleted one.
-  [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer) const;
+  // Fails if a new customer would get the packets that are still sent to a deleted one. One that `returns`,
+  // by a restore or a rollback, may have a retired label: that way must stay open.
+  [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer,
+                                                           bool returns) const;
+
+  // Whether a deleted customer had it there.
+  [[nodiscard]] bool has_label(Ipv4Address address, config::Label label) const {
+    return labels_.contains({address, label});
+  }
 
   // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
-  // Only an Edit that `replaces` stores such a customer, or any while unknown ones are held. One that
-  // predates the era gets no new term either, and its hosts take no config that adds a route target.
+  // Only an Edit that `replaces` stores such a customer, or any while unknown labels are held. One that
+  // predates the era gets no new term either.
   void hold_back_heirs();
   void review_heirs();
-
-  // Those that wait for each other's route targets.
-  [[nodiscard]] std::vector<CustomerId> deadlocked_heirs() const;
-
-  // The silent hosts of such an heir that is down. What it holds is not free until they are certainly gone.
-  [[nodiscard]] std::vector<Process> hosts_to_fence(const Customer& heir) const;
 
   // For a backup, and from one that is restored to a blank site.
   [[nodiscard]] std::vector<config::Hold> holds() const;
   void restore(const std::vector<config::Hold>& holds);
 
-  // Holds whatever a gate has known a customer to have, and the stored config does not give it.
-  void hold_lost(config::Hold claim);
+  // Holds the label of a customer that a gate has served, if the stored config lacks that customer.
+  void hold_lost(const config::Hold& claim);
 
   // An I/O node has ended, and with it what it knew of the lost writes.
   void hold_unknown();
   [[nodiscard]] bool holds_unknown() const { return records_.contains(kUnknown); }
-
-  // Fails if a customer that runs takes a route target which that node may have known of.
-  [[nodiscard]] std::optional<config::Problem> check_unknown(const Customer& customer,
-                                                             const config::Customer& next) const;
 
   // Null if every gate has heard.
   [[nodiscard]] const Process* awaited_gate() const;
@@ -92,7 +93,7 @@ class Vacated {
     std::vector<Process> hosts;
   };
 
-  using Targets = std::set<config::ExtendedCommunity>;
+  using LabelAt = std::pair<std::optional<Ipv4Address>, std::optional<config::Label>>;
 
   // So that checking one customer does not take a pass over all the records.
   template <class Key>
@@ -104,20 +105,26 @@ class Vacated {
 
   [[nodiscard]] bool may_be_held_back(const Customer& customer) const;
   [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
-  [[nodiscard]] Targets known_targets() const;
-  [[nodiscard]] std::string doubt_about_targets(const config::Customer& customer, const Targets& known) const;
   [[nodiscard]] std::string doubt_about_label(const Customer& customer) const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
+  void add(CustomerId id, VacatedRecord record);
+  void retire(CustomerId id, VacatedRecord record);
+  void forget_retired(CustomerId id);
 
   Cell& cell_;
   std::set<CustomerId> heirs_;
   std::map<CustomerId, VacatedRecord> records_;
+  std::map<CustomerId, VacatedRecord> retired_;
+  std::set<std::pair<Revision, CustomerId>> retired_by_age_;
+  std::map<LabelAt, std::set<CustomerId>> labels_;  // of both kinds of record
   Index<std::optional<Ipv4Address>> by_address_;
   Index<Vni> by_vni_;
   Index<std::string> by_name_;
   std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
   std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again
 };
+
+std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRecord>& records);
 
 }  // namespace perch::controller

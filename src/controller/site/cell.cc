@@ -68,12 +68,6 @@ bool Cell::predates_era(const Customer& customer) const {
          customer.revision_in_effect() < Revision{era.number * kRevisionsPerEra};
 }
 
-// `held_back` speaks of the stored config, and the committed one may still have a target that it lacks.
-bool Cell::may_gain_no_target(const Customer& customer) const {
-  return predates_era(customer) && (era.is_gathering || !customer.held_back.empty() ||
-                                    customer.committed.revision != revision_of(customer));
-}
-
 void Cell::save(Customer& customer) {
   if (customer.deleted) return;  // its nodes report on it until that is committed
   ledger.put(keys::term(customer.id), customer.record);

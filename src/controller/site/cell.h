@@ -28,11 +28,8 @@ struct Cell {
   [[nodiscard]] Revision revision_of(const Customer& customer) const;
 
   // Its term is from before etcd lost writes, and it has not been seen to run any config stored since. So it
-  // may be running with other route targets than the stored ones, or not at all.
+  // may be running with other config than the stored one, or not at all.
   [[nodiscard]] bool predates_era(const Customer& customer) const;
-
-  // That, and one of the stored targets is held for another customer, or may yet turn out to be.
-  [[nodiscard]] bool may_gain_no_target(const Customer& customer) const;
 
   // Writes the customer's term record.
   void save(Customer& customer);

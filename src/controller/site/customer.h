@@ -54,7 +54,6 @@ struct Orders {
   std::vector<Incarnation> learners;
   Epoch relieve_epoch{};
   bool keeps_pledge = false;
-  bool gains_no_target = false;
   uint32_t short_hold_s = 0;
   std::vector<Incarnation> unreached;
 

@@ -109,7 +109,6 @@ class Dispatcher {
       for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
       return orders;
     }
-    orders.gains_no_target = cell_.may_gain_no_target(customer_);
     if (serving_) orders.serving = customer_.active;
     if (const Process* source = source_for(node.process())) orders.copy_from = source->incarnation;
     for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
@@ -120,8 +119,6 @@ class Dispatcher {
     const Node* node = reachable(process);
     if (!node) return;
     const Orders orders = orders_for(*node);
-    // It would gain them all.
-    if (orders.gains_no_target && !customer_.replica(process)) return;
     Link& link = customer_.links[node->name()];
     if (link.orders == orders) return;
     // Until a host confirms a Release, we could not tell its reports of the old copy from those of a new one.
@@ -134,7 +131,6 @@ class Dispatcher {
     to_proto(term_, *assign.mutable_term());
     assign.set_short_hold_s(orders.short_hold_s);
     assign.set_keeps_pledge(orders.keeps_pledge);
-    assign.set_gains_no_target(orders.gains_no_target);
     assign.set_relieve_epoch(raw(orders.relieve_epoch));
     node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, *node);
     send(cell_, node->stream, message);

@@ -96,10 +96,6 @@ void Fences::tick() {
   for (const Process& gate : cell_.era.awaited_gates) {
     if (cell_.fleet.may_be_off(gate, cell_.now())) awaited.try_emplace(gate.incarnation, gate);
   }
-  for (const CustomerId id : vacated_.deadlocked_heirs()) {
-    for (const Process& host : vacated_.hosts_to_fence(cell_.customers.at(id)))
-      awaited.try_emplace(host.incarnation, host);
-  }
   if (!awaited.empty()) next_round_ = cell_.now() + kAskEvery;
   for (const auto& entry : awaited) {
     const Process& process = entry.second;
