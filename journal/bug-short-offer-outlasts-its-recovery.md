@@ -14,5 +14,6 @@ That is twice the longest pause between a sandbox's connection attempts. The lim
 A first version kept the wait with that reflector's own stale routes, and failed the test: the reflector that is back first need not be the one whose routes were kept.
 
 **Test.** `tests/bgp/restart_test.cc`: `Helper.KeepsTheRoutesOfASandboxThatIsLaterBackFromAPartition` and `Helper.DropsWhatNoSandboxBringsBackAfterAPartitionWithinThePromise`.
+The case above was also run once for each build, with BIRD routers. Behind a BIRD reflector, 28 routes were withdrawn before the fix and none after. Behind FRR, neither build withdrew any in that run.
 
 **Cost.** A route that was really withdrawn during such an outage stays up to 10 s longer. If the other sandbox's offer runs out after we have reconnected and before it has, the reflector withdraws its routes explicitly, and we obey.

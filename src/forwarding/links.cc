@@ -72,6 +72,7 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   const auto control = wire::parse_bfd(packet);
   if (session == nullptr || !control || interfaces_->facing(packet.source) != &in) return;
   report_bfd(now, session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
+  if (session->state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
 }
 

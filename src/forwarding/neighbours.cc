@@ -202,11 +202,8 @@ std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighb
   follow(on, neighbour->address, mac, via);
   neighbour->mac = mac;
   neighbour->via = via;
-  if (neighbour->is_dead()) {
-    liveness_changed_ = true;
-    ask_at_ = now;  // for the poll after which that is taken
-  }
-  neighbour->unanswered = neighbour->missed = 0;
+  mark_alive(now, *neighbour);
+  neighbour->unanswered = 0;
   const Duration refresh = refresh_interval(on, *neighbour);
   schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
   if (std::exchange(neighbour->resolved, true)) return std::nullopt;
@@ -290,6 +287,18 @@ void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) 
   if (neighbour == nullptr) return;
   neighbour->unanswered = kTries + 1;
   schedule(*neighbour, now);
+}
+
+void Neighbours::confirm(Time now, const Interface& on, const IpAddress& address) {
+  if (Neighbour* neighbour = find_mutable(on, address)) mark_alive(now, *neighbour);
+}
+
+void Neighbours::mark_alive(Time now, Neighbour& neighbour) {
+  if (neighbour.is_dead()) {
+    liveness_changed_ = true;
+    ask_at_ = now;  // the routing table is told after a poll
+  }
+  neighbour.missed = 0;
 }
 
 void Neighbours::verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address) {

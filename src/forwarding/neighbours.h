@@ -69,6 +69,9 @@ class Neighbours {
   // BFD says that the neighbour is gone. Asks for it at once, and takes it for dead if that has no answer.
   void verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address);
 
+  // BFD shows that packets pass both ways, so the neighbour is alive though it may ignore our requests.
+  void confirm(Time now, const Interface& on, const IpAddress& address);
+
   // Some frame has arrived, on any circuit, so the sandbox is not cut off.
   void note_frame(Time now) { last_frame_at_ = now; }
 
@@ -142,6 +145,7 @@ class Neighbours {
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   void forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop);
+  void mark_alive(Time now, Neighbour& neighbour);
   void count_request(Time now, Neighbour& neighbour);
   [[nodiscard]] Duration refresh_interval(const Interface& on, const Neighbour& neighbour) const;
   void announce_changes(Time now, const Interfaces& after);

@@ -130,6 +130,21 @@ TEST_P(DeadNextHop, IsFoundSoonAfterBfdWithItsRouterFails) {
   EXPECT_THAT(next_hops_at(vpn().west), ElementsAre(hop(2)));
 }
 
+TEST_P(DeadNextHop, IsNotSuspectedWhileBfdWithItIsUp) {
+  const std::string peer = is_ipv4() ? "192.168.1.2" : "2001:db8:1::2";
+  for (Router* end : {&vpn().west, &vpn().branch(1)})
+    end->configure(vpn().now, [](config::Customer& customer) { customer.neighbours[1].bfd = config::Bfd{}; });
+  start({{prefix(office()), {ip(peer)}}});
+  vpn().drops = [](const Sent& frame) {  // as a policer at the router would
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return frame.port.vni == Vni{101} && (!packet || wire::is_nd(*packet));
+  };
+  for (int tenth = 0; tenth < 300; ++tenth) {
+    vpn().run_for(100ms);
+    ASSERT_THAT(next_hops_at(vpn().west), ElementsAre(peer)) << tenth;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, DeadNextHop, testing::Values(Family::ipv4, Family::ipv6));
 
 }  // namespace

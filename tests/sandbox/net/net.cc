@@ -123,7 +123,7 @@ void Net::run_round() {
   for (Router& router : routers) {
     for (Sent& frame : router.run_round(now)) {
       if (tap) tap(frame);
-      if (random.chance(loss)) continue;
+      if (random.chance(loss) || (drops && drops(frame))) continue;
       in_flight_.emplace(now + kRound * (1 + random.below(jitter_rounds + 1)), std::move(frame));
     }
   }

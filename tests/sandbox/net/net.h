@@ -85,6 +85,7 @@ class Net {
   double loss = 0;
   uint64_t jitter_rounds = 0;
   std::function<void(const Sent&)> tap;  // sees every frame that is sent
+  std::function<bool(const Sent&)> drops;
   std::deque<Router> routers;
 
  private:
