@@ -1,20 +1,19 @@
 #pragma once
 
-#include <functional>
 #include <vector>
 
 namespace perch {
 
 // Where `value` is in a sorted vector, or null. Packets look for values that no branch predictor can guess,
 // so unlike std::lower_bound this does not branch on them.
-template <class T, class Key, class Projection = std::identity>
-const T* find_sorted(const std::vector<T>& sorted, Key value, Projection key_of = {}) {
+template <class T>
+const T* find_sorted(const std::vector<T>& sorted, T value) {
   if (sorted.empty()) return nullptr;
   const T* first = sorted.data();
   for (size_t size = sorted.size(); size > 1; size -= size / 2) {
-    first += (size / 2) & -static_cast<size_t>(std::invoke(key_of, first[size / 2]) <= value);
+    first += (size / 2) & -static_cast<size_t>(first[size / 2] <= value);
   }
-  return std::invoke(key_of, *first) == value ? first : nullptr;
+  return *first == value ? first : nullptr;
 }
 
 }  // namespace perch

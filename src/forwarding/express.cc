@@ -157,7 +157,7 @@ inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
     const Interfaces& interfaces = *forwarder.interfaces_;
     const Neighbours& neighbours = forwarder.links_.neighbours();
     const bool tunnelled = shortcut.vni == interfaces.core_vni();
-    if (tunnelled) forwarder.table_.known_pes().prefetch();
+    if (tunnelled) forwarder.table_.known_pes().prefetch(tunnel_source(shortcut));
     const auto next_hops = tunnelled && lead_to_backbone(route.next_hops)
                                ? route_from_backbone(interfaces, route, shortcut)
                                : route.next_hops;

@@ -5,7 +5,7 @@
 namespace perch::routing {
 namespace {
 
-constexpr Cost kCostToShiftAnEntry = 1;
+constexpr Cost kCostToRehashASlot = 10;
 
 }  // namespace
 
@@ -13,24 +13,29 @@ void KnownPes::set_time(Time now) {
   now_ = now;
   if (now < sweep_at_) return;
   sweep_at_ = now + kGraceAfterWithdrawal;
-  if (std::erase_if(pes_, [now](const Pe& pe) { return pe.expiry <= now; }) != 0) pes_.shrink_to_fit();
+  rehash(0);
 }
 
 Cost KnownPes::add(Ipv4Address address) {
-  const auto place = std::ranges::lower_bound(pes_, address, {}, &Pe::address);
-  if (place != pes_.end() && place->address == address) {
-    place->expiry = kNever;
-    return 0;
-  }
-  const auto shifted = static_cast<size_t>(pes_.end() - place);
-  pes_.insert(place, {address});
-  return shifted * kCostToShiftAnEntry;
+  const bool is_new = !slots_[slot_of(address)].is_used();
+  const bool grows = is_new && slots_for(size_ + 1) > slots_.size();
+  if (grows) rehash(1);
+  if (is_new) ++size_;
+  slots_[slot_of(address)] = {address, kNever};
+  return grows ? slots_.size() * kCostToRehashASlot : 0;
 }
 
 void KnownPes::withdraw(Ipv4Address address) {
-  const auto place = std::ranges::lower_bound(pes_, address, {}, &Pe::address);
-  PERCH_CHECK(place != pes_.end() && place->address == address);
-  place->expiry = now_ + kGraceAfterWithdrawal;
+  Slot& slot = slots_[slot_of(address)];
+  PERCH_CHECK(slot.is_used());
+  slot.expiry = now_ + kGraceAfterWithdrawal;
+}
+
+void KnownPes::rehash(uint32_t more) {
+  std::erase_if(slots_, [this](const Slot& slot) { return slot.expiry <= now_; });
+  size_ = static_cast<uint32_t>(slots_.size());
+  const std::vector<Slot> kept = std::exchange(slots_, std::vector<Slot>(slots_for(size_ + more)));
+  for (const Slot& slot : kept) slots_[slot_of(slot.address)] = slot;
 }
 
 }  // namespace perch::routing

@@ -1,13 +1,13 @@
 #pragma once
 
 // The PEs that a customer's routes allow to send into its VPN (RFC 4364, 13.1; RFC 7510, 6): the next hop of
-// every imported route, best or not. It is one sorted array, and each entry holds its own expiry, so a copy
-// that gets no more inputs still closes on time. See journal/known-pes.md.
+// every imported route, best or not. It is one array, a hash table with linear probing, and each entry holds
+// its own expiry, so a copy that gets no more inputs still closes on time. See journal/known-pes.md.
 
 #include "base/address.h"
 #include "base/cost.h"
 #include "base/prefetch.h"
-#include "base/search.h"
+#include "base/random.h"
 #include "base/time.h"
 
 namespace perch::routing {
@@ -18,10 +18,9 @@ class KnownPes {
   static constexpr Duration kGraceAfterWithdrawal = 120s;
 
   [[nodiscard]] bool contains(Time now, Ipv4Address address) const {
-    const Pe* pe = find_sorted(pes_, address, &Pe::address);
-    return pe != nullptr && now < pe->expiry;
+    return now < slots_[slot_of(address)].expiry;
   }
-  void prefetch() const { prefetch_line(pes_.data() + pes_.size() / 2); }
+  void prefetch(Ipv4Address address) const { prefetch_line(&slots_[first_slot_of(address)]); }
 
   // Dates the withdrawals that follow, and frees the entries that have expired.
   void set_time(Time now);
@@ -30,22 +29,42 @@ class KnownPes {
   // The PE's last imported route has gone.
   void withdraw(Ipv4Address address);
 
-  [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(pes_); }
+  [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(slots_); }
 
   template <class Archive>
   void fields(Archive& a) {
-    a(pes_, now_, sweep_at_);
-    a.require(std::ranges::adjacent_find(pes_, std::greater_equal(), &Pe::address) == pes_.end());
-    a.require(now_ < kNever - kGraceAfterWithdrawal);
+    a(slots_, size_, now_, sweep_at_);
+    a.require(slots_.size() == slots_for(size_) && std::ranges::count_if(slots_, &Slot::is_used) == size_);
+    a.require(Time{} <= now_ && now_ < kNever - kGraceAfterWithdrawal);
   }
 
  private:
-  struct Pe {
+  struct Slot {
     Ipv4Address address;
-    Time expiry = kNever;
+    Time expiry{};  // kNever while the PE has an imported route
+
+    [[nodiscard]] bool is_used() const { return expiry != Time{}; }
   };
 
-  std::vector<Pe> pes_;  // by address
+  // A power of two, of which half at most are used.
+  static size_t slots_for(size_t pes) { return std::bit_ceil(2 * pes); }
+
+  [[nodiscard]] size_t first_slot_of(Ipv4Address address) const {
+    return mix(address.value) & (slots_.size() - 1);
+  }
+
+  // The address's own, or the unused one that it would take.
+  [[nodiscard]] size_t slot_of(Ipv4Address address) const {
+    size_t slot = first_slot_of(address);
+    while (slots_[slot].address != address && slots_[slot].is_used()) slot = (slot + 1) & (slots_.size() - 1);
+    return slot;
+  }
+
+  // Without the expired entries, and with room for so many more.
+  void rehash(uint32_t more);
+
+  std::vector<Slot> slots_ = std::vector<Slot>(slots_for(0));
+  uint32_t size_ = 0;
   Time now_{};
   Time sweep_at_{};
 };
