@@ -26,6 +26,7 @@ config::Router bare_router(uint8_t id, config::Asn asn, Vni core, uint8_t reflec
                       .sandbox_addresses = {IpAddress::from(Ipv4Address{core_address(id).value - 1}), 24},
                       .gateways = router.site.reflectors};
   router.customer.name = fmt::format("router-{}", id);
+  router.customer.tenant = "acme";
   router.customer.identity = {core_address(id), mac(id), config::RouteDistinguisher{0xfbf400000000u + id},
                               config::Label{100u + id}};
   router.customer.vpn.import_targets =
