@@ -52,6 +52,10 @@ program that reads, edits and stores a customer does not know the key.
 
 `perch apply --share-targets` writes the same record, in each site that has the target.
 
+This was tried once with the programs of a1e777d, in two sites behind BIRD. One site was upgraded on its disks, and later the
+other from its old backup. After each step, and after the old files were applied again, a new route crossed in both
+directions. A customer that was created afterwards with the same target exchanged none.
+
 ## Refused routes
 
 Keeping them as filtered would have given `perch explain` the answer for nothing. But a customer's own token can list
@@ -68,6 +72,12 @@ config that adds a target, and the search for customers that wait for each other
 A target that is given up by a known change is still held for 120 s, since no site can tell which targets other vendors'
 PEs use. After lost writes such a hold bought nothing: those PEs keep the target for good. Holds of VNIs stay, and so do
 those of labels, for which see [A13](bug-restored-label-that-was-passed-on.md).
+
+## Cost
+
+Packets cost nothing more. Marking a route, taking the mark off and judging it takes 260 ns for a 14-character name of one's
+own tenant, and 540 ns for a partner's (three runs each of a loop over those calls alone, on a busy machine). That is for
+each set of attributes, not each prefix. The mark is stored with the next hop, so routes take no more memory.
 
 ## What is left
 
