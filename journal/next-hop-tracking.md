@@ -1,5 +1,7 @@
 # Next-hop tracking on the customer's circuits
 
+Topic: routes. When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder.
+
 A static route [kept a dead next hop](bug-dead-next-hop.md) for ever. A circuit is a VNI and has no carrier to lose, so the only evidence is ARP, neighbour discovery and BFD.
 The options below were argued, not raced.
 
