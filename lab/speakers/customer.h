@@ -30,6 +30,11 @@ class Customer {
     return link;
   }
 
+  // The flood list of its switches.
+  [[nodiscard]] std::span<const Endpoint> io_nodes() const {
+    return context_.underlay[plan_.name.site].io_nodes;
+  }
+
   void on_session_lost(Time now, PeerIndex peer, std::string_view why);
   void on_hold_expired() { ++hold_expiries_; }
   // So the sandbox has given up a session that the peer has not.

@@ -16,26 +16,7 @@ bool is_from_no_station(const wire::Arp& arp) {
          arp.sender.value >> host_bits == arp.target.value >> host_bits;
 }
 
-}  // namespace
-
-std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
-  if (!frame.destination.is_multicast() || customer_with_mac(frame.source)) return std::nullopt;
-  if (frame.type == wire::EtherType::arp) {
-    const auto arp = wire::parse_arp(frame.payload);
-    if (!arp || arp->operation != wire::ArpOperation::request || !is_from_no_station(*arp))
-      return std::nullopt;
-    return PathProbe{arp->sender_mac, IpAddress::from(arp->sender), IpAddress::from(arp->target)};
-  }
-  const auto packet = wire::parse_ip(frame);
-  const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
-  if (!message || message->type != wire::NdType::solicitation || !message->mac) return std::nullopt;
-  return PathProbe{*message->mac, packet->source, message->target};
-}
-
-void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex peer, Endpoint io_node) {
-  if (customer == nullptr) return;
-  if (probe.target != address_of(customer->plan(), peer, End::peer, probe.target.family)) return;
-  Link link = customer->peer(peer).link();
+void send_reply(const PathProbe& probe, Link link, Endpoint io_node) {
   link.learn(io_node);
   const wire::Hop hop{link.hop().port, link.hop().from, probe.from};
   if (probe.target.family == Family::ipv4) {
@@ -47,6 +28,30 @@ void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex pee
   wire::add_nd_frame(link, hop, probe.target, probe.source,
                      {wire::NdType::advertisement, wire::kNdRouter | wire::kNdSolicited | wire::kNdOverride,
                       probe.target, hop.from});
+}
+
+}  // namespace
+
+std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
+  if (!frame.destination.is_multicast() || customer_with_mac(frame.source)) return std::nullopt;
+  if (frame.type == wire::EtherType::arp) {
+    const auto arp = wire::parse_arp(frame.payload);
+    if (!arp || arp->operation != wire::ArpOperation::request || !is_from_no_station(*arp))
+      return std::nullopt;
+    return PathProbe{arp->sender_mac, IpAddress::from(arp->sender), IpAddress::from(arp->target),
+                     arp->sender_mac != frame.source};
+  }
+  const auto packet = wire::parse_ip(frame);
+  const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
+  if (!message || message->type != wire::NdType::solicitation || !message->mac) return std::nullopt;
+  return PathProbe{*message->mac, packet->source, message->target, *message->mac != frame.source};
+}
+
+void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex peer, Endpoint io_node) {
+  if (customer == nullptr) return;
+  if (probe.target != address_of(customer->plan(), peer, End::peer, probe.target.family)) return;
+  for (const Endpoint to : probe.is_flooded ? customer->io_nodes() : std::span<const Endpoint>(&io_node, 1))
+    send_reply(probe, customer->peer(peer).link(), to);
 }
 
 }  // namespace perch::lab

@@ -2,7 +2,7 @@
 
 // Answers the frames with which I/O nodes test their paths to the switches, as a router's kernel would: an
 // ARP request or a neighbour solicitation for the router's address, from a MAC address that is no
-// sandbox's. The switch has just learned that address, so the reply goes to the node that asked.
+// sandbox's. The switch has just learned that address, so as a rule the reply goes to the node that asked.
 
 #include "lab/speakers/customer.h"
 
@@ -12,6 +12,7 @@ struct PathProbe {
   MacAddress from;
   IpAddress source;
   IpAddress target;
+  bool is_flooded = false;  // its reply, since the switch has had no frame from the address that it is for
 };
 
 std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame);

@@ -137,8 +137,8 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   }
   eras.check(*node, report);
   take_report(cell, *node, report);
-  if (report.complete() && node->record.role == Role::io) paths.review();
   if (node->record.role == Role::io) {
+    paths.on_report(*node, report);
     for (const proto::GateReport& gate : report.gates()) quarantine.on_report(gate);
   }
   if (report.leaving()) drains.note_leaving(*node);

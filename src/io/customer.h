@@ -2,6 +2,7 @@
 
 #include "io/attachment.h"
 #include "io/backlog.h"
+#include "io/bypass_watch.h"
 #include "io/capture.h"
 #include "io/control_policer.h"
 #include "io/crash_watch.h"
@@ -56,6 +57,10 @@ struct Customer {
   // Starts to fetch what every frame needs.
   void prefetch() const { prefetch_between(this, &attachment.core().addresses); }
 
+  [[nodiscard]] bool is_gate() const {
+    return steering == ownership::Steering::Kind::open || steering == ownership::Steering::Kind::hold;
+  }
+
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
@@ -74,6 +79,7 @@ struct Customer {
   size_t backlog_seen_bytes = 0;
   Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
+  std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
   Attachment attachment;
   DataPolicer data_policer;
   ControlPolicer control_policer;

@@ -6,8 +6,6 @@
 namespace perch::io {
 namespace {
 
-// A sandbox asks each neighbour for its address at least once a minute, and the answer is unicast.
-constexpr Duration kRememberFor = 150s;
 constexpr Duration kSweepInterval = 10s;
 
 // Frames for random addresses can fill the table, but displace nothing.
@@ -23,7 +21,8 @@ uint64_t key_of(wire::Port port, const MacAddress& mac) {
 
 void FloodingSwitches::note(Time now, wire::Port port, const MacAddress& destination) {
   const uint64_t key = key_of(port, destination);
-  if (expires_at_.size() < kMostEntries || expires_at_.contains(key)) expires_at_[key] = now + kRememberFor;
+  if (expires_at_.size() < kMostEntries || expires_at_.contains(key))
+    expires_at_[key] = now + kLongestUnicastGap;
 }
 
 bool FloodingSwitches::floods(Time now, wire::Port port, const MacAddress& destination) const {

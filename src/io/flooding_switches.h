@@ -13,6 +13,9 @@
 
 namespace perch::io {
 
+// A sandbox asks each neighbour for its address at least once a minute, and the answer is unicast.
+inline constexpr Duration kLongestUnicastGap = 150s;
+
 class FloodingSwitches {
  public:
   void note(Time now, wire::Port port, const MacAddress& destination);

@@ -129,8 +129,7 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
   const wire::Frame unpadded{frame.port,
                              frame.bytes.first(std::min(frame.bytes.size(), wire::kArpFrameBytes))};
   for (const auto& [address, customer] : classifier_.by_address()) {
-    const bool is_gate = customer->steering == Kind::open || customer->steering == Kind::hold;
-    if (is_gate && concerns(customer->attachment))
+    if (customer->is_gate() && concerns(customer->attachment))
       admit(now, *customer, customer->attachment.core(), unpadded);
   }
   return true;
@@ -139,8 +138,10 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
 // For a frame that has come although this node has not spoken for its destination.
 [[gnu::noinline]] void Inbound::drop_stray(Time now, const wire::Frame& frame, Drop reason) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (ethernet && !ethernet->destination.is_multicast())
+  if (ethernet && !ethernet->destination.is_multicast()) {
     flooding_.note(now, frame.port, ethernet->destination);
+    if (!has_probe_destination(frame.bytes)) strays_.note(frame.port, ethernet->destination);
+  }
   drop(reason);
 }
 
@@ -149,14 +150,19 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     customer.capture->add(now, Capture::Direction::in, frame);
   const auto plane = customer.attachment.admit(circuit, frame);
   if (!plane) return drop(plane.error());
+  if (customer.bypass && !is_multicast(frame)) [[unlikely]]
+    end_bypass(customer, frame.port);
   if (*plane == Plane::control) {
     if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
+    if (!is_multicast(frame)) reachability_.note_unicast(now, frame.port.via);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
   }
   ++customer.packets;
   ++admitted_;
+  if (!customer.is_gate() && !is_multicast(frame)) [[unlikely]]
+    strays_.note(frame.port, customer.attachment.mac());
   // A flooded copy reaches the gate by itself, and counts only there.
   if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_multicast(frame))) {
     const Drop reason = customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer;

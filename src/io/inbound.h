@@ -43,7 +43,11 @@ class Inbound {
   // announcements.
   void on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at);
 
-  // The customers that have a new `unheeding_switch`.
+  // See bypass_watch.h.
+  void on_stray_frames(Time now, const proto::StrayFrames& strays);
+  void report(proto::Report& report) { strays_.report(report); }
+
+  // The customers that have a new `unheeding_switch`, or a change in their `bypass`.
   [[nodiscard]] std::vector<CustomerId> take_unheeded() { return std::exchange(unheeded_, {}); }
 
   // While this node was the gate, it could not see which switches flood. So a gate that is asked to leave
@@ -82,6 +86,7 @@ class Inbound {
   void on_straggler(Time now, Customer& customer, const wire::Frame& frame);
   void answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
                         node::Link& by);
+  void end_bypass(Customer& customer, wire::Port port);
   static void note_direct(Customer& customer, wire::Port port);
   void remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch);
   Time merge(Time now);
@@ -94,6 +99,7 @@ class Inbound {
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
   FloodingSwitches flooding_;
+  StraySample strays_;
   DuplicateFilter duplicates_;
   std::vector<Customer*> merging_;
   std::vector<CustomerId> unheeded_;

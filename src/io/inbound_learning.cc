@@ -50,6 +50,26 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   remind_switch(now, customer, circuit, port.via);
 }
 
+void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
+  for (const proto::StrayFrames::Frame& stray : strays.frames()) {
+    std::array<uint8_t, wire::kEthernetHeaderBytes> header{};
+    if (stray.destination().size() != sizeof(MacAddress)) continue;
+    std::ranges::copy(bytes_of(stray.destination()), header.begin());
+    const wire::Frame frame{{Vni{stray.vni()}, {stray.switch_address()}}, header};
+    const auto [customer, circuit] = classifier_.classify(frame);
+    if (customer == nullptr || customer->steering != Kind::open ||
+        now < customer->opened_at + kAnnouncingTakes || !customer->attachment.admit(*circuit, frame))
+      continue;
+    if (!customer->bypass) customer->bypass = std::make_unique<BypassWatch>();
+    if (customer->bypass->on_stray(now, frame.port)) remind_switch(now, *customer, *circuit, frame.port.via);
+    unheeded_.push_back(customer->id);
+  }
+}
+
+[[gnu::noinline]] void Inbound::end_bypass(Customer& customer, wire::Port port) {
+  if (customer.bypass->on_unicast(port)) unheeded_.push_back(customer.id);
+}
+
 void Inbound::note_direct(Customer& customer, wire::Port port) {
   const auto found = customer.straggling.find(key_of(port));
   if (found != customer.straggling.end()) found->second.came_directly = true;

@@ -261,6 +261,8 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_switches()) reachability_.set_switches(now, order.switches());
+  if (order.has_flood_probes()) reachability_.flood_probes().send(order.flood_probes());
+  if (order.has_stray_frames()) inbound_.on_stray_frames(now, order.stray_frames());
   if (order.has_query()) answer(order.query().id(), node::to_text(read_capture(now, order.query())));
 }
 
@@ -418,8 +420,10 @@ void IoNode::attend(Time now, Customer& customer) {
   }
   watch_peers(now, customer);
   follow_steering(now, customer);
+  const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
+  if (bypass_at == kNever || !customer.is_gate()) customer.bypass.reset();
 
-  agenda_.set(customer.id, std::min({gate_at, forget_at, retire_at, crashes_at, starvation_at}));
+  agenda_.set(customer.id, std::min({gate_at, forget_at, retire_at, crashes_at, starvation_at, bypass_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);
@@ -538,6 +542,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (all) labels_.forget_expired(now);
   if (report.complete()) labels_.report(report);
   if (all) {
+    inbound_.report(report);
     customers.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = interruptions_.stand_ins();
     (*report.mutable_counters())["recalls"] = dispatcher_.recalls();

@@ -1,6 +1,7 @@
 #include "io/path_probe.h"
 
 #include "base/random.h"
+#include "io/probed_router.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
 #include "wire/vxlan.h"
@@ -20,24 +21,37 @@ struct ProbeDatagram final : wire::FrameSink {
   Buffer bytes;
 };
 
-Buffer make_probe(const ProbeTarget& target, MacAddress from, bool has_address = true) {
+Buffer make_probe(const ProbeTarget& target, MacAddress from, MacAddress reply_to, bool has_address = true) {
   ProbeDatagram datagram;
   const wire::Port port{target.vni};
   if (target.router.family == Family::ipv4) {
     Writer frame(datagram.add_frame(port, wire::kArpFrameBytes));
-    wire::write_arp_frame(frame, MacAddress::broadcast(),
-                          {.sender_mac = from, .sender = target.arp_sender, .target = target.router.v4()});
+    wire::write_arp_frame(
+        frame, MacAddress::broadcast(),
+        {.sender_mac = reply_to, .sender = target.arp_sender, .target = target.router.v4()});
+    // The frame's source need not be the address to which the router replies.
+    std::ranges::copy(from.octets, &datagram.bytes[wire::kVxlanHeaderBytes + sizeof(MacAddress)]);
   } else {
     const IpAddress group = wire::solicited_node(target.router);
     wire::add_nd_frame(
         datagram, {port, from, wire::multicast_mac(group)},
         has_address ? wire::link_local_of(from) : IpAddress::from(Family::ipv6, std::array<uint8_t, 16>{}),
-        group, {.target = target.router, .mac = has_address ? std::optional(from) : std::nullopt});
+        group, {.target = target.router, .mac = has_address ? std::optional(reply_to) : std::nullopt});
   }
   return std::move(datagram.bytes);
 }
 
 }  // namespace
+
+ProbeTarget target_of(Ipv4Address its_switch, const proto::Switch::Router& router) {
+  const Family family = router.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
+  return {{its_switch, static_cast<uint16_t>(router.switch_port())},
+          Vni{router.vni()},
+          IpAddress::from(family, bytes_of(router.address())),
+          std::clamp<size_t>(router.mtu(), ProbedRouter::kSmallestMtu, wire::kMaxFrameBytes),
+          CustomerId{router.customer()},
+          {router.arp_sender()}};
+}
 
 MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   uint64_t hash = its_switch.value;
@@ -48,8 +62,8 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   return mac;
 }
 
-void ProbeSender::send(const ProbeTarget& target, MacAddress from) {
-  unsent_.emplace_back(target.its_switch, make_probe(target, from));
+void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress reply_to) {
+  unsent_.emplace_back(target.its_switch, make_probe(target, from, reply_to));
 }
 
 void ProbeSender::flush() {
@@ -60,7 +74,7 @@ void ProbeSender::flush() {
 }
 
 void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t mtu) {
-  Buffer padded = make_probe(target, from);
+  Buffer padded = make_probe(target, from, from);
   padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
   network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded});
 }
@@ -93,7 +107,7 @@ std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {
 
 Buffer make_prompt(const IpAddress& own_address, MacAddress from) {
   // From no address, so that the sandbox learns no neighbour.
-  const Buffer datagram = make_probe({.router = own_address}, from, /*has_address=*/false);
+  const Buffer datagram = make_probe({.router = own_address}, from, from, /*has_address=*/false);
   return copy_of(Bytes(datagram).subspan(wire::kVxlanHeaderBytes));
 }
 

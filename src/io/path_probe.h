@@ -5,6 +5,7 @@
 // request, while a neighbour solicitation (RFC 4861) comes from the link-local address of the probe's own
 // MAC.
 
+#include "proto/control.pb.h"
 #include "runtime/node.h"
 #include "wire/ethernet.h"
 #include "wire/frame.h"
@@ -22,6 +23,8 @@ struct ProbeTarget {
 
   bool operator==(const ProbeTarget&) const = default;
 };
+
+ProbeTarget target_of(Ipv4Address its_switch, const proto::Switch::Router& router);
 
 // The first two bytes of every probe's source address, which is a locally administered one.
 inline constexpr uint16_t kProbeMacPrefix = 0x0e50;
@@ -50,7 +53,8 @@ class ProbeSender {
   explicit ProbeSender(runtime::Network& network) : network_(network) {}
 
   // At the next flush().
-  void send(const ProbeTarget& target, MacAddress from);
+  void send(const ProbeTarget& target, MacAddress from) { send(target, from, from); }
+  void send(const ProbeTarget& target, MacAddress from, MacAddress reply_to);
   void flush();
 
   // At once, in a frame as long as that of an IP packet of `mtu` bytes.

@@ -2,21 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "io/flooding_switches.h"
+
 namespace perch::io {
 namespace {
 
 std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch, const auto& routers) {
   std::vector<ProbeTarget> targets;
-  for (const proto::Switch::Router& router : routers) {
-    const Family family =
-        router.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
-    targets.push_back({{{its_switch.address()}, static_cast<uint16_t>(router.switch_port())},
-                       Vni{router.vni()},
-                       IpAddress::from(family, bytes_of(router.address())),
-                       std::clamp<size_t>(router.mtu(), ProbedRouter::kSmallestMtu, wire::kMaxFrameBytes),
-                       CustomerId{router.customer()},
-                       {router.arp_sender()}});
-  }
+  for (const proto::Switch::Router& router : routers)
+    targets.push_back(target_of({its_switch.address()}, router));
   return targets;
 }
 
@@ -32,6 +26,7 @@ Reachability::Reachability(std::string node, runtime::Network& network, uint64_t
     : node_(std::move(node)),
       probes_(network),
       gateways_(node_, network),
+      flood_probes_(node_, network),
       socket_(network, runtime::Socket::outside),
       control_(node::SocketWatch::of_control(network)),
       random_{seed} {}
@@ -86,10 +81,18 @@ void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Fra
       now, {.its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer});
 }
 
+void Reachability::note_unicast(Time now, Ipv4Address its_switch) {
+  const auto found = paths_.find(its_switch);
+  if (found == paths_.end() || found->second.has_ever_answered()) return;
+  has_news_ |= carries_traffic_until_.insert_or_assign(its_switch, now + kLongestUnicastGap).second;
+}
+
 Time Reachability::poll(Time now) {
   has_news_ |= neighbours_.expire(now);
   if (now < poll_at_) return poll_at_;
   poll_at_ = kNever;
+  has_news_ |=
+      std::erase_if(carries_traffic_until_, [now](const auto& entry) { return now >= entry.second; }) > 0;
   socket_.poll(now);
   control_.poll(now);
   for (auto& [address, path] : paths_) {
@@ -155,6 +158,7 @@ Time Reachability::read_up_to() const {
 }
 
 void Reachability::report(proto::Report& report) {
+  flood_probes_.report(report);
   if (!std::exchange(has_news_, false) && !report.complete()) return;
   std::map<Ipv4Address, proto::SwitchPath*> entries;
   const auto entry_of = [&, list = report.mutable_switch_paths()](Ipv4Address address) -> proto::SwitchPath& {
@@ -169,6 +173,7 @@ void Reachability::report(proto::Report& report) {
     entry.set_mtu(static_cast<uint32_t>(found.mtu.value_or(0)));
     entry.set_is_measuring(!found.is_measured);
     entry.set_has_answered(path.has_ever_answered());
+    entry.set_carries_traffic(!path.has_ever_answered() && carries_traffic_until_.contains(address));
     // The leader moves customers to a clean path, so that must have been seen to lose nothing.
     const node::Grade best = found.is_spotless ? node::Grade::clean : node::Grade::doubtful;
     entry.set_grade(static_cast<proto::Grade>(std::max(found.grade, best)));

@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "io/flood_probes.h"
 #include "io/gateway_watch.h"
 #include "io/heard_neighbours.h"
 #include "io/switch_path.h"
@@ -28,11 +29,16 @@ class Reachability {
 
   // Consumes a frame from outside if it is addressed to one of this node's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, bool is_bundled = false) {
-    return has_probe_destination(frame.bytes) &&
-           (on_reply(now, frame, is_bundled) || gateways_.take_reply(frame));
+    if (!has_probe_destination(frame.bytes)) return flood_probes_.take_reply(frame);
+    return on_reply(now, frame, is_bundled) || gateways_.take_reply(frame);
   }
 
   GatewayWatch& gateways() { return gateways_; }
+  FloodProbes& flood_probes() { return flood_probes_; }
+
+  // A station has sent to a sandbox's MAC address, so its switch works even if no router there answers
+  // probes.
+  void note_unicast(Time now, Ipv4Address its_switch);
 
   // For an ARP or neighbour discovery frame on a customer's circuit.
   void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);
@@ -104,6 +110,7 @@ class Reachability {
   std::string node_;
   ProbeSender probes_;
   GatewayWatch gateways_;
+  FloodProbes flood_probes_;
   node::SocketWatch socket_;
   node::SocketWatch control_;
   std::set<Ipv4Address> bundling_;  // the switches whose replies wait with the data
@@ -113,6 +120,7 @@ class Reachability {
   wire::SwitchMtus mtus_;
   bool mtus_have_changed_ = false;
   std::map<Ipv4Address, SwitchPath> paths_;
+  std::map<Ipv4Address, Time> carries_traffic_until_;  // of the switches that have never answered
   std::set<Ipv4Address> troubled_;
   std::set<Ipv4Address> impairments_;
   Time poll_at_ = kNever;

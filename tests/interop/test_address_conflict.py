@@ -1,6 +1,7 @@
 """The probes of the I/O nodes must cost no host its address, and leave its neighbour cache right."""
 
 import json
+import re
 import socket
 from contextlib import closing
 from ipaddress import ip_address, ip_interface
@@ -69,9 +70,9 @@ def test_a_strict_router_answers_probes_and_keeps_the_mac_of_its_gateway(world):
         eventually(lambda: ready_switches(backbone.site) == 2)
         backbone.site.move("acme", "gate")
         eventually(lambda: reaches(router, "10.7.0.1"))
-        changes = [line.split() for line in (router.folder / "neighbours.log").read_text().splitlines()[:-1]]
-        bound = {words[words.index("lladdr") + 1] for words in changes if words[0] == "10.7.0.1" and "lladdr" in words}
-        assert bound == {mac}
+        log = router.folder / "neighbours.log"
+        eventually(lambda: mac in log.read_text())
+        assert set(re.findall(r"^10\.7\.0\.1 .*lladdr (\S{17})", log.read_text(), re.M)) == {mac}
 
 
 def test_no_probe_of_the_core_or_its_gateways_looks_like_a_conflict_or_comes_from_a_station(world):

@@ -1,6 +1,7 @@
 #include "fence_check.h"
 
 #include "base/archive.h"
+#include "io/flood_probes.h"
 #include "io/gateway_watch.h"
 #include "io/parking.h"
 #include "io/path_probe.h"
@@ -22,6 +23,7 @@ bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
   return frame && lab::parse_path_probe(*frame) &&
          (io::padded_probe_mac(frame->source) ==
               io::padded_probe_mac(io::probe_mac(gate.name(), to.address)) ||
+          frame->source == io::flood_probe_mac(gate.name(), to.address) ||
           frame->source == io::gateway_probe_mac(gate.name(), to.address));
 }
 

@@ -1,5 +1,7 @@
 #include "controller/api/path_problems.h"
 
+#include <fmt/ranges.h>
+
 namespace perch::controller {
 namespace {
 
@@ -51,6 +53,67 @@ void add_lossy_links(const Cell& cell, Json& problems) {
       problem("path_lossy", "packets are lost between " + list_some({links.begin(), links.end()}), nodes));
 }
 
+void add_flood_lists(const Leader& leader, const Node& node, Json& problems) {
+  std::vector<std::string> lists;
+  for (const Ipv4Address address : node.paths.unlisted.addresses()) {
+    std::vector<uint32_t> vnis;
+    for (const Vni vni : leader.paths.flood_lists().vnis_lacking(node, address)) vnis.push_back(raw(vni));
+    if (!vnis.empty())
+      lists.push_back(
+          fmt::format("{} (VNI {})", leader.cell.switches.name_of(address), fmt::join(vnis, ", ")));
+  }
+  if (lists.empty()) return;
+  problems.push_back(
+      problem("not_in_flood_list",
+              fmt::format("{} gets no broadcasts from {}; add {} to the flood list of every VNI there",
+                          node.name(), list_some(std::move(lists)), node.process().endpoint.address),
+              {node.name()}));
+}
+
+void add_silent_switches(const Leader& leader, Json& problems) {
+  std::set<Ipv4Address> lost;
+  std::set<Ipv4Address> never_heard;
+  for (const Ipv4Address address : leader.paths.silent())
+    (leader.paths.has_answered(address) ? lost : never_heard).insert(address);
+  const Switches& switches = leader.cell.switches;
+  if (!lost.empty()) {
+    problems.push_back(problem(
+        "switch_silent",
+        fmt::format("no I/O node gets an answer through {}; check the switch and the routers behind it",
+                    switches.names_of(lost)),
+        {}));
+  }
+  if (never_heard.empty()) return;
+  problems.push_back(problem(
+      "switch_silent",
+      fmt::format("no I/O node has ever had an answer through {}; check that its routers are up, and that it "
+                  "has the VNIs, floods to every I/O node and learns MAC addresses",
+                  switches.names_of(never_heard)),
+      {}));
+}
+
+void add_bypassed_gates(const Cell& cell, Json& problems) {
+  std::set<Ipv4Address> switches;
+  std::set<std::string> gates;
+  std::vector<std::string> customers;
+  for (const auto& [name, id] : cell.ids) {
+    const Customer& customer = cell.customers.at(id);
+    const Process* gate = customer.seated(Seat::gate);
+    const proto::GateReport* report = gate ? customer.gate_report(*gate) : nullptr;
+    if (report == nullptr || report->bypassing_switch() == 0) continue;
+    switches.insert(Ipv4Address{report->bypassing_switch()});
+    gates.insert(gate->node);
+    customers.push_back(name);
+  }
+  if (customers.empty()) return;
+  const std::string message = fmt::format(
+      "the frames of {} {} go from {} to another I/O node than the gate; turn on MAC learning there, and "
+      "remove "
+      "any static or EVPN entry for the sandbox's MAC address",
+      customers.size(), customers.size() == 1 ? "customer" : "customers", cell.switches.names_of(switches));
+  problems.push_back(problem("switch_not_following", message, gates, std::move(customers)));
+}
+
 }  // namespace
 
 void add_paths(const Leader& leader, Json& status) {
@@ -60,12 +123,11 @@ void add_paths(const Leader& leader, Json& status) {
   for (const auto& [name, node] : cell.fleet.nodes()) {
     if (!node.paths.lost.empty()) problems.push_back(lost_path_problem(cell, node));
     add_lossy_paths(cell, node, problems);
+    add_flood_lists(leader, node, problems);
   }
   add_lossy_links(cell, problems);
-  if (const auto& silent = leader.paths.silent(); !silent.empty()) {
-    problems.push_back(
-        problem("switch_silent", "no I/O node gets an answer through " + cell.switches.names_of(silent), {}));
-  }
+  add_silent_switches(leader, problems);
+  add_bypassed_gates(cell, problems);
   for (const NarrowPaths& narrow : leader.paths.narrow())
     problems.push_back(problem("path_mtu", narrow.message, narrow.nodes));
 }

@@ -53,7 +53,9 @@ enum class Misfit : uint8_t {
 };
 
 std::string lost_path(const Customer& customer, const Node& node) {
-  return fmt::format("{} cannot reach switch {}", node.name(), *node.paths.lost_switch_of(customer.config()));
+  const char* fault =
+      node.paths.lost.used_by(customer.config()) ? "cannot reach" : "is not in the flood list of";
+  return fmt::format("{} {} switch {}", node.name(), fault, *node.paths.lost_switch_of(customer.config()));
 }
 
 // An I/O node that has lost a switch is empty for a reason, and is not refilled.

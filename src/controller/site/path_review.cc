@@ -1,5 +1,7 @@
 #include "controller/site/path_review.h"
 
+#include "controller/site/dispatch.h"
+
 namespace perch::controller {
 namespace {
 
@@ -28,10 +30,30 @@ void PathReview::tick() {
   has_unkept_news_ |= has_news;
   if (has_news || awaits_confirmation_) review();
   review_links();
+  flood_lists_.tick();
+  pass_on_strays();
   if (ticks_ % kTicksPerKeeping == 0 && std::exchange(has_unkept_news_, false)) keep_heard_routers();
   if (ticks_ % kTicksPerChoiceOfRouters != 0) return;
   for (const Ipv4Address address : short_of_witnesses_) cell_.switches.probe_other_routers(address);
   sole_words_.review(sole_witnesses_);
+}
+
+void PathReview::on_report(Node& node, const proto::Report& report) {
+  // A node that has just joined must not count as tested until the next tick.
+  if (report.complete()) review();
+  flood_lists_.on_report(node, report);
+  if (report.has_stray_frames()) strays_[node.name()] = report.stray_frames();
+}
+
+// Each gate picks out those of its own customers; see io/bypass_watch.h.
+void PathReview::pass_on_strays() {
+  if (strays_.empty()) return;
+  proto::FromController message;
+  for (const auto& [name, strays] : strays_) message.mutable_stray_frames()->MergeFrom(strays);
+  strays_.clear();
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (is_io(node) && node.up) send(cell_, node.stream, message);
+  }
 }
 
 // A customer's way off a lossy link depends on the grades of its other links too.
@@ -86,6 +108,7 @@ void PathReview::survey() {
   confirmed_.clear();
   sole_witnesses_.clear();
   unanswered_.clear();
+  carrying_.clear();
   best_grades_.clear();
   short_of_witnesses_.clear();
   std::set<Ipv4Address> answering;
@@ -99,6 +122,7 @@ void PathReview::survey() {
       if (path.has_answered()) is_changed |= has_answered_.insert(address).second;
       if (path.state() == Path::STATE_UP) note_reached(address, path);
       if (path.state() == Path::STATE_DOWN) unanswered_.insert(address);
+      if (path.carries_traffic()) carrying_.insert(address);
       if (path.state() == Path::STATE_DOWN || path.has_sole_witness()) short_of_witnesses_.insert(address);
       if (path.state() == Path::STATE_UP || path.state() == Path::STATE_RECOVERING) answering.insert(address);
     }
@@ -190,18 +214,18 @@ void PathReview::log_changes(const Node& node, const SwitchSet& lost) {
   }
 }
 
-// A switch that has never answered is not a fault: it may not have been set up yet. Nor is one behind which
-// the config names no router: its hosts may just have left.
+// A switch behind which the config names no router is not at fault: its hosts may just have left.
 void PathReview::review_unanswered() {
   for (const Ipv4Address address : unanswered_) {
-    if (!has_answered_.contains(address) || !cell_.switches.has_named_router(address) ||
+    if (carrying_.contains(address) || !cell_.switches.has_named_router(address) ||
         !confirm({"", address, false}) || !silent_.insert(address).second)
       continue;
     cell_.log({.kind = "switch_silent",
                .message = fmt::format("{} answers no I/O node", cell_.switches.name_of(address))});
   }
   std::erase_if(silent_, [this](Ipv4Address address) {
-    if (!reached_.contains(address)) return !cell_.switches.contains(address);
+    if (!reached_.contains(address) && !carrying_.contains(address))
+      return !cell_.switches.has_named_router(address);
     cell_.log({.kind = "path_restored",
                .message = fmt::format("{} answers again", cell_.switches.name_of(address))});
     return true;

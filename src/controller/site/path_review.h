@@ -2,6 +2,7 @@
 
 // Compares the I/O nodes' reports of their paths to the switches, and keeps each node's NodePaths.
 
+#include "controller/site/flood_lists.h"
 #include "controller/site/narrow_paths.h"
 #include "controller/site/sole_words.h"
 
@@ -17,11 +18,13 @@ class PathReview {
 
   void tick();
 
-  // For a node that has just joined, which must not count as tested until the next tick.
-  void review();
+  // Of an I/O node.
+  void on_report(Node& node, const proto::Report& report);
 
-  // Switches that have answered before, and now answer no node.
+  // Switches that answer no node.
   [[nodiscard]] const std::set<Ipv4Address>& silent() const { return silent_; }
+  [[nodiscard]] bool has_answered(Ipv4Address address) const { return has_answered_.contains(address); }
+  [[nodiscard]] const FloodLists& flood_lists() const { return flood_lists_; }
   [[nodiscard]] const std::vector<NarrowPaths>& narrow() const { return narrow_; }
   [[nodiscard]] size_t reached() const { return reached_.size(); }
 
@@ -29,6 +32,8 @@ class PathReview {
   // A node and a switch, and whether the path is only poor. With no node, the switch answers none.
   using Fault = std::tuple<std::string, Ipv4Address, bool>;
 
+  void review();
+  void pass_on_strays();
   bool take_news();
   void survey();
   void note_reached(Ipv4Address address, const proto::SwitchPath& path);
@@ -44,11 +49,14 @@ class PathReview {
 
   Cell& cell_;
   SoleWords sole_words_{cell_};
-  std::map<Ipv4Address, proto::Grade> best_grades_;  // among the nodes that reach them
-  std::set<Ipv4Address> short_of_witnesses_;         // at some node
-  std::set<Ipv4Address> reached_;                    // by some node that is up
-  std::set<Ipv4Address> unanswered_;                 // by every node that is up and has tested them
-  std::set<Ipv4Address> confirmed_;                  // reached on the word of the core, or of two customers
+  FloodLists flood_lists_{cell_};
+  std::map<std::string, proto::StrayFrames> strays_;  // by node, since the last tick
+  std::map<Ipv4Address, proto::Grade> best_grades_;   // among the nodes that reach them
+  std::set<Ipv4Address> short_of_witnesses_;          // at some node
+  std::set<Ipv4Address> reached_;                     // by some node that is up
+  std::set<Ipv4Address> unanswered_;                  // by every node that is up and has tested them
+  std::set<Ipv4Address> carrying_;                    // traffic, although they ignore probes
+  std::set<Ipv4Address> confirmed_;                   // reached on the word of the core, or of two customers
   std::map<Ipv4Address, proto::Switch::Router> sole_witnesses_;  // where a node hears only one customer
   std::set<Ipv4Address> has_answered_;  // stored, since a patch restarts all who have seen it
   std::set<Ipv4Address> silent_;

@@ -45,6 +45,7 @@ struct NodePaths {
   SwitchSet unproven;  // another node reaches them, and this one has not said that it does, and with what MTU
   SwitchSet lost;      // those of them that this one has failed to reach for a while
   SwitchSet poor;      // this one's path loses packets or flaps, and another node's is clean
+  SwitchSet unlisted;  // this one is missing from a flood list there; kept by FloodLists
 
   struct Narrow {
     size_t mtu = 0;
@@ -72,7 +73,8 @@ struct NodePaths {
 
   // The switch for which the customer must leave this node, or may not be sent to it.
   [[nodiscard]] std::optional<Ipv4Address> lost_switch_of(const config::Customer& customer) const {
-    return lost.used_by(customer);
+    const std::optional<Ipv4Address> unreached = lost.used_by(customer);
+    return unreached ? unreached : unlisted.used_by(customer);
   }
 };
 

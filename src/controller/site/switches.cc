@@ -205,6 +205,53 @@ void Switches::add_second_witness(const Switch& its_switch, std::vector<Router>&
   if (std::ranges::none_of(probed, is_as_good)) probed.push_back(second);
 }
 
+std::vector<Switches::Router> Switches::next_routers(Ipv4Address address, size_t count) {
+  Switch& its_switch = switches_.at(address);
+  const auto& named = its_switch.on_circuits;
+  std::vector<Router> routers = its_switch.on_core;
+  auto next = named.lower_bound(its_switch.next_named);
+  for (size_t n = std::min(count, named.size()); n > 0; --n, ++next) {
+    if (next == named.end()) next = named.begin();
+    routers.push_back(next->second);
+  }
+  its_switch.next_named = next == named.end() ? Rank{} : next->first;
+  for (size_t n = std::min(count, its_switch.kept.size()); n > 0; --n) {
+    const Router& heard = its_switch.kept[its_switch.next_kept++ % its_switch.kept.size()];
+    if (!is_named(its_switch, heard)) routers.push_back(heard);
+  }
+  return routers;
+}
+
+bool Switches::is_named(const Switch& its_switch, const Router& router) {
+  for (Rank rank{0, router.customer};; ++rank.within_customer) {
+    const auto found = its_switch.on_circuits.find(rank);
+    if (found == its_switch.on_circuits.end()) return std::ranges::count(its_switch.on_core, router) != 0;
+    if (found->second == router) return true;
+  }
+}
+
+bool Switches::has_router(Ipv4Address address, const Router& router) const {
+  const auto found = switches_.find(address);
+  return found != switches_.end() &&
+         (std::ranges::count(found->second.kept, router) != 0 || is_named(found->second, router));
+}
+
+Ipv4Address Switches::next_after(Ipv4Address address) const {
+  const auto next = switches_.upper_bound(address);
+  return (next == switches_.end() ? switches_.begin() : next)->first;
+}
+
+proto::Switch::Router Switches::Router::to_proto() const {
+  proto::Switch::Router message;
+  message.set_switch_port(switch_port);
+  message.set_mtu(mtu);
+  message.set_customer(raw(customer));
+  message.set_vni(raw(vni));
+  message.set_arp_sender(arp_sender.value);
+  message.set_address(address.bytes().data(), address.bytes().size());
+  return message;
+}
+
 proto::Switches Switches::to_proto() const {
   proto::Switches message;
   for (const auto& [address, its_switch] : switches_) {
@@ -212,14 +259,7 @@ proto::Switches Switches::to_proto() const {
     entry.set_address(address.value);
     const auto add = [&disregarded = its_switch.disregarded](const std::vector<Router>& routers, auto& list) {
       for (const Router& router : routers) {
-        if (disregarded.contains(router.customer)) continue;
-        proto::Switch::Router& probed = *list.Add();
-        probed.set_switch_port(router.switch_port);
-        probed.set_mtu(router.mtu);
-        probed.set_customer(raw(router.customer));
-        probed.set_vni(raw(router.vni));
-        probed.set_arp_sender(router.arp_sender.value);
-        probed.set_address(router.address.bytes().data(), router.address.bytes().size());
+        if (!disregarded.contains(router.customer)) *list.Add() = router.to_proto();
       }
     };
     add(its_switch.probed, *entry.mutable_routers());

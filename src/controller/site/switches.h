@@ -21,6 +21,18 @@ class Switches {
   static constexpr size_t kSpareRouters = 28;  // which a node asks by itself when too few of those answer
   static constexpr size_t kWidestRouters = 2;  // more, if their circuits have a larger MTU than those
 
+  struct Router {
+    uint16_t switch_port = 0;
+    Vni vni{};
+    IpAddress address;
+    uint16_t mtu = 0;
+    CustomerId customer{};  // none on the core
+    Ipv4Address arp_sender;
+
+    [[nodiscard]] proto::Switch::Router to_proto() const;
+    bool operator==(const Router&) const = default;
+  };
+
   void set_site(const config::Site* site);
   void set_customer(CustomerId id, const config::Customer& config);
   void remove_customer(CustomerId id);
@@ -38,6 +50,14 @@ class Switches {
 
   // Has none of the customer's routers behind the switch probed any more. Returns whether that is news.
   bool disregard(Ipv4Address address, CustomerId customer);
+
+  // For the test of flood lists: the core's routers, `count` that the config names and as many that have been
+  // heard. Repeated calls go round all of them.
+  std::vector<Router> next_routers(Ipv4Address address, size_t count);
+  [[nodiscard]] bool has_router(Ipv4Address address, const Router& router) const;
+
+  // The switch after that address, or else the first. There must be one.
+  [[nodiscard]] Ipv4Address next_after(Ipv4Address address) const;
 
   // These know only the switches that can be tested, which are those with a router in the config or one that
   // has been heard.
@@ -57,17 +77,6 @@ class Switches {
   [[nodiscard]] proto::Switches to_proto() const;
 
  private:
-  struct Router {
-    uint16_t switch_port = 0;
-    Vni vni{};
-    IpAddress address;
-    uint16_t mtu = 0;
-    CustomerId customer{};  // none on the core
-    Ipv4Address arp_sender;
-
-    bool operator==(const Router&) const = default;
-  };
-
   // Every customer's first router comes before any customer's second, so that no one customer is relied on.
   struct Rank {
     uint32_t within_customer = 0;
@@ -81,6 +90,8 @@ class Switches {
     absl::btree_map<Rank, Router> on_circuits;           // a large site has millions in all
     absl::btree_set<std::pair<int, Rank>> widest_first;  // by the negated MTU
     Rank first_probed;
+    Rank next_named;  // where next_routers() goes on
+    size_t next_kept = 0;
     std::vector<Router> kept;
     std::set<CustomerId> disregarded;
     std::vector<Router> probed;
@@ -90,6 +101,7 @@ class Switches {
   std::vector<Ipv4Address> remove_routers(CustomerId id);
   static std::optional<Router> find_router(const config::Customer& config, Ipv4Address address,
                                            const proto::Switch::Router& heard);
+  static bool is_named(const Switch& its_switch, const Router& router);
   void choose_routers(Ipv4Address address);
   static void add_second_witness(const Switch& its_switch, std::vector<Router>& probed);
 

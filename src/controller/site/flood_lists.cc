@@ -1,0 +1,162 @@
+#include "controller/site/flood_lists.h"
+
+#include "controller/site/dispatch.h"
+
+namespace perch::controller {
+namespace {
+
+// About 64 probes a second for the whole site, whatever its size.
+constexpr uint64_t kTicksPerRound = 5;
+constexpr size_t kRoutersPerRound = 16;
+
+constexpr int kRoundsToConfirm = 4;
+
+// A node that is missing from this many lists of a switch is taken to be missing from all.
+constexpr size_t kVnisOfWholeSwitch = 2;
+
+// After which a switch is taken to flood no unknown unicast.
+constexpr int kRoundsUntilBroadcast = 2;
+
+bool has_sound_path(const Node& node, Ipv4Address its_switch) {
+  const auto path = node.paths.reported.find(its_switch);
+  return node.up && path != node.paths.reported.end() &&
+         path->second.state() == proto::SwitchPath::STATE_UP && path->second.grade() < proto::GRADE_FLAPPING;
+}
+
+}  // namespace
+
+void FloodLists::on_report(Node& node, const proto::Report& report) {
+  for (const proto::FloodedReply& reply : report.flooded_replies()) {
+    const Ipv4Address its_switch{reply.switch_address()};
+    const auto tested = hearers_.find({its_switch, Vni{reply.vni()}});
+    if (tested != hearers_.end()) tested->second.insert(node.name());
+    if (!reply.is_broadcast()) rounds_without_unicast_.erase(its_switch);
+    // Even a reply that is too late for its round clears the node.
+    auto& by_switch = suspects_[node.name()];
+    if (const auto found = by_switch.find(its_switch); found != by_switch.end())
+      found->second.erase(Vni{reply.vni()});
+  }
+  if (!node.paths.unlisted.empty()) update_unlisted(node);
+  if (report.omits_flooded_replies()) tests_.clear();
+}
+
+void FloodLists::tick() {
+  if (++ticks_ % kTicksPerRound != 0) return;
+  std::erase_if(suspects_, [this](const auto& entry) { return cell_.fleet.find(entry.first) == nullptr; });
+  std::erase_if(rounds_without_unicast_,
+                [this](const auto& entry) { return !cell_.switches.contains(entry.first); });
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.record.role != Role::io) continue;
+    for (const Test& test : tests_) judge(test, node);
+    update_unlisted(node);
+  }
+  begin_round();
+}
+
+// Whether there is no other reason for the node to have reported no reply.
+bool FloodLists::can_hear(const Node& node, Ipv4Address its_switch) const {
+  return has_sound_path(node, its_switch) && node.reported_after >= began_at_ && !node.overloaded;
+}
+
+void FloodLists::judge(const Test& test, const Node& node) {
+  Suspects& suspects = suspects_[node.name()][test.its_switch];
+  const auto hearers_of = [&](const Switches::Router& router) -> const std::set<std::string>& {
+    return hearers_.at({test.its_switch, router.vni});
+  };
+  const auto has_heard = [&](const Switches::Router& router) {
+    return hearers_of(router).contains(node.name());
+  };
+  const bool has_heard_any = std::ranges::any_of(test.routers, has_heard);
+  std::set<Vni> judged;
+  for (const Switches::Router& router : test.routers) {
+    if (has_heard(router) || !judged.insert(router.vni).second) continue;
+    const auto known = suspects.find(router.vni);
+    const bool is_silent = hearers_of(router).empty();
+    if (!is_silent && can_hear(node, test.its_switch)) {
+      if (known != suspects.end() || suspects.size() < kVnisOfWholeSwitch)
+        ++suspects.try_emplace(router.vni, Suspect{router}).first->second.missed;
+    } else if (known != suspects.end()) {
+      // A router that has died can never clear the node, so the switch's other circuits do.
+      if (known->second.missed < kRoundsToConfirm || (is_silent && has_heard_any)) suspects.erase(known);
+    }
+  }
+}
+
+std::set<Vni> FloodLists::vnis_lacking(const Node& node, Ipv4Address its_switch) const {
+  std::set<Vni> vnis;
+  const auto by_switch = suspects_.find(node.name());
+  if (by_switch == suspects_.end() || !by_switch->second.contains(its_switch)) return vnis;
+  for (const auto& [vni, suspect] : by_switch->second.at(its_switch)) {
+    if (suspect.missed >= kRoundsToConfirm) vnis.insert(vni);
+  }
+  return vnis;
+}
+
+void FloodLists::update_unlisted(Node& node) {
+  auto& by_switch = suspects_[node.name()];
+  SwitchSet unlisted;
+  for (auto& entry : by_switch) {
+    const Ipv4Address its_switch = entry.first;
+    std::erase_if(entry.second, [&](const auto& suspect) {
+      return !cell_.switches.has_router(its_switch, suspect.second.router);
+    });
+    const std::set<Vni> vnis = vnis_lacking(node, its_switch);
+    if (vnis.empty()) continue;
+    const bool lacks_core = vnis.contains(cell_.site->core.vni);
+    if (lacks_core || vnis.size() >= kVnisOfWholeSwitch) {
+      unlisted.insert(its_switch, lacks_core);
+    } else {
+      unlisted.insert_for(its_switch, *vnis.begin());
+    }
+    if (node.paths.unlisted.addresses().contains(its_switch)) continue;
+    cell_.log({.kind = "not_in_flood_list",
+               .message = fmt::format("{} is missing from a flood list of {}", node.name(),
+                                      cell_.switches.name_of(its_switch))});
+  }
+  std::erase_if(by_switch, [](const auto& entry) { return entry.second.empty(); });
+  if (unlisted == node.paths.unlisted) return;
+  node.paths.unlisted = std::move(unlisted);
+  cell_.replan_customers_of(node);
+}
+
+// The same node asks each time, so that the switch learns one more MAC address on a circuit, and not many.
+void FloodLists::begin_round() {
+  began_at_ = cell_.now();
+  tests_.clear();
+  hearers_.clear();
+  std::map<runtime::StreamId, proto::FromController> orders;
+  const size_t switches = std::min(cell_.switches.size(), kRoutersPerRound);
+  for (size_t n = 0; n < switches; ++n) {
+    last_tested_ = cell_.switches.next_after(last_tested_);
+    for (const auto& [name, node] : cell_.fleet.nodes()) {
+      if (!has_sound_path(node, last_tested_)) continue;
+      plan_test(last_tested_, kRoutersPerRound / switches, *orders[node.stream].mutable_flood_probes());
+      break;
+    }
+  }
+  for (const auto& [stream, order] : orders) send(cell_, stream, order);
+}
+
+void FloodLists::plan_test(Ipv4Address its_switch, size_t routers, proto::FloodProbes& order) {
+  Test& test = tests_.emplace_back(Test{its_switch, cell_.switches.next_routers(its_switch, routers)});
+  std::set<Vni> in_doubt;
+  for (const auto& [name, by_switch] : suspects_) {
+    if (!by_switch.contains(its_switch)) continue;
+    for (const auto& [vni, suspect] : by_switch.at(its_switch)) {
+      in_doubt.insert(vni);
+      if (std::ranges::count(test.routers, suspect.router) == 0) test.routers.push_back(suspect.router);
+    }
+  }
+  int& rounds = rounds_without_unicast_[its_switch];
+  const bool floods_unicast = rounds < kRoundsUntilBroadcast;
+  if (floods_unicast) ++rounds;
+  for (const Switches::Router& router : test.routers) {
+    hearers_.try_emplace({its_switch, router.vni});
+    proto::FloodProbes::Probe& probe = *order.add_probes();
+    probe.set_switch_address(its_switch.value);
+    *probe.mutable_router() = router.to_proto();
+    probe.set_by_broadcast_too(!floods_unicast || in_doubt.contains(router.vni));
+  }
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,57 @@
+#pragma once
+
+// Finds the I/O nodes that are missing from a switch's flood list. Such a node passes the test of its path,
+// since those replies are unicast, but as a gate it would never hear a router's ARP request.
+//
+// In each round, one node has a few routers send replies that their switches must flood (io/flood_probes.h).
+// Lists are kept by VNI, so the rounds go through every circuit with a known router. A circuit on which one
+// node hears the reply and another does not is tested in every round, until that node hears it too.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+class FloodLists {
+ public:
+  explicit FloodLists(Cell& cell) : cell_(cell) {}
+
+  void on_report(Node& node, const proto::Report& report);
+  void tick();
+
+  // The VNIs of that switch from whose lists the node is known to be missing. There may be more.
+  [[nodiscard]] std::set<Vni> vnis_lacking(const Node& node, Ipv4Address its_switch) const;
+
+ private:
+  using Port = std::pair<Ipv4Address, Vni>;
+
+  // A circuit on which a node has missed flooded replies.
+  struct Suspect {
+    Switches::Router router;
+    int64_t missed = 0;  // rounds in a row
+  };
+  using Suspects = std::map<Vni, Suspect>;
+
+  struct Test {
+    Ipv4Address its_switch;
+    std::vector<Switches::Router> routers;
+  };
+
+  void judge(const Test& test, const Node& node);
+  [[nodiscard]] bool can_hear(const Node& node, Ipv4Address its_switch) const;
+  void update_unlisted(Node& node);
+  void begin_round();
+  void plan_test(Ipv4Address its_switch, size_t routers, proto::FloodProbes& order);
+
+  Cell& cell_;
+  uint64_t ticks_ = 0;
+  Ipv4Address last_tested_;
+  std::map<std::string, std::map<Ipv4Address, Suspects>> suspects_;  // by node
+  std::map<Ipv4Address, int> rounds_without_unicast_;
+
+  // The present round.
+  Time began_at_{};
+  std::vector<Test> tests_;
+  std::map<Port, std::set<std::string>> hearers_;
+};
+
+}  // namespace perch::controller
