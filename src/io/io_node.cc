@@ -476,6 +476,7 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   if (steering.kind == Kind::open) customer.left_at = {};
   if (steering.kind == Kind::relay && customer.left_at == Time{}) customer.left_at = now;
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
+  if (!customer.is_gate()) outbound_.forget(customer);
 
   // The gate lists each of these among its peers, so the link outlives this Watch.
   const auto link_to = [&](const ownership::Process& peer) { return fabric().watch(peer).get(); };

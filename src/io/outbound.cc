@@ -1,5 +1,6 @@
 #include "io/outbound.h"
 
+#include "io/path_probe.h"
 #include "wire/ethernet.h"
 #include "wire/vxlan.h"
 
@@ -75,6 +76,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
                                                               header.kind == wire::RecordKind::lone_segment)
                              : customer.gate.lets_out(sender, header.epoch);
   if (!may_leave) return drop(Drop::stale_epoch);
+  if (broadcasts_.wants_permits() && header.epoch == customer.gate.epoch()) [[unlikely]]
+    broadcasts_.renew(&customer, {sender, header.epoch, bundle.expires_at});
   if (header.kind == wire::RecordKind::splice) return splice(now, *bundle.from, leaver);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
   if (header.kind == wire::RecordKind::refusal) {
@@ -101,24 +104,36 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
 [[gnu::noinline]] void Outbound::broadcast(Time now, const Leaver& leaver, Bytes frame,
                                            const Broadcasts::Permit& permit) {
   const size_t copies = leaver.circuit->switches.size();
-  if (!broadcasts_.may_pass(now))
+  if (!broadcasts_.try_to_pass(now, leaver.customer, leaver.circuit->vni))
     return broadcasts_.add({leaver.customer, leaver.circuit->vni, copy_of(frame), permit}, copies);
   broadcasts_.charge(now, copies);
   send(now, leaver, frame);
 }
 
 Time Outbound::poll(Time now) {
-  while (const auto waiting = broadcasts_.take_due(now)) let_out(now, *waiting);
+  while (auto waiting = broadcasts_.take_due(now)) let_out(now, *std::move(waiting));
+  for (Customer* customer : broadcasts_.take_due_prompts(now)) prompt(now, *customer);
   return broadcasts_.next_deadline();
+}
+
+// The sandbox's answer renews the permit of its waiting broadcasts.
+void Outbound::prompt(Time now, Customer& customer) {
+  if (customer.steering != ownership::Steering::Kind::open) return;
+  const Circuit& core = customer.attachment.core();
+  const wire::Port port{core.vni, core.switches.front().address};
+  const Buffer frame = make_prompt(core.addresses.front(), probe_mac("prompt", port.via));
+  dispatcher_.steer(now, customer, Plane::control, {port, frame});
 }
 
 // It is fenced as if it had only just come, for an announcement from a former gate would draw the switches
 // back.
-void Outbound::let_out(Time now, const Broadcasts::Waiting& waiting) {
-  const auto& [customer, vni, frame, permit] = waiting;
-  if (customer->state == Customer::State::dropped || !customer->gate.lets_out(permit.sender, permit.epoch))
-    return drop(Drop::stale_epoch);
-  if (now > permit.expires_at) return drop(Drop::expired);
+void Outbound::let_out(Time now, Broadcasts::Waiting waiting) {
+  const auto& [customer, vni, frame, permit, copies, is_first] = waiting;
+  const bool is_stale = !customer->gate.lets_out(permit.sender, permit.epoch);
+  if (is_stale || now > permit.expires_at) {
+    if (is_first) return broadcasts_.suspend(now, std::move(waiting));
+    return drop(is_stale ? Drop::stale_epoch : Drop::expired);
+  }
   Leaver leaver{.customer = customer, .circuit = customer->attachment.find_circuit(vni)};
   leaver.record.header.port = {vni};
   if (leaver.circuit != nullptr) broadcasts_.charge(now, leaver.circuit->switches.size());

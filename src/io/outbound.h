@@ -30,12 +30,16 @@ class Outbound {
   // Lets out the broadcasts whose turn has come. Returns when to call it again.
   Time poll(Time now);
 
+  // This node is not the customer's gate.
+  void forget(Customer& customer) { broadcasts_.forget(&customer); }
+
   void flush() { egress_.flush(); }
 
  private:
   void let_out(Time now, const node::Bundle& bundle, const Leaver& leaver);
   void broadcast(Time now, const Leaver& leaver, Bytes frame, const Broadcasts::Permit& permit);
-  void let_out(Time now, const Broadcasts::Waiting& waiting);
+  void let_out(Time now, Broadcasts::Waiting waiting);
+  void prompt(Time now, Customer& customer);
   void splice(Time now, node::Link& host, const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);

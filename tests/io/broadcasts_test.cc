@@ -12,7 +12,7 @@
 namespace perch::io {
 namespace {
 
-// A customer whose circuits have one address each, and the circuits that have heard of its new gate.
+// A customer, and the circuits that have heard of its new gate.
 struct Mover {
   uint32_t circuits = 0;
   size_t switches = 0;
@@ -20,7 +20,7 @@ struct Mover {
 };
 
 // Announces them all at the times at which a sandbox does, and lets out what a gate would.
-void announce(std::vector<Mover>& movers, Duration how_long) {
+void announce(std::vector<Mover>& movers, Duration how_long, uint8_t addresses = 1) {
   constexpr std::array<Duration, 6> kRepeats{0ms, 5ms, 25ms, 125ms, 525ms, 2025ms};
   constexpr Duration kPermitLasts = 750ms;
   Broadcasts broadcasts;
@@ -29,12 +29,20 @@ void announce(std::vector<Mover>& movers, Duration how_long) {
     if (std::ranges::count(kRepeats, passed) != 0) {
       for (Mover& mover : movers) {
         auto* customer = reinterpret_cast<Customer*>(&mover);  // which is only a key to the queue
-        for (uint32_t vni = 1; vni <= mover.circuits; ++vni)
-          broadcasts.add({customer, Vni{vni}, Buffer(1), {.expires_at = now + kPermitLasts}}, mover.switches);
+        for (uint8_t address = 0; address < addresses; ++address) {
+          for (uint32_t vni = 1; vni <= mover.circuits; ++vni)
+            broadcasts.add({customer, Vni{vni}, Buffer{address}, {.expires_at = now + kPermitLasts}},
+                           mover.switches);
+        }
       }
     }
+    for (Customer* prompted : broadcasts.take_due_prompts(now))
+      broadcasts.renew(prompted, {.expires_at = now + kPermitLasts});
     while (const auto due = broadcasts.take_due(now)) {
-      if (now > due->permit.expires_at) continue;
+      if (now > due->permit.expires_at) {
+        if (due->is_first) broadcasts.suspend(now, *due);
+        continue;
+      }
       Mover& mover = *reinterpret_cast<Mover*>(due->customer);
       broadcasts.charge(now, mover.switches);
       mover.announced.insert(due->circuit);
@@ -64,8 +72,15 @@ TEST(Broadcasts, ALargeCustomerIsAnnouncedAtOnceBesideOthers) {
   EXPECT_EQ(movers.back().announced.size(), 1000u);
 }
 
+// 47,000 copies take 235 ms at the gate's pace.
+TEST(Broadcasts, NoRepeatDelaysTheFirstAnnouncementOfAnyCircuit) {
+  std::vector<Mover> movers(43, {.circuits = 250, .switches = 4});
+  movers.push_back({.circuits = 1000, .switches = 4});
+  announce(movers, 236ms, /*addresses=*/4);
+  for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);
+}
+
 TEST(Broadcasts, EveryCircuitIsAnnouncedAmongHalfAMillionCopies) {
-  const KnownBug bug("B52", "announced");
   std::vector<Mover> movers(4, {.circuits = 500, .switches = 250});
   announce(movers, 3s);
   for (const Mover& mover : movers) EXPECT_EQ(mover.announced.size(), mover.circuits);

@@ -139,5 +139,75 @@ TEST_F(NarrowAnnouncements, OfAllCustomersCostANewGateNoMoreAtOnceThanOneCustome
   for (const auto& [period, copies] : copies_by_period) ASSERT_LE(copies, 3 * 2048u);
 }
 
+// Every customer has circuits on which nothing is sent but announcements.
+class ManyAnnouncements : public SeatsTest {
+ protected:
+  static constexpr uint32_t kCustomers = 56;
+
+  struct Size {
+    uint32_t circuits = 0;
+    uint32_t addresses = 0;
+  };
+
+  ManyAnnouncements()
+      : SeatsTest({.name = "c", .count = kCustomers, .hold_s = 180}, {.io_nodes = 2, .hosts = 4}, {}) {}
+
+  // Gives those sizes to the customers of one gate, and switches that off. Returns how many pairs of circuit
+  // and switch have not heard from the new gate after that time.
+  size_t count_unannounced(const std::vector<Size>& sizes, Duration time) {
+    start_customers();
+    Machine& failing = holder_of("gate");
+    Machine& next_gate = holder_of("standby");
+    size_t ports = 0;
+    auto size = sizes.begin();
+    for (uint32_t index = 0; index < kCustomers && size != sizes.end(); ++index) {
+      if (get("customers/" + plan.customer(index).local_name)["gate"] != failing.name()) continue;
+      const Json answer = call("POST", "apply",
+                               {{"site", lab::site_config(plan, outside.addresses(), 0)},
+                                {"customers", {config_of(index, *size)}}});
+      EXPECT_TRUE(answer.contains("revision")) << answer;
+      ports += size++->circuits * kSwitches;
+    }
+    EXPECT_EQ(size, sizes.end());
+    timeline.run_for(10s);
+
+    std::vector<bool> heard(size_t{kCustomers} * 1000 * kSwitches);
+    next_gate.set_tap(
+        [&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+          if (!is_copy(socket, sent, datagram)) return;
+          const uint32_t circuit = (load_be<uint32_t>(&datagram.bytes[4]) >> 8) - 900'000;
+          heard.at(circuit * kSwitches + datagram.peer.address.value - kFirstSwitch.value) = true;
+        });
+    failing.power_off();
+    timeline.run_for(time);
+    next_gate.set_tap({});
+    return ports - std::ranges::count(heard, true);
+  }
+
+ private:
+  Json config_of(uint32_t index, Size size) const {
+    Json config = lab::customer_config(plan, outside.addresses(), index, 0, false);
+    for (uint32_t i = 0; i < size.circuits; ++i) {
+      Json circuit = {{"name", fmt::format("wide-{}", i)}, {"vni", 900'000 + index * 1000 + i}};
+      for (uint32_t n = 0; n < kSwitches; ++n)
+        circuit["switches"].push_back(fmt::format("198.51.100.{}", n + 1));
+      for (uint32_t n = 0; n < size.addresses; ++n)
+        circuit["addresses"].push_back(fmt::format("10.{}.{}.{}/30", 240 + i / 256, i % 256, 4 * n + 1));
+      config["circuits"].push_back(circuit);
+    }
+    return config;
+  }
+};
+
+// The first sandbox takes 260 ms to send its own announcements, and the failover about 50.
+TEST_F(ManyAnnouncements, OfFurtherAddressesDelayNoOtherCustomersCircuit) {
+  EXPECT_EQ(count_unannounced({{260, 1}, {20, 12}, {20, 12}, {20, 12}}, 350ms), 0u);
+}
+
+// 924,000 copies take 4.6 s.
+TEST_F(ManyAnnouncements, ReachEveryCircuitAlthoughTheyOutlastTheirPermits) {
+  EXPECT_EQ(count_unannounced(std::vector<Size>(28, {330, 1}), 5s), 0u);
+}
+
 }  // namespace
 }  // namespace perch::sim
