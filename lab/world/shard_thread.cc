@@ -5,6 +5,7 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 
+#include "lab/fleet/layout.h"
 #include "runtime/system.h"
 
 namespace perch::lab {
@@ -116,8 +117,10 @@ void ShardThread::receive_batch(Shard& shard, size_t first_switch) {
   const Time now = runtime::monotonic_now();
   for (size_t d = 0; d < datagrams.size(); ++d) {
     const Duration waited = socket.waited(d);
+    // A switch learns only the address, as the source port varies by flow.
+    const Endpoint from{datagrams[d].peer.address, kVxlanPort};
     for (size_t i = first_switch; i < sockets_.size() && sockets_[i].get() == &socket; ++i)
-      shard.on_datagram(now, SwitchId::from_index(i), datagrams[d].peer, datagrams[d].bytes, waited);
+      shard.on_datagram(now, SwitchId::from_index(i), from, datagrams[d].bytes, waited);
   }
 }
 

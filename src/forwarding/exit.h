@@ -5,6 +5,7 @@
 #include "forwarding/meters.h"
 #include "forwarding/neighbours.h"
 #include "routing/route.h"
+#include "wire/ecn.h"
 #include "wire/mpls.h"
 
 namespace perch::forwarding {
@@ -74,23 +75,26 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
 
 // Returns the room for the first `written` bytes of an IP packet, behind whatever it needs in order to leave.
 inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, Meters& meters,
-                               const Exit& exit, const wire::Hop& hop, Family family, size_t size,
-                               size_t written) {
+                               const Exit& exit, const wire::Hop& hop, Family family, uint8_t traffic_class,
+                               size_t size, size_t written) {
   constexpr uint8_t kLabelTtl = 255;
   meters.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + exit.overhead() + size);
   if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), written);
   Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + written));
-  // The customer's traffic class stays inside: it must not rank a packet above others' in the backbone.
-  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl};
+  // The label has room only for the IP precedence, which a gateway to a plain MPLS backbone goes by.
+  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl, static_cast<uint8_t>(traffic_class >> 5)};
   Writer headers(room.extend(wire::kMplsInUdpBytes));
-  wire::write_mpls_in_udp(headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry},
-                          size);
+  wire::write_mpls_in_udp(
+      headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, traffic_class}, size);
   return room.extend(written);
 }
 
-inline void copy_forwarded(Bytes packet, uint8_t ttl, MutableBytes room) {
+// The traffic class differs from the packet's if a tunnel has brought a congestion mark.
+inline void copy_forwarded(Bytes packet, uint8_t ttl, uint8_t traffic_class, MutableBytes room) {
   std::memcpy(room.data(), packet.data(), room.size());
   wire::set_ttl(room, ttl - 1);
+  if (traffic_class != wire::traffic_class_of(packet)) [[unlikely]]
+    wire::set_traffic_class(room, traffic_class);
 }
 
 }  // namespace perch::forwarding

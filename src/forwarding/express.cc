@@ -13,6 +13,7 @@ namespace {
 struct Start {
   Bytes bytes;
   size_t missing = 0;
+  uint8_t outer_class = 0;  // of its tunnel
 };
 
 // What is under our label, or nothing. A tunnel seldom has a UDP checksum (RFC 7510, 3).
@@ -23,7 +24,7 @@ Start from_under_label(const Interfaces& interfaces, Start packet) {
   if (!udp || udp->destination_port != wire::kMplsInUdpPort || udp->checksum != 0) return {};
   const auto mpls = wire::parse_mpls(udp->payload);
   if (!mpls || !mpls->bottom || config::Label{mpls->label} != interfaces.label()) return {};
-  return {mpls->payload, udp->missing};
+  return {mpls->payload, udp->missing, outer->traffic_class};
 }
 
 // Whether all that ACLs and ECMP read of the packet is here.
@@ -90,9 +91,11 @@ Ipv4Address tunnel_source(const Shortcut& shortcut) {
 
   Shortcut* shortcut = nullptr;
   if (const auto v4 = wire::parse_ipv4(start.bytes, start.missing)) {
-    if (tunnelled || ethernet->type == wire::EtherType::ipv4) shortcut = add_transit(forwarder, *v4);
+    if (tunnelled || ethernet->type == wire::EtherType::ipv4)
+      shortcut = add_transit(forwarder, *v4, start.outer_class);
   } else if (const auto v6 = wire::parse_ipv6(start.bytes, start.missing)) {
-    if (tunnelled || ethernet->type == wire::EtherType::ipv6) shortcut = add_transit(forwarder, *v6);
+    if (tunnelled || ethernet->type == wire::EtherType::ipv6)
+      shortcut = add_transit(forwarder, *v6, start.outer_class);
   }
   if (shortcut == nullptr) return nullptr;
   shortcut->vni = frame.port.vni;
@@ -103,9 +106,11 @@ Ipv4Address tunnel_source(const Shortcut& shortcut) {
   return shortcut;
 }
 
-inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::IpPacket& packet) {
+inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::IpPacket& packet,
+                                      uint8_t outer_class) {
   const Interfaces& interfaces = *forwarder.interfaces_;
-  if (packet.ttl <= 1 || is_martian(packet.source) || is_martian(packet.destination) ||
+  const std::optional<uint8_t> traffic_class = wire::decapsulated_class(outer_class, packet.traffic_class);
+  if (!traffic_class || packet.ttl <= 1 || is_martian(packet.source) || is_martian(packet.destination) ||
       !shows_its_flow(packet) || is_for_tunnel_port(packet, interfaces))
     return nullptr;
   PERCH_CHECK(size_ < kMostFrames);
@@ -125,6 +130,7 @@ inline Shortcut* Express::add_transit(const Forwarder& forwarder, const wire::Ip
   shortcut.hash = flow_hash(packet, interfaces.flow_salt());
   shortcut.family = packet.family();
   shortcut.ttl = packet.ttl;
+  shortcut.traffic_class = *traffic_class;
   return &shortcut;
 }
 
@@ -203,10 +209,10 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   circuit.received.count(shortcut.frame_bytes);
   ++meters_.forwarded;
   const auto send = [&](size_t written) {
-    copy_forwarded(
-        shortcut.packet, shortcut.ttl,
-        add_packet(out, *interfaces_, meters_, exit, *hop, shortcut.family, shortcut.packet_bytes, written)
-            .first(written));
+    copy_forwarded(shortcut.packet, shortcut.ttl, shortcut.traffic_class,
+                   add_packet(out, *interfaces_, meters_, exit, *hop, shortcut.family, shortcut.traffic_class,
+                              shortcut.packet_bytes, written)
+                       .first(written));
   };
   shortcut.is_head ? send(Shortcut::kRewrittenBytes) : send(shortcut.packet_bytes);
   return true;

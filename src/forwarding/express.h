@@ -20,7 +20,7 @@ namespace perch::forwarding {
 class Forwarder;
 
 struct Shortcut {
-  static constexpr size_t kRewrittenBytes = 12;  // of a packet; the TTL and its checksum lie within
+  static constexpr size_t kRewrittenBytes = 12;  // of a packet; its class, TTL and checksum lie within
 
   const Forwarder* forwarder = nullptr;  // null if it has come to nothing
   uint64_t generation = 0;               // the forwarder's; the shortcut is closed once that has moved on
@@ -35,6 +35,7 @@ struct Shortcut {
   bool is_head = false;   // so only kRewrittenBytes of the packet are written when it is taken
   Family family{};
   uint8_t ttl = 0;
+  uint8_t traffic_class = 0;  // with its tunnel's congestion mark
   Exit exit;
 };
 
@@ -49,7 +50,7 @@ class Express {
   void run();
 
  private:
-  Shortcut* add_transit(const Forwarder& forwarder, const wire::IpPacket& packet);
+  Shortcut* add_transit(const Forwarder& forwarder, const wire::IpPacket& packet, uint8_t outer_class);
 
   // The steps of run(). Each starts to fetch what the next will read.
   void find_entrances(std::span<Shortcut> shortcuts) const;

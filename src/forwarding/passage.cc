@@ -100,11 +100,12 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
   const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
   if (!udp || udp->destination_port != wire::kMplsInUdpPort) return deliver(packet);
   tunnel_source_ = packet.source.v4();
-  return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload) : Drop::bad_checksum;
+  return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload, packet.traffic_class)
+                                             : Drop::bad_checksum;
 }
 
 // The backbone is one hop to the customer, so the label's TTL is ignored (RFC 3443's pipe model).
-Passage::Outcome Passage::receive_labelled(Bytes labelled) {
+Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) {
   enter(Stage::label);
   // A trace is told only of the inner packet, and takes its PE for a known one.
   if (trace_ == nullptr && !is_known_pe(now_, tunnel_source_, interfaces_, forwarder_.table_))
@@ -112,8 +113,11 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled) {
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
   if (config::Label{mpls->label} != interfaces_.label() || !mpls->bottom) return Drop::wrong_label;
-  const auto packet = wire::parse_ip(mpls->payload);
+  auto packet = wire::parse_ip(mpls->payload);
   if (!packet) return Drop::malformed;
+  const std::optional<uint8_t> traffic_class = wire::decapsulated_class(outer_class, packet->traffic_class);
+  if (!traffic_class) return Drop::congestion;
+  packet->traffic_class = *traffic_class;
   tunnelled_ = true;
   return interfaces_.is_local(packet->destination) ? deliver(*packet) : transit(*packet);
 }

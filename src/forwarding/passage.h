@@ -59,7 +59,7 @@ class Passage {
   Outcome receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet);
   Outcome receive_nd(const wire::IpPacket& packet);
   Outcome receive_from_core(const wire::IpPacket& packet);
-  Outcome receive_labelled(Bytes labelled);
+  Outcome receive_labelled(Bytes labelled, uint8_t outer_class);
   Outcome deliver(const wire::IpPacket& packet);
   Outcome deliver_udp(const wire::IpPacket& packet);
   Outcome refer_to_control(const IpAddress& sender, const tcp::Segment* segment = nullptr);

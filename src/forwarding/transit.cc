@@ -27,6 +27,7 @@ void write_fragment(MutableBytes room, const wire::IpPacket& packet, size_t offs
   out.bytes(piece);
   if (offset > 0) blank_uncopied_options(header.subspan(wire::kIpv4HeaderBytes));
   const bool more = offset + piece.size() < packet.payload.size();
+  header[1] = packet.traffic_class;
   store_be(&header[2], static_cast<uint16_t>(room.size()));
   store_be(&header[6],
            static_cast<uint16_t>((packet.fragmentation + offset / 8) | (more ? wire::kMoreFragments : 0)));
@@ -76,7 +77,8 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   }
   ++meters_.forwarded;
   if (fits) {
-    copy_forwarded(packet.bytes, packet.ttl, add_packet(exit, *hop, packet, packet.bytes.size()));
+    copy_forwarded(packet.bytes, packet.ttl, packet.traffic_class,
+                   add_packet(exit, *hop, packet, packet.bytes.size()));
   } else {
     send_in_fragments(exit, *hop, packet);
   }
@@ -163,7 +165,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
 
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
-  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), size, size);
+  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), header.traffic_class,
+                                size, size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

@@ -22,12 +22,13 @@ enum class Drop : uint8_t {
   wrong_circuit,
   wrong_source,
   overload,
+  congestion,  // the underlay has marked a packet that is not ECN-capable
 };
 
-inline constexpr std::array<std::string_view, 13> kDropNames{
+inline constexpr std::array<std::string_view, 14> kDropNames{
     "malformed",     "not_our_customer", "wrong_switch", "wrong_destination", "no_term",
     "hold_overflow", "control_limit",    "data_limit",   "expired",           "stale_epoch",
-    "wrong_circuit", "wrong_source",     "overload"};
+    "wrong_circuit", "wrong_source",     "overload",     "congestion"};
 
 class Drops {
  public:

@@ -11,9 +11,18 @@ namespace {
 constexpr Duration kGeneration = 2s;  // longer than a gate leaves a frame in its socket, and then holds it
 constexpr size_t kMostInGeneration = 200'000;
 
+// The underlay may have marked congestion on only one copy. So the ECN field of either IP version is left
+// out, and IPv4's header checksum with it.
 uint64_t digest_of(uint64_t salt, const wire::Frame& frame) {
+  constexpr size_t kEcnAt = 15;
+  constexpr size_t kChecksumAt = 24;
+  std::array<uint8_t, kChecksumAt + 2> start{};
+  const size_t copied = std::min(start.size(), frame.bytes.size());
+  std::ranges::copy(frame.bytes.first(copied), start.begin());
+  start[kEcnAt] = start[kChecksumAt] = start[kChecksumAt + 1] = 0;
+  const std::hash<std::string_view> hash;
   const uint64_t port = uint64_t{raw(frame.port.vni)} << 32 | frame.port.via.value;
-  return std::hash<std::string_view>{}(text_of(frame.bytes)) ^ mix(mix(salt) ^ port);
+  return mix(hash(text_of(start))) ^ hash(text_of(frame.bytes.subspan(copied))) ^ mix(mix(salt) ^ port);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "wire/arp.h"
 #include "wire/bfd.h"
+#include "wire/ecn.h"
 #include "wire/icmp.h"
 #include "wire/nd.h"
 #include "wire/udp.h"
@@ -84,10 +85,29 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
     if (reachability_.take_reply(now, arrivals_[size].frame, datagram.bytes[0] == wire::kBundleMark))
         [[unlikely]]
       return;
+    if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, size))
+        [[unlikely]]
+      return drop(Drop::congestion);
     if (++size == kGroup) admit_group(now, std::span(arrivals_).first(std::exchange(size, 0)));
   });
   admit_group(now, std::span(arrivals_).first(size));
   if (!sound) drop(Drop::malformed);
+}
+
+// False if the packet cannot carry the outer header's mark.
+[[gnu::noinline]] bool Inbound::take_congestion_mark(uint8_t outer_class, size_t arrival) {
+  Bytes& frame = arrivals_[arrival].frame.bytes;
+  const auto ethernet = wire::parse_ethernet(frame);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet) return true;
+  const std::optional<uint8_t> inner_class = wire::decapsulated_class(outer_class, packet->traffic_class);
+  if (inner_class && inner_class != packet->traffic_class) {
+    Buffer& copy = marked_[arrival];
+    copy.assign(frame.begin(), frame.end());
+    wire::set_traffic_class(MutableBytes(copy).subspan(wire::kEthernetHeaderBytes), *inner_class);
+    frame = copy;
+  }
+  return inner_class.has_value();
 }
 
 [[gnu::flatten]] void Inbound::admit_group(Time now, std::span<Arrival> group) {

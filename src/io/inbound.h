@@ -76,6 +76,7 @@ class Inbound {
     Classifier::Match match;
   };
 
+  bool take_congestion_mark(uint8_t outer_class, size_t arrival);
   void admit_group(Time now, std::span<Arrival> group);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
   void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
@@ -98,6 +99,7 @@ class Inbound {
   Reachability& reachability_;
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
+  std::array<Buffer, kGroup> marked_;  // the bytes of those that have been given a congestion mark
   FloodingSwitches flooding_;
   StraySample strays_;
   DuplicateFilter duplicates_;

@@ -1,5 +1,6 @@
 #include "io/outbound.h"
 
+#include "io/outer_header.h"
 #include "io/path_probe.h"
 #include "wire/ethernet.h"
 #include "wire/vxlan.h"
@@ -176,14 +177,24 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
 
 void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
   const size_t size = start.size() + rest.size();
+  const uint8_t traffic_class = outer_traffic_class(start);
+  const bool is_bundled = circuit.framing == config::Framing::bundled;
+  Writer out(is_bundled ? add_to_bundle(circuit, to, size, traffic_class)
+                        : wire::add_plain_frame(egress_.batch(), to, circuit.vni, size, traffic_class));
+  out.bytes(start);
+  out.bytes(rest);
+  if (!is_bundled) egress_.batch().set_flow_port(outer_flow_port(circuit.vni, out.written()));
+}
+
+// A bundle holds many flows, of which some would not understand a congestion mark. So it is not ECN-capable
+// (RFC 6040's compatibility mode), and leaves by the socket's own port.
+MutableBytes Outbound::add_to_bundle(const Circuit& circuit, Endpoint to, size_t size,
+                                     uint8_t traffic_class) {
   const size_t mtu = mtus_.toward(to.address);
   const size_t limit =
       mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
-  Writer out(circuit.framing == config::Framing::bundled
-                 ? wire::add_bundled_frame_within(limit, egress_.batch(), to, circuit.vni, size)
-                 : wire::add_plain_frame(egress_.batch(), to, circuit.vni, size));
-  out.bytes(start);
-  out.bytes(rest);
+  const uint8_t dscp = wire::with_ecn(traffic_class, wire::Ecn::not_ect);
+  return wire::add_bundled_frame_within(limit, egress_.batch(), to, circuit.vni, size, dscp);
 }
 
 }  // namespace perch::io

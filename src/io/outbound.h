@@ -43,6 +43,7 @@ class Outbound {
   void splice(Time now, node::Link& host, const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
+  MutableBytes add_to_bundle(const Circuit& circuit, Endpoint to, size_t size, uint8_t traffic_class);
   void drop(Drop reason) { drops_.count(reason); }
 
   Egress egress_;

@@ -66,9 +66,11 @@ void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress re
   unsent_.emplace_back(target.its_switch, make_probe(target, from, reply_to));
 }
 
+// Probes use the same source ports as customers' flows, so a dead member of a bonded link shows as loss.
 void ProbeSender::flush() {
+  const uint8_t flow_port = Datagram::flow_port_for(mix(++flushes_));
   std::vector<Datagram> datagrams;
-  for (const auto& [to, bytes] : unsent_) datagrams.push_back({to, bytes});
+  for (const auto& [to, bytes] : unsent_) datagrams.push_back({to, bytes, wire::kNetworkControl, flow_port});
   if (!datagrams.empty()) network_.send(runtime::Socket::outside, datagrams);
   unsent_.clear();
 }
@@ -76,7 +78,7 @@ void ProbeSender::flush() {
 void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t mtu) {
   Buffer padded = make_probe(target, from, from);
   padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
-  network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded});
+  network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded, wire::kNetworkControl});
 }
 
 std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame) {

@@ -63,6 +63,7 @@ class ProbeSender {
  private:
   runtime::Network& network_;
   std::vector<std::pair<Endpoint, Buffer>> unsent_;
+  uint64_t flushes_ = 0;
 };
 
 // The router that sent this ARP reply or neighbour advertisement. Nothing for any other frame.

@@ -14,6 +14,7 @@
 #include <atomic>
 
 #include "node/fabric.h"
+#include "wire/ip.h"
 
 namespace perch::node {
 namespace {
@@ -47,7 +48,7 @@ class Notices final : public runtime::BusyNotices {
       wire::write(out, {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation});
       if (stuck_on != CustomerId{}) (void)wire::write(out, {wire::RecordKind::stuck, stuck_on}, 0);
       if (key) Seals::seal_notice(*key, port_, endpoint.port, number, out.written());
-      send({endpoint, out.written()});
+      send({endpoint, out.written(), wire::kNetworkControl});
     }
   }
 

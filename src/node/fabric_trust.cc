@@ -1,6 +1,7 @@
 // The part of the Fabric that decides whom to believe.
 
 #include "node/fabric.h"
+#include "wire/ip.h"
 
 namespace perch::node {
 
@@ -44,7 +45,9 @@ void Fabric::seal(Time now, Endpoint to, MutableBytes datagram) {
     if (link != links_.end())
       store_be(&datagram[wire::FabricHeader::kSequenceAt], link->second->loss_.sent += 2);
   }
-  sealed_.push_back({to, datagram});
+  // Records must stay in order, signals among frames too, so only a bare heartbeat may take a faster queue.
+  const bool is_heartbeat = datagram.size() == wire::FabricHeader::kBytes;
+  sealed_.push_back({to, datagram, is_heartbeat ? wire::kNetworkControl : uint8_t{0}});
 }
 
 void Fabric::introduce(Time now, Endpoint to, BundleKind kind) {

@@ -3,6 +3,7 @@
 #include <sys/timerfd.h>
 
 #include "runtime/system.h"
+#include "runtime/udp_socket.h"
 
 namespace perch::runtime {
 namespace {
@@ -72,11 +73,7 @@ bool Deputy::is_overdue() const { return lateness_.is_overdue(monotonic_now(), r
 void Deputy::speak(bool is_stuck) {
   const auto notices = this->notices();
   if (!notices) return;
-  const auto send = [this](const Datagram& notice) {
-    const sockaddr_in to = to_sockaddr(notice.peer);
-    sendto(socket_, notice.bytes.data(), notice.bytes.size(), 0, reinterpret_cast<const sockaddr*>(&to),
-           sizeof to);
-  };
+  const auto send = [this](const Datagram& notice) { send_datagram(socket_, notice); };
   if (is_stuck) return notices->write_if_stuck(send);
   lateness_.count_notice();
   notices->write(send);

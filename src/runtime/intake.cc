@@ -35,6 +35,7 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
   const auto add = [&](size_t source, Result<std::unique_ptr<UdpSocket>> port) -> Result<> {
     if (!port) return port.error();
     (*port)->time_arrivals();
+    if (source != kFabric) (*port)->receive_traffic_class();
     sockets[source] = *std::move(port);
     return Ok{};
   };
@@ -44,6 +45,7 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
     UdpSocket* first = sockets[kData].get();
     if (added) added = add(kControl, first->open_sibling());
     if (added) added = add(kExcess, first->open_sibling());
+    if (added) added = first->open_flow_ports();
     if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
   }
   if (!added) return added.error();

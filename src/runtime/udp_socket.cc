@@ -18,13 +18,24 @@ constexpr size_t kSlotBytes = 65'536 + 64;
 constexpr size_t kMostInRun = 64;
 constexpr size_t kMostRunBytes = 65'507;
 
-void ask_to_segment(msghdr& message, MutableBytes room, uint16_t size) {
-  message.msg_control = room.data();
-  message.msg_controllen = room.size();
-  cmsghdr* control = CMSG_FIRSTHDR(&message);
-  *control = {.cmsg_len = CMSG_LEN(sizeof size), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-  std::memcpy(CMSG_DATA(control), &size, sizeof size);
+// Within the range that RFC 7348, 5 recommends, and above the one from which Linux hands out ports.
+constexpr uint32_t kFirstFlowPort = 61'000;
+
+// Behind those that the message has. Its `msg_control` has the room.
+template <class T>
+void add_control(msghdr& message, int level, int type, T value) {
+  auto* control =
+      reinterpret_cast<cmsghdr*>(static_cast<uint8_t*>(message.msg_control) + message.msg_controllen);
+  *control = {.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(control), &value, sizeof value);
+  message.msg_controllen += CMSG_SPACE(sizeof value);
 }
+
+void add_traffic_class(msghdr& message, int traffic_class) {
+  if (traffic_class != 0) add_control(message, IPPROTO_IP, IP_TOS, traffic_class);
+}
+
+iovec to_iovec(Bytes bytes) { return {const_cast<uint8_t*>(bytes.data()), bytes.size()}; }
 
 void size_buffer(const Descriptor& socket, int forced, int capped, size_t bytes) {
   const int size = static_cast<int>(bytes);
@@ -63,6 +74,19 @@ Result<std::unique_ptr<UdpSocket>> open_socket(Endpoint local, size_t buffer_byt
 
 }  // namespace
 
+bool send_datagram(int socket, const Datagram& datagram) {
+  sockaddr_in peer = to_sockaddr(datagram.peer);
+  iovec bytes = to_iovec(datagram.bytes);
+  alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(int))> options{};
+  msghdr message{.msg_name = &peer,
+                 .msg_namelen = sizeof peer,
+                 .msg_iov = &bytes,
+                 .msg_iovlen = 1,
+                 .msg_control = options.data()};
+  add_traffic_class(message, datagram.traffic_class);
+  return sendmsg(socket, &message, 0) >= 0;
+}
+
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open(Endpoint local, size_t buffer_bytes) {
   return open_socket(local, buffer_bytes, /*shares_port=*/false);
 }
@@ -72,6 +96,26 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open_sibling() const {
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   return open_socket(local(), kDefaultBufferBytes, /*shares_port=*/true);
 }
+
+Result<> UdpSocket::open_flow_ports() {
+  const Ipv4Address own = local().address;
+  for (uint32_t port = kFirstFlowPort; flow_ports_.size() < Datagram::kFlowPorts; ++port) {
+    Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (!socket) return system_failure("cannot open a UDP socket");
+    const sockaddr_in address = to_sockaddr({own, static_cast<uint16_t>(port)});
+    if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+      if (errno == EADDRINUSE && port < UINT16_MAX) continue;
+      return system_failure(
+          fmt::format("cannot bind {} UDP ports from {}:{} up", Datagram::kFlowPorts, own, kFirstFlowPort));
+    }
+    size_buffer(socket, SO_SNDBUFFORCE, SO_SNDBUF, kDefaultBufferBytes);
+    set_option(socket, SOL_SOCKET, SO_RCVBUF, 0);  // it is never read
+    flow_ports_.push_back({std::move(socket), {}});
+  }
+  return Ok{};
+}
+
+void UdpSocket::receive_traffic_class() { set_option(socket_, IPPROTO_IP, IP_RECVTOS, 1); }
 
 UdpSocket::Headers::Headers() {
   for (size_t i = 0; i < kBatch; ++i) {
@@ -131,35 +175,59 @@ std::span<const Datagram> UdpSocket::receive() {
 void UdpSocket::cut_run(size_t slot) {
   const Endpoint peer = to_endpoint(in_.peers[slot]);
   const int each = find_control<int>(in_.messages[slot].msg_hdr, SOL_UDP, UDP_GRO).value_or(0);
+  const uint8_t traffic_class =
+      find_control<uint8_t>(in_.messages[slot].msg_hdr, IPPROTO_IP, IP_TOS).value_or(0);
   Bytes run(&slots_[slot * kSlotBytes], in_.messages[slot].msg_len);
   for (; each > 0 && std::cmp_greater(run.size(), each); run = run.subspan(each))
-    received_.push_back({peer, run.first(each)});
-  received_.push_back({peer, run});
+    received_.push_back({peer, run.first(each), traffic_class});
+  received_.push_back({peer, run, traffic_class});
 }
 
 size_t UdpSocket::send(std::span<const Datagram> datagrams) {
-  size_t sent = 0;
-  for (size_t at = 0; at < datagrams.size(); at += kBatch) {
-    sent += send_batch(datagrams.subspan(at, std::min(kBatch, datagrams.size() - at)));
-  }
+  const size_t sent = flow_ports_.empty() ? send_from(socket_, datagrams) : send_by_flow(datagrams);
   send_drops_ += datagrams.size() - sent;
+  return sent;
+}
+
+size_t UdpSocket::send_by_flow(std::span<const Datagram> datagrams) {
+  const auto has_flow = [](const Datagram& datagram) { return datagram.flow_port != 0; };
+  size_t sent = 0;
+  for (auto next = datagrams.begin(); next != datagrams.end();) {
+    const auto flows = std::find_if(next, datagrams.end(), has_flow);
+    sent += send_from(socket_, {next, flows});
+    for (next = flows; next != datagrams.end() && has_flow(*next); ++next)
+      flow_ports_[next->flow_port - 1].unsent.push_back(*next);
+    for (FlowPort& port : flow_ports_) {
+      sent += send_from(port.socket, port.unsent);
+      port.unsent.clear();
+    }
+  }
+  return sent;
+}
+
+size_t UdpSocket::send_from(const Descriptor& socket, std::span<const Datagram> datagrams) {
+  size_t sent = 0;
+  for (size_t at = 0; at < datagrams.size(); at += kBatch)
+    sent += send_batch(socket, datagrams.subspan(at, std::min(kBatch, datagrams.size() - at)));
   return sent;
 }
 
 void UdpSocket::send_unfragmented(const Datagram& datagram) {
   set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  send_batch({&datagram, 1});
+  send_datagram(fd(), datagram);
   set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
 }
 
-size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
+size_t UdpSocket::send_batch(const Descriptor& socket, std::span<const Datagram> datagrams) {
   const size_t messages = compose_messages(datagrams);
   size_t sent = 0;
   for (size_t next = 0; next < messages;) {
-    const int count = sendmmsg(fd(), &out_.messages[next], messages - next, 0);
+    const int count = sendmmsg(socket.get(), &out_.messages[next], messages - next, 0);
     for (int i = 0; i < count; ++i) sent += out_.messages[next++].msg_hdr.msg_iovlen;
+    if (count > 0) continue;
     // The kernel stops at the first failure. An unreachable peer must not cost the others their datagrams.
-    if (count <= 0) sent += send_singly(out_.messages[next++].msg_hdr);
+    const msghdr& failed = out_.messages[next++].msg_hdr;
+    sent += send_singly(socket, datagrams.subspan(failed.msg_iov - out_.vectors.data(), failed.msg_iovlen));
   }
   return sent;
 }
@@ -167,30 +235,32 @@ size_t UdpSocket::send_batch(std::span<const Datagram> datagrams) {
 // Returns the number of messages. Each is a run that passes through the kernel as one, and is cut into its
 // datagrams as late as possible (UDP_SEGMENT).
 size_t UdpSocket::compose_messages(std::span<const Datagram> datagrams) {
-  for (size_t i = 0; i < datagrams.size(); ++i) {
-    out_.vectors[i] = {const_cast<uint8_t*>(datagrams[i].bytes.data()), datagrams[i].bytes.size()};
-  }
+  for (size_t i = 0; i < datagrams.size(); ++i) out_.vectors[i] = to_iovec(datagrams[i].bytes);
   size_t messages = 0;
   for (size_t first = 0; first < datagrams.size(); ++messages) {
     msghdr& message = out_.messages[messages].msg_hdr;
     out_.peers[messages] = to_sockaddr(datagrams[first].peer);
     message.msg_iov = &out_.vectors[first];
     message.msg_iovlen = run_length(datagrams.subspan(first));
+    message.msg_control = &send_options_[messages];
     message.msg_controllen = 0;
+    add_traffic_class(message, datagrams[first].traffic_class);
     if (message.msg_iovlen > 1)
-      ask_to_segment(message, segment_sizes_[messages].bytes, datagrams[first].bytes.size());
+      add_control(message, SOL_UDP, UDP_SEGMENT, static_cast<uint16_t>(datagrams[first].bytes.size()));
     first += message.msg_iovlen;
   }
   return messages;
 }
 
-// A run is for one peer, and its datagrams are of one size, but for the last, which may be shorter.
+// A run is for one peer and of one traffic class, and its datagrams are of one size, but for the last, which
+// may be shorter.
 size_t UdpSocket::run_length(std::span<const Datagram> datagrams) const {
   const size_t size = datagrams.front().bytes.size();
   if (size == 0 || size >= refused_run_bytes_) return 1;
   const size_t most = std::min({datagrams.size(), kMostInRun, kMostRunBytes / size});
   size_t length = 1;
-  while (length < most && datagrams[length].peer == datagrams.front().peer) {
+  while (length < most && datagrams[length].peer == datagrams.front().peer &&
+         datagrams[length].traffic_class == datagrams.front().traffic_class) {
     const size_t next = datagrams[length].bytes.size();
     if (next == 0 || next > size) break;
     ++length;
@@ -200,14 +270,11 @@ size_t UdpSocket::run_length(std::span<const Datagram> datagrams) const {
 }
 
 // After a failure. A run is refused if its datagrams need fragmenting, or if the device cannot checksum them.
-size_t UdpSocket::send_singly(const msghdr& run) {
-  if (run.msg_iovlen == 1 || (errno != EINVAL && errno != EMSGSIZE && errno != EIO)) return 0;
+size_t UdpSocket::send_singly(const Descriptor& socket, std::span<const Datagram> run) {
+  if (run.size() == 1 || (errno != EINVAL && errno != EMSGSIZE && errno != EIO)) return 0;
   size_t sent = 0;
-  for (const iovec& datagram : std::span(run.msg_iov, run.msg_iovlen)) {
-    const auto* peer = static_cast<const sockaddr*>(run.msg_name);
-    sent += sendto(fd(), datagram.iov_base, datagram.iov_len, 0, peer, run.msg_namelen) >= 0 ? 1 : 0;
-  }
-  if (sent > 0) refused_run_bytes_ = std::min(refused_run_bytes_, run.msg_iov->iov_len);
+  for (const Datagram& datagram : run) sent += send_datagram(socket.get(), datagram) ? 1 : 0;
+  if (sent > 0) refused_run_bytes_ = std::min(refused_run_bytes_, run.front().bytes.size());
   return sent;
 }
 

@@ -14,6 +14,9 @@
 
 namespace perch::runtime {
 
+// By a system call of its own, from any thread. Returns whether the kernel took it.
+bool send_datagram(int socket, const Datagram& datagram);
+
 // A kernel UDP socket: one system call for each batch, and no allocation. One thread may send while another
 // receives.
 class UdpSocket final : public Port {
@@ -29,6 +32,12 @@ class UdpSocket final : public Port {
   // Another socket at the same port.
   [[nodiscard]] Result<std::unique_ptr<UdpSocket>> open_sibling() const;
   [[nodiscard]] bool sort_with(const BpfProgram& sorter) override { return sorter.attach(socket_); }
+
+  // Binds the ports that Datagram::flow_port names, which only send. Until then, all leaves by this one.
+  [[nodiscard]] Result<> open_flow_ports();
+
+  // From now on, receive() fills in Datagram::traffic_class.
+  void receive_traffic_class();
 
   void resize_receive_buffer(size_t bytes) override;
 
@@ -64,25 +73,34 @@ class UdpSocket final : public Port {
     std::array<sockaddr_in, kBatch> peers{};
   };
 
-  // What the kernel says of a message: when it came, and the size of its datagrams.
+  // What the kernel says of a message: when it came, the size of its datagrams, and their traffic class.
   struct alignas(cmsghdr) Notes {
-    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
+    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + 2 * CMSG_SPACE(sizeof(int))];
   };
 
-  struct alignas(cmsghdr) SegmentSize {
-    uint8_t bytes[CMSG_SPACE(sizeof(uint16_t))];
+  // What the kernel is told of one: the same, but for the time.
+  struct alignas(cmsghdr) SendOptions {
+    uint8_t bytes[CMSG_SPACE(sizeof(uint16_t)) + CMSG_SPACE(sizeof(int))];
+  };
+
+  struct FlowPort {
+    Descriptor socket;
+    std::vector<Datagram> unsent;
   };
 
   void cut_run(size_t slot);
-  size_t send_batch(std::span<const Datagram> datagrams);
+  size_t send_by_flow(std::span<const Datagram> datagrams);
+  size_t send_from(const Descriptor& socket, std::span<const Datagram> datagrams);
+  size_t send_batch(const Descriptor& socket, std::span<const Datagram> datagrams);
   size_t compose_messages(std::span<const Datagram> datagrams);
   [[nodiscard]] size_t run_length(std::span<const Datagram> datagrams) const;
-  size_t send_singly(const msghdr& run);
+  size_t send_singly(const Descriptor& socket, std::span<const Datagram> run);
 
   Descriptor socket_;
+  std::vector<FlowPort> flow_ports_;
   Headers in_;
   Headers out_;
-  std::array<SegmentSize, kBatch> segment_sizes_{};
+  std::array<SendOptions, kBatch> send_options_{};
   size_t refused_run_bytes_ = SIZE_MAX;  // the kernel would not cut a run into datagrams of this size
   std::unique_ptr<uint8_t[]> slots_;     // only the pages that datagrams reach become resident
   std::array<Notes, kBatch> notes_{};

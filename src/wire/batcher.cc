@@ -29,30 +29,35 @@ Batcher::Batcher(size_t bundle_bytes, Send send)
   datagrams_.reserve(kMaxDatagrams);
 }
 
-MutableBytes Batcher::add_datagram(Endpoint to, size_t size) { return begin_datagram(to, size, size); }
+MutableBytes Batcher::add_datagram(Endpoint to, size_t size, uint8_t traffic_class) {
+  return begin_datagram(to, size, size, traffic_class);
+}
 
 void Batcher::flush() {
   if (datagrams_.empty()) return;
   group_by_peer(datagrams_);
   send_(datagrams_);
+  for (const Datagram& sent : datagrams_) recent_[slot_of(sent.peer, sent.traffic_class)] = nullptr;
   datagrams_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
-  recent_.fill(nullptr);
   used_ = 0;
 }
 
-void Batcher::close_bundle(Endpoint to) {
-  open_bundles_.erase(to);
-  recent_[slot_of(to)] = nullptr;
+void Batcher::close_bundle(Endpoint to, uint8_t traffic_class) {
+  open_bundles_.erase({to, precedence_of(traffic_class)});
+  recent_[slot_of(to, traffic_class)] = nullptr;
 }
 
-Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit) {
-  const auto open = open_bundles_.find(to);
+Datagram& Batcher::bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit,
+                                    uint8_t traffic_class) {
+  const std::pair key{to, precedence_of(traffic_class)};
+  const auto open = open_bundles_.find(key);
   if (open != open_bundles_.end() && open->second->bytes.size() + size <= limit) return *open->second;
   if (open != open_bundles_.end()) pad(*open->second, limit);
-  const MutableBytes room = begin_datagram(to, header.size(), std::max(bundle_bytes_, header.size() + size));
+  const MutableBytes room =
+      begin_datagram(to, header.size(), std::max(bundle_bytes_, header.size() + size), traffic_class);
   std::ranges::copy(header, room.begin());
-  open_bundles_[to] = &datagrams_.back();
+  open_bundles_[key] = &datagrams_.back();
   return datagrams_.back();
 }
 
@@ -63,12 +68,12 @@ void Batcher::pad(Datagram& bundle, size_t limit) {
   std::ranges::fill(writable(bundle).subspan(used), 0);
 }
 
-MutableBytes Batcher::begin_datagram(Endpoint to, size_t size, size_t capacity) {
+MutableBytes Batcher::begin_datagram(Endpoint to, size_t size, size_t capacity, uint8_t traffic_class) {
   PERCH_CHECK(capacity <= kMaxDatagramBytes);
   if (datagrams_.size() == kMaxDatagrams || used_ + capacity > memory_.size()) flush();
   const MutableBytes room = MutableBytes(memory_).subspan(used_, size);
   used_ += capacity;
-  datagrams_.push_back({to, room});
+  datagrams_.push_back({to, room, traffic_class});
   return room;
 }
 

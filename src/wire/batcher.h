@@ -10,7 +10,8 @@ namespace perch::wire {
 
 // Builds outgoing datagrams in place and hands them over together, as sendmmsg wants them. The memory is
 // taken once; when it runs out, the batch is sent early. Room that is handed out must be filled before the
-// next call. What is added for one destination leaves in that order, if it is all added the same way.
+// next call. What is added for one destination leaves in that order, if it is all added the same way and, in
+// bundles, with one IP precedence.
 //
 // The kernel takes a run of equal datagrams for one destination at little more than the cost of one. So they
 // leave grouped by destination, and a bundle that is nearly full, and has another behind it, is padded.
@@ -24,22 +25,27 @@ class Batcher {
   Batcher(size_t bundle_bytes, Send send);
 
   // A datagram of its own.
-  MutableBytes add_datagram(Endpoint to, size_t size);
+  MutableBytes add_datagram(Endpoint to, size_t size, uint8_t traffic_class = 0);
+
+  // For the datagram that has just been added.
+  void set_flow_port(uint8_t flow_port) { datagrams_.back().flow_port = flow_port; }
 
   // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes` or `limit`, a
   // new one is begun with `header`. An entry too large for any bundle travels in one of its own.
-  MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size, size_t limit = kMaxDatagramBytes) {
+  // Each IP precedence has its own open bundle, whose traffic class is that of its first entry.
+  MutableBytes add_to_bundle(Endpoint to, Bytes header, size_t size, size_t limit = kMaxDatagramBytes,
+                             uint8_t traffic_class = 0) {
     limit = std::min(limit, bundle_bytes_);
-    Datagram*& bundle = recent_[slot_of(to)];
+    Datagram*& bundle = recent_[slot_of(to, traffic_class)];
     if (bundle == nullptr || bundle->peer != to || bundle->bytes.size() + size > limit) [[unlikely]]
-      bundle = &bundle_with_room(to, header, size, limit);
+      bundle = &bundle_with_room(to, header, size, limit, traffic_class);
     const size_t used = bundle->bytes.size();
     bundle->bytes = {bundle->bytes.data(), used + size};
     return writable(*bundle).subspan(used);
   }
 
-  // What is added for `to` from now on leaves after all that has been.
-  void close_bundle(Endpoint to);
+  // What is added for `to` with that precedence from now on leaves after all that has been.
+  void close_bundle(Endpoint to, uint8_t traffic_class);
 
   [[nodiscard]] size_t bundle_bytes() const { return bundle_bytes_; }
 
@@ -54,20 +60,24 @@ class Batcher {
 
  private:
   static constexpr size_t kRecent = 64;
+  static constexpr size_t kPrecedences = 8;
 
-  static size_t slot_of(Endpoint to) { return (to.address.value + to.port * 7u) % kRecent; }
+  static size_t precedence_of(uint8_t traffic_class) { return traffic_class >> 5; }
+  static size_t slot_of(Endpoint to, uint8_t traffic_class) {
+    return precedence_of(traffic_class) * kRecent + (to.address.value + to.port * 7u) % kRecent;
+  }
 
-  Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit);
+  Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit, uint8_t traffic_class);
   void pad(Datagram& bundle, size_t limit);
-  MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity);
+  MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity, uint8_t traffic_class);
 
   size_t bundle_bytes_;
   Send send_;
   Buffer memory_;
   size_t used_ = 0;
-  std::vector<Datagram> datagrams_;  // never reallocated
-  absl::flat_hash_map<Endpoint, Datagram*> open_bundles_;
-  std::array<Datagram*, kRecent> recent_{};  // some of those, found without hashing
+  std::vector<Datagram> datagrams_;                                           // never reallocated
+  absl::flat_hash_map<std::pair<Endpoint, size_t>, Datagram*> open_bundles_;  // by peer and precedence
+  std::array<Datagram*, kPrecedences * kRecent> recent_{};  // some of those, found without hashing
 };
 
 }  // namespace perch::wire

@@ -39,6 +39,7 @@ struct MplsInUdp {
   Ipv4Address destination;
   uint32_t flow_hash = 0;  // becomes the source port, so that the backbone spreads flows (RFC 7510, 3)
   MplsEntry entry;
+  uint8_t traffic_class = 0;  // of the outer IP header
 };
 
 // The kMplsInUdpBytes that go between an Ethernet header and the labelled packet.
@@ -47,7 +48,7 @@ inline void write_mpls_in_udp(Writer& out, const MplsInUdp& tunnel, size_t packe
            {.source = IpAddress::from(tunnel.source),
             .destination = IpAddress::from(tunnel.destination),
             .protocol = Protocol::udp,
-            .traffic_class = static_cast<uint8_t>(tunnel.entry.traffic_class << 5)},
+            .traffic_class = tunnel.traffic_class},
            kUdpHeaderBytes + kMplsEntryBytes + packet_size);
   write_udp(out, static_cast<uint16_t>(0xc000 | tunnel.flow_hash), kMplsInUdpPort,
             kMplsEntryBytes + packet_size);

@@ -56,21 +56,22 @@ inline void write_vxlan(Writer& out, Vni vni) {
 
 // Each of these returns the room for a frame of `size` bytes.
 
-inline MutableBytes add_plain_frame(Batcher& batcher, Endpoint to, Vni vni, size_t size) {
-  Writer out(batcher.add_datagram(to, kVxlanHeaderBytes + size));
+inline MutableBytes add_plain_frame(Batcher& batcher, Endpoint to, Vni vni, size_t size,
+                                    uint8_t traffic_class = 0) {
+  Writer out(batcher.add_datagram(to, kVxlanHeaderBytes + size, traffic_class));
   write_vxlan(out, vni);
   return out.extend(size);
 }
 
 // No bundle is longer than `limit`. A frame that fits in none goes as plain VXLAN, in its turn.
 inline MutableBytes add_bundled_frame_within(size_t limit, Batcher& batcher, Endpoint to, Vni vni,
-                                             size_t size) {
+                                             size_t size, uint8_t traffic_class = 0) {
   if (kBundleHeader.size() + kBundleEntryBytes + size > std::min(limit, batcher.bundle_bytes()))
       [[unlikely]] {
-    batcher.close_bundle(to);
-    return add_plain_frame(batcher, to, vni, size);
+    batcher.close_bundle(to, traffic_class);
+    return add_plain_frame(batcher, to, vni, size, traffic_class);
   }
-  Writer out(batcher.add_to_bundle(to, kBundleHeader, kBundleEntryBytes + size, limit));
+  Writer out(batcher.add_to_bundle(to, kBundleHeader, kBundleEntryBytes + size, limit, traffic_class));
   out.u32(raw(vni));
   out.u16(static_cast<uint16_t>(size));
   return out.extend(size);
