@@ -29,8 +29,11 @@ void PathComparison::on_record(Time now, node::Link& from, const wire::Record& r
     return;
   }
   const Time since = now - (question.asked_at - question.troubled_since) - kAnswerWithin;
-  if (const auto sound_for = paths_.sound_for(now, its_switch, since))
-    return send(from, wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+  if (paths_.sound_for(now, its_switch, since)) {
+    paths_.begin_spot_check(now, its_switch, since);
+    checking_[{from.incarnation(), its_switch}] = {from.peer(), question, since};
+    return;
+  }
   paths_.look_closer(now, its_switch, since);
 
   // A run of answers may all be from before a fault that both nodes share. So the gate must have lost half
@@ -64,10 +67,23 @@ void PathComparison::poll(Time now) {
                 [&](const auto& entry) { return now >= entry.second.last_at + ownership::kWantedFor; });
   std::erase_if(vouched_at_, [&](const auto& entry) { return now >= entry.second + kVerdictHolds; });
   version_ += std::erase_if(verdicts_, [&](const auto& entry) { return now >= entry.second; });
+  answer_after_spot_checks(now);
   weigh_answers(now);
   std::erase_if(asked_, [this](const auto& entry) { return !paths_.troubled_since(entry.first); });
   for (const Ipv4Address its_switch : paths_.troubled())
     ask(now, its_switch, *paths_.troubled_since(its_switch));
+}
+
+void PathComparison::answer_after_spot_checks(Time now) {
+  std::erase_if(checking_, [&](const auto& entry) {
+    const Ipv4Address its_switch = entry.first.second;
+    const auto& [gate, question, since] = entry.second;
+    const std::optional<CustomerId> sound_for = paths_.sound_for(now, its_switch, since);
+    if (sound_for && paths_.is_in_spot_check(its_switch)) return false;
+    if (sound_for)
+      send(*fabric_.watch(gate), wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+    return true;
+  });
 }
 
 // The switch answered this node's probes before the other's later ones, if at all. So they are lost, and not

@@ -64,6 +64,12 @@ class PathComparison {
     Time arrived_at{};
   };
 
+  // A question that this node will answer if its spot check loses nothing.
+  struct Checking {
+    ownership::Process gate;
+    Question question;
+    Time since{};
+  };
   struct Complaint {
     Time first_at{};
     Time last_at{};
@@ -73,6 +79,7 @@ class PathComparison {
 
   void send(node::Link& to, wire::RecordKind kind, Subject subject, Question question);
   void ask(Time now, Ipv4Address its_switch, Time troubled_since);
+  void answer_after_spot_checks(Time now);
   void weigh_answers(Time now);
 
   Reachability& paths_;
@@ -83,6 +90,7 @@ class PathComparison {
   std::map<Subject, Time> verdicts_;  // until when each holds
   std::map<std::pair<Incarnation, Ipv4Address>, Complaint> complaints_;
   std::map<Ipv4Address, Time> vouched_at_;  // for a mended path
+  std::map<std::pair<Incarnation, Ipv4Address>, Checking> checking_;
   uint64_t version_ = 0;
   bool has_new_verdict_ = false;
 };

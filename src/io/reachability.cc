@@ -146,6 +146,12 @@ std::optional<CustomerId> Reachability::mended_for(Time now, Ipv4Address its_swi
   return found == paths_.end() ? std::nullopt : found->second.mended_for(now, since);
 }
 
+void Reachability::begin_spot_check(Time now, Ipv4Address its_switch, Time since) {
+  SwitchPath& path = paths_.at(its_switch);
+  path.begin_spot_check(now, since);
+  poll_at_ = std::min(poll_at_, path.next_deadline());
+}
+
 void Reachability::look_closer(Time now, Ipv4Address its_switch, Time since) {
   if (const auto found = paths_.find(its_switch); found != paths_.end())
     found->second.look_closer(now, since);

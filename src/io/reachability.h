@@ -67,6 +67,10 @@ class Reachability {
   [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Ipv4Address its_switch, Time since) const;
   [[nodiscard]] std::optional<Time> heavy_since(Ipv4Address its_switch) const;
   [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Ipv4Address its_switch, Time since) const;
+  void begin_spot_check(Time now, Ipv4Address its_switch, Time since);
+  [[nodiscard]] bool is_in_spot_check(Ipv4Address its_switch) const {
+    return paths_.at(its_switch).is_in_spot_check();
+  }
   void look_closer(Time now, Ipv4Address its_switch, Time since);
   [[nodiscard]] bool is_in_burst_since(Ipv4Address its_switch, Time since) const {
     return reaches(its_switch) && paths_.at(its_switch).is_in_burst_since(since);

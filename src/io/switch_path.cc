@@ -33,6 +33,7 @@ constexpr Duration kBeyondChance = 300ms;
 constexpr Duration kNearRoundTrip = 40ms;
 
 constexpr int kRoundsOfBurst = 20;
+constexpr int kRoundsOfSpotCheck = 4;
 constexpr int kAnswersThatClear = 3;  // in a row
 // Whatever share two paths lose alike, one hardly ever has such a run while the other loses half.
 constexpr int kAnswersThatMend = 50;
@@ -139,6 +140,7 @@ void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally t
   const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
   probe_at_ = next_tick(now, interval(), phase);
   if (interval() > kRetryInterval) quick_since_ = probe_at_;
+  if (spot_checks_left_ > 0 && --spot_checks_left_ > 0) probe_at_ = now;
 }
 
 void SwitchPath::review_record(Time now) {
@@ -256,6 +258,13 @@ std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
   });
   if (sound.empty() || !may_be_clean(now)) return std::nullopt;
   return sound.sole().value_or(ProbeTarget{}).customer;
+}
+
+void SwitchPath::begin_spot_check(Time now, Time since) {
+  if (spot_check_began_at_ >= since) return;
+  spot_check_began_at_ = now;
+  spot_checks_left_ = kRoundsOfSpotCheck;
+  if (!awaits_reply_) probe_at_ = now;
 }
 
 std::optional<CustomerId> SwitchPath::mended_for(Time now, Time since) const {

@@ -108,8 +108,13 @@ class SwitchPath {
   // For whom it is clean, and has been sound without a break since then. No customer means everybody.
   [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Time since) const;
 
-  // The same for a path that may still be graded by earlier losses, if a long run of answers shows that they
-  // are over. That is enough only against a node that has been losing half since then.
+  // One answer may be luck, when the switch loses most of what every node sends it. So this sends a few more
+  // probes, each on the reply to the last, unless it has done so since then.
+  void begin_spot_check(Time now, Time since);
+  [[nodiscard]] bool is_in_spot_check() const { return spot_checks_left_ > 0; }
+
+  // As sound_for(), for a path that may still be graded by earlier losses, if a long run of answers shows
+  // that they are over. That is enough only against a node that has been losing half since then.
   [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Time since) const;
 
   // Another node has had trouble since then. If this path looks better, a burst shows whether that is only
@@ -156,6 +161,8 @@ class SwitchPath {
   Duration far_wait_{};  // for a reply, on top of what a near router is given
   int retries_ = 0;
   int quick_rounds_ = 0;  // that are left of a burst
+  int spot_checks_left_ = 0;
+  Time spot_check_began_at_{};
   int rounds_measured_ = 0;
   Time probe_at_{};
   Time quick_since_{};  // it has been probed at the shorter interval
