@@ -97,15 +97,17 @@ void measure_nodes(const Leader& leader, Metrics& metrics) {
 void measure_paths(const Leader& leader, Metrics& metrics) {
   std::map<Ipv4Address, size_t> lost_by;
   for (const auto& [name, node] : leader.cell.fleet.nodes()) {
-    for (const Ipv4Address address : node.paths.lost.addresses()) ++lost_by[address];
+    std::set<Ipv4Address> lost = node.paths.lost.addresses();
+    lost.merge(std::set(node.paths.unlisted.addresses()));
+    for (const Ipv4Address address : lost) ++lost_by[address];
   }
-  constexpr Metrics::Family kLost{"switch_paths_lost",
-                                  "I/O nodes that cannot reach a switch which others do."};
+  constexpr Metrics::Family kLost{
+      "switch_paths_lost",
+      "I/O nodes that cannot reach a switch which others do, or that its flood list lacks."};
   if (lost_by.empty()) metrics.add(kLost, 0);
   for (const auto& [address, nodes] : lost_by) metrics.add(kLost, nodes, "switch", to_string(address));
 
-  constexpr Metrics::Family kSilent{"switches_silent",
-                                    "Switches that once answered, and now answer no node."};
+  constexpr Metrics::Family kSilent{"switches_silent", "Switches that answer no node."};
   if (leader.paths.silent().empty()) metrics.add(kSilent, 0);
   for (const Ipv4Address address : leader.paths.silent())
     metrics.add(kSilent, 1, "switch", to_string(address));
