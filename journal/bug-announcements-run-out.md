@@ -1,18 +1,20 @@
-# If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement
+# If a gate's new customers needed some 400,000 copies to announce each circuit once, the last circuits could miss every announcement
 
-Bug B52. Open. Effect: routing.
+Bug B52. Fixed. Effect: routing.
 
 **Found by** a tester.
 
-**How it showed.** By arithmetic, and then in a unit test of the gate's queue; never on processes. Of 4 customers with 500 circuits of 250 switches, the last circuits are not announced.
-A quiet host there would be cut off until it asks for its gateway by broadcast, as in [B51](bug-late-circuits-are-not-announced.md).
+**How it showed.** By arithmetic, and then in a unit test of the gate's queue; never on processes. Of 4 customers with 500 circuits of 250 switches, the last circuits were not announced.
 
-**Cause.** A gate makes 200,000 copies a second, and a frame may wait for 750 ms after its last repeat. The six repeats so cover about 2 s, or longer for a customer that sends them in slices.
-Each customer gets an equal share, which the others may spend on repeats and further addresses. So among N busy customers, one is sure only of about 400,000 / N copies.
+**Cause.** A gate makes 200,000 copies a second, and dropped a frame that had waited for 750 ms after its last repeat. Other customers could spend their shares on repeats and further addresses.
 
-**Tried.** B51's fix spends a customer's share on circuits that have not been announced. A frame that waits longer might leave a former gate and draw the switches back, and a faster pace brings back [B47](bug-many-announcements-stall-the-gate.md).
-The gate would have to ask the owner for the missed circuits again. That was not tried.
+**Tried.** These were argued. A frame that simply waits longer might leave a former gate and draw the switches back, and so might one that the gate makes up itself.
+A faster pace brings back [B47](bug-many-announcements-stall-the-gate.md). Having the owner announce everything again needs a new signal, and repeats all the work.
 
-**Test.** Expected to fail: `tests/io/broadcasts_test.cc`: `EveryCircuitIsAnnouncedAmongHalfAMillionCopies`.
+**Fix.** Each circuit's first broadcast goes before all later ones, of any customer, and is never dropped. Any frame that the owner sends renews the permit of those that wait.
+If that runs out, they stay, and the gate asks the sandbox for its own address until it answers. So each still leaves within 750 ms of the present owner's word (`io/broadcasts.h`).
+The kept places of [B51](bug-late-circuits-are-not-announced.md) are gone.
 
-**Until it is fixed.** Count the switches of each circuit that has over 4, and of all circuits of a customer that has over 16. Keep the largest customer's sum, times the number of such customers that would move to one gate, well under 400,000: add I/O nodes, or list fewer switches.
+**Test.** `tests/io/broadcasts_test.cc`: `EveryCircuitIsAnnouncedAmongHalfAMillionCopies`; `tests/sim/announcements_test.cc`: `ManyAnnouncements.*`, with 924,000 copies.
+
+**Cost.** A gate keeps the announced VNIs of each paced customer. Requests for neighbours on such circuits wait behind all first announcements. While any of those waits, each packet costs one more hash lookup.
