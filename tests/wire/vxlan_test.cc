@@ -50,8 +50,9 @@ TEST(Batcher, DeliversEveryFrameInOrderWithinTheBundleSize) {
   for (uint32_t i = 0; i < 30'000; ++i) {
     const Endpoint to{{static_cast<uint32_t>(random.below(8))}, 4789};
     const Buffer frame(random.below(random.chance(0.05) ? kMaxFrameBytes : 200), static_cast<uint8_t>(i));
-    const auto add = to.address.value == 0 ? add_plain_frame : add_bundled_frame;
-    std::ranges::copy(frame, add(batcher, to, Vni{i}, frame.size()).begin());
+    const MutableBytes room = to.address.value == 0 ? add_plain_frame(batcher, to, Vni{i}, frame.size())
+                                                    : add_bundled_frame(batcher, to, Vni{i}, frame.size());
+    std::ranges::copy(frame, room.begin());
     sent[to].emplace_back(Vni{i}, frame);
   }
   batcher.flush();
@@ -59,10 +60,30 @@ TEST(Batcher, DeliversEveryFrameInOrderWithinTheBundleSize) {
   EXPECT_GT(fullest, 10u);
 }
 
+TEST(Batcher, BundlesEachPrecedenceApartAndKeepsItsOrder) {
+  using Bundles = std::vector<std::pair<uint8_t, std::vector<uint32_t>>>;
+  Bundles sent;
+  Batcher batcher(1000, [&](std::span<const Datagram> batch) {
+    for (const Datagram& each : batch) {
+      sent.push_back({each.traffic_class, {}});
+      EXPECT_TRUE(for_each_frame(each.bytes,
+                                 [&](Vni vni, Bytes /*frame*/) { sent.back().second.push_back(raw(vni)); }));
+    }
+  });
+  constexpr uint8_t kAf11 = 10 << 2;
+  constexpr uint8_t kAf13 = 14 << 2;
+  constexpr uint8_t kCs6 = 48 << 2;
+  for (uint32_t vni = 1;
+       const uint8_t traffic_class : {uint8_t{0}, kCs6, kAf11, uint8_t{0}, kAf13, kCs6, kAf11})
+    std::ranges::fill(add_bundled_frame_within(1000, batcher, {}, Vni{vni++}, 20, traffic_class), 1);
+  batcher.flush();
+  EXPECT_EQ(sent, (Bundles{{0, {1, 4}}, {kCs6, {2, 6}}, {kAf11, {3, 5, 7}}}));
+}
+
 TEST(Batcher, HandsOverEachPeersBundlesAsARunOfOneSize) {
   std::vector<std::pair<uint32_t, size_t>> sent;
   Batcher batcher(1000, [&](std::span<const Datagram> batch) {
-    for (const auto& [to, bytes] : batch) sent.emplace_back(to.address.value, bytes.size());
+    for (const Datagram& each : batch) sent.emplace_back(each.peer.address.value, each.bytes.size());
   });
   for (uint32_t i = 0; i < 14; ++i)
     std::ranges::fill(add_bundled_frame(batcher, {{i % 2}}, Vni{1}, 294), 0xff);
