@@ -23,7 +23,7 @@ class Window : public testing::Test {
     router.customer.acls = {{"in", std::vector<config::AclRule>(rules)}};
     router.customer.circuits = {{.vni = kCircuit, .switches = {{kSwitch, 4789}}, .acl_in = "in"}};
     const CustomerId id{static_cast<uint32_t>(customers.size() + 1)};
-    Customer& customer = customers.emplace_back(Incarnation{1}, id, fabric);
+    Customer& customer = customers.emplace_back(Incarnation{1}, id, fabric, nullptr);
     customer.attachment = Attachment(router);
     customer.state = Customer::State::assigned;
     customer.steering = ownership::Steering::Kind::open;
