@@ -66,7 +66,7 @@ def test_it_goes_from_bird_to_frr_while_both_sandboxes_move_every_second(world, 
         frr = backbone.add_customer("far").add_router(65002, daemon=Frr)
         backbone.start()
         if not FULL:
-            bird.router.machine.shape("tbf rate 2mbit burst 20k latency 200ms")  # or it would fit between two moves
+            bird.router.machine.shape_bgp("tbf rate 2mbit burst 20k latency 200ms")  # or it fits between two moves
         feeder, updates = Speaker(bird.router.machine), table.updates([], bird.theirs, internal=True)
         assert feeder.open(feeder.dial("127.0.0.2", 1179), 65001)
 

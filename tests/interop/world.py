@@ -19,6 +19,7 @@ BIN = Path(os.environ.get("PERCH_BIN", Path(__file__).parents[2] / "build/bin"))
 REAL_ROOT = os.geteuid() == 0
 UNDERLAY = ip_network("198.18.0.0/24")
 UNDERLAY_MTU = 9500
+TCP_IN_VXLAN = "match ip dport 4789 0xffff match u16 0x0800 0xffff at 48 match u8 6 0xff at 59"  # for tc-u32(8)
 ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/lib/frr"}
 
 
@@ -136,6 +137,14 @@ class Machine(Namespace):
         """Puts a queueing discipline on the uplink, both ways."""
         self.run(f"tc qdisc replace dev uplink root {discipline}")
         self._world.run(f"tc qdisc replace dev {self.name} root {discipline}")
+
+    def shape_bgp(self, discipline):
+        """The same for only TCP over IPv4 on its circuits. BFD and ARP pass the queue, as a router's own would."""
+        for namespace, device in ((self, "uplink"), (self._world, self.name)):
+            namespace.run(f"""tc qdisc replace dev {device} root handle 1: htb
+                tc class add dev {device} parent 1: classid 1:1 htb rate 10gbit quantum {UNDERLAY_MTU}
+                tc qdisc add dev {device} parent 1:1 {discipline}
+                tc filter add dev {device} parent 1: protocol ip u32 {TCP_IN_VXLAN} flowid 1:1""")
 
 
 class World(Namespace):
