@@ -28,10 +28,12 @@ std::function<bool()> patience_for(Duration span) {
 }
 
 void catch_interrupts() {
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { was_interrupted = true; });
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) std::signal(number, [](int) { interrupt(); });
   // A handler, since children would inherit SIG_IGN.
   std::signal(SIGPIPE, [](int) {});
 }
+
+void interrupt() { was_interrupted = true; }
 
 bool interrupted() { return was_interrupted; }
 

@@ -33,6 +33,7 @@ std::function<bool()> patience_for(Duration span);
 
 // Makes SIGINT, SIGTERM and SIGHUP do nothing but set interrupted().
 void catch_interrupts();
+void interrupt();
 bool interrupted();
 void forget_interrupt();
 

@@ -74,7 +74,7 @@ void LabPart::set_in_force(uint32_t step, bool in_force) {
   const Time now = timeline_.now();
   std::visit(Overloaded{
                  [&](const step::Kill&) { set_killed(sides[0], in_force); },
-                 [&](const step::Pause&) { set_stopped(sides[0], in_force); },
+                 [&](const step::Pause&) { set_paused(sides[0], in_force); },
                  [&](const step::Slow& slow) {
                    if (in_force)
                      throttle(step, std::chrono::round<Duration>(kThrottlePeriod * slow.percent / 100));
@@ -103,6 +103,13 @@ void LabPart::set_killed(const lab::Nodes& nodes, bool killed) {
       machine(node).start();
     }
   }
+}
+
+// Real processes never wake at one instant, and the order can decide a promotion.
+void LabPart::set_paused(const lab::Nodes& nodes, bool paused) {
+  if (paused) return set_stopped(nodes, true);
+  for (size_t i = 0; i < nodes.size(); ++i)
+    timeline_.after(i * 5ms, [this, node = nodes[i]] { set_stopped({node}, false); });
 }
 
 void LabPart::set_stopped(const lab::Nodes& nodes, bool stopped) {

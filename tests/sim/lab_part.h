@@ -25,6 +25,7 @@ class LabPart final : public lab::Stage {
   void end_step(uint32_t step);
   void set_in_force(uint32_t step, bool in_force);
   void set_killed(const lab::Nodes& nodes, bool killed);
+  void set_paused(const lab::Nodes& nodes, bool paused);
   void set_stopped(const lab::Nodes& nodes, bool stopped);
   void throttle(uint32_t step, Duration stopped_for);
   void set_cut(const std::vector<lab::Nodes>& sides, const lab::step::Partition& how, bool cut);

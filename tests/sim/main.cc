@@ -14,11 +14,12 @@
 namespace perch::sim {
 namespace {
 
-Outcome play_file(const std::string& file, const Hardware& hardware, uint64_t seed) {
+Outcome play_file(const std::string& file, const Hardware& hardware, Duration interrupt_after,
+                  uint64_t seed) {
   Result<lab::Scenario> scenario = lab::load_scenario(file);
   if (!scenario) return {.violations = {scenario.error().message}};
   scenario->seed = seed;
-  const Result<lab::Report> report = play(*scenario, hardware);
+  const Result<lab::Report> report = play(*scenario, hardware, interrupt_after);
   if (!report) return {.violations = {report.error().message}};
   spdlog::info("{}", report->dump());
   return {.violations = violations_of(*report),
@@ -54,10 +55,14 @@ int main(int argc, char** argv) {
   app.add_option("--slowdown", hardware.slowdown, "Its cores are so many times slower")
       ->needs(scenario)
       ->check(CLI::Range(0.1, 1000.0));
+  double interrupt_s = 3600;
+  app.add_option("--interrupt-s", interrupt_s, "Interrupt it after so much virtual time")
+      ->needs(scenario)
+      ->check(CLI::Range(0.0, 1e6));
   CLI11_PARSE(app, argc, argv);
   if (!file.empty()) {
     chosen = std::filesystem::path(file).stem();
-    by_name[chosen] = std::bind_front(play_file, file, hardware);
+    by_name[chosen] = std::bind_front(play_file, file, hardware, perch::from_seconds(interrupt_s));
   }
   spdlog::set_level(count == 0 ? spdlog::level::info : spdlog::level::off);
 

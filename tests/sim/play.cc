@@ -6,7 +6,7 @@
 #include "base/overloaded.h"
 #include "host/suspect.h"
 #include "lab/commands/commands.h"
-#include "lab/operator/scheduler.h"
+#include "lab/operator/clock.h"
 #include "lab/steps/conductor.h"
 #include "lab_part.h"
 
@@ -113,7 +113,7 @@ Shape shape_of(const lab::Layout& layout, std::function<Core&()> next_core) {
 
 }  // namespace
 
-Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware) {
+Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware, Duration interrupt_after) {
   if (scenario.fleet.sites != 1) return fail("the simulator plays only one site");
   if (scenario.lab.linger != 0s) return fail("the simulator's nodes have the default linger_us");
   for (const lab::Step& step : scenario.steps) {
@@ -131,6 +131,7 @@ Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware) {
 
   Random random{scenario.seed};
   Timeline timeline;
+  const Time began = timeline.now();
   const VirtualLogTime log_time(timeline);
   Underlay underlay(timeline, random.next());
   Site site(timeline, underlay, shape_of(layout, next_core), random.next());
@@ -140,10 +141,19 @@ Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware) {
                                     .sites = admin_contexts(layout, {}),
                                     .transport = std::bind_front(ask, std::ref(timeline), std::ref(site))};
   lab::Evidence evidence;
+  timeline.after(interrupt_after, lab::interrupt);
   VirtualScheduler(timeline).run([&] { evidence.history = conduct(plan, layout, part, options); });
+  lab::forget_interrupt();
+  for (Machine* machine : site.all())
+    machine->kill();                      // their rounds end while all that they use still lives
   evidence.history.zero_since_1970 = {};  // the only figure that the seed does not decide
   evidence.add(part.record());
-  return judge(plan, evidence);
+  lab::Report report = judge(plan, evidence);
+  report["healthy_s"] = lab::Report::array();
+  report["played_for_s"] = to_seconds(timeline.now() - began);
+  for (const lab::Span span : evidence.history.healthy.front())
+    report["healthy_s"].push_back({to_seconds(span.from), to_seconds(span.until)});
+  return report;
 }
 
 std::vector<std::string> violations_of(const lab::Report& report) {

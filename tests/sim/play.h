@@ -12,8 +12,10 @@ struct Hardware {
   double slowdown = 1;    // of every core, against the machine of costs.h
 };
 
-// Returns the lab's report. Fails for a scenario that needs what the simulator lacks.
-Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware = {});
+// Returns the lab's report, with the virtual time that it all took as `played_for_s`, and the spans in which
+// the status said so as `healthy_s`. Fails for a scenario that needs what the simulator lacks.
+Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware = {},
+                         Duration interrupt_after = 1h);
 
 // One line for each.
 std::vector<std::string> violations_of(const lab::Report& report);

@@ -1,0 +1,146 @@
+// Twins of the tests in tests/scenarios whose verdict depends on the machine's speed. Each plays its
+// original's file in virtual time, so the limits are in the files. See journal/simulating-cpu-time.md.
+
+#include <sstream>
+
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include "known_bug.h"
+#include "lab/scenario/parse.h"
+#include "sim/play.h"
+
+namespace perch::sim {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Twin : public testing::Test {
+ protected:
+  Twin() {
+    spdlog::set_default_logger(
+        std::make_shared<spdlog::logger>("", std::make_shared<spdlog::sinks::ostream_sink_st>(log_)));
+  }
+  ~Twin() override { spdlog::set_default_logger(outer_logger_); }
+
+  // Each broken promise, and each limit of the file that is missed, is a failure of its own.
+  static lab::Report play_and_judge(const std::string& file, Hardware hardware = {}) {
+    const Result<lab::Scenario> scenario = lab::load_scenario(file);
+    const Result<lab::Report> report =
+        scenario ? play(*scenario, hardware, /*interrupt_after=*/90s) : scenario.error();
+    if (!report) throw std::runtime_error(report.error().message);
+    for (const std::string& violation : violations_of(*report)) ADD_FAILURE() << violation;
+    return *report;
+  }
+
+  static std::vector<std::string> outcomes(const lab::Report& report) {
+    std::vector<std::string> words;
+    for (const lab::Report& step : report.at("steps")) words.push_back(step.at("outcome"));
+    return words;
+  }
+
+  // By any node.
+  [[nodiscard]] std::vector<std::string> logged(std::string_view text) const {
+    std::vector<std::string> found;
+    std::istringstream lines(log_.str());
+    for (std::string line; std::getline(lines, line);) {
+      if (line.find(text) != std::string::npos) found.push_back(line);
+    }
+    return found;
+  }
+
+ private:
+  std::shared_ptr<spdlog::logger> outer_logger_ = spdlog::default_logger();
+  std::ostringstream log_;
+};
+
+// At half speed the gates are overloaded before the drain, which would end the site's health by itself.
+TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
+  const lab::Report report = play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 2});
+  EXPECT_GT(report.at("steps").at(0).at("loss_percent"), 5) << "the gates were to be overloaded";
+  for (const lab::Report& span : report.at("healthy_s"))
+    EXPECT_TRUE(span[1] <= 4 || span[0] >= 35) << "healthy in " << span << ", with slow gates from 1 to 35 s";
+}
+
+// At half speed a gate needs longer for the flood's first datagrams than others' may wait (bug Z22).
+TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElse) {
+  const lab::Report report = play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2});
+  EXPECT_GT(report.at("flood_sent"), 12'000'000);
+  EXPECT_FALSE(logged("event=overloaded socket=outside").empty());
+}
+
+// On so slow a core, nodes wait for longer than their peers would without busy notices.
+TEST_F(Twin, ASiteThatIsVeryShortOfCpuFailsNothingOver) {
+  const KnownBug bug("L8", "time 0 was never reached");
+  play_and_judge("tests/scenarios/files/slow-site.yaml", {.one_core = true, .slowdown = 3});
+  EXPECT_FALSE(logged("event=placed").empty());
+  EXPECT_THAT(logged("event=failed_over"), IsEmpty());
+  EXPECT_THAT(logged("event=repaired"), IsEmpty());
+}
+
+TEST_F(Twin, ASiteThatIsShortOfCpuSettlesAndFailsNothingOver) {
+  const lab::Report report =
+      play_and_judge("tests/scenarios/files/slow-site.yaml", {.one_core = true, .slowdown = 1.5});
+  EXPECT_THAT(logged("event=placed"), SizeIs(testing::Ge(1000)));
+  EXPECT_THAT(logged("event=failed_over"), IsEmpty());
+  EXPECT_THAT(logged("event=repaired"), IsEmpty());
+  EXPECT_LT(report.at("played_for_s"), 90);
+}
+
+// On a core of the usual speed, a tenth of the time is enough for this shadow.
+TEST_F(Twin, ASlowShadowHoldsUpRoutingForTwoSecondsAtMost) {
+  const lab::Report report = play_and_judge("tests/scenarios/files/slow-shadow.yaml", {.slowdown = 3});
+  EXPECT_GT(report.at("route_delay_max_ms"), 250) << "the shadow was to fall behind";
+}
+
+TEST_F(Twin, ACrashAmongSlowHostsRestartsOnlyUnprotectedCustomers) {
+  const lab::Report report = play_and_judge("tests/scenarios/files/slow-hosts-graceful.yaml");
+  EXPECT_GT(report.at("route_delay_max_ms"), 2000) << "the hosts were to be short of CPU";
+  EXPECT_LT(report.at("backbone_withdrawals"), 10'000) << "two customers' tables";
+}
+
+TEST_F(Twin, ACrashAmongSlowHostsResetsNoSession) {
+  const KnownBug bug("I2", "session_resets is [0-9]+, and should be at most 0");
+  play_and_judge("tests/scenarios/files/slow-hosts.yaml");
+}
+
+// A drain that is refused would meet the file's limit too.
+TEST_F(Twin, ADrainAndConfigGoOnUnderASlowLeader) {
+  EXPECT_THAT(outcomes(play_and_judge("tests/scenarios/files/slow-controllers.yaml")), Each("done"));
+}
+
+TEST_F(Twin, SlowNodesAndAFirewallThatRejects) {
+  const lab::Report report = play_and_judge("tests/scenarios/files/slow-and-rejected.yaml");
+  EXPECT_EQ(outcomes(report), std::vector<std::string>(4, "done"));
+  EXPECT_GT(report.at("steps").at(0).at("delay_p99_us"), 3000) << "some packets waited for a stopped node";
+}
+
+TEST_F(Twin, HostsThatStallTogetherSetOffNoFailovers) {
+  const lab::Report steps = play_and_judge("tests/scenarios/files/stalls.yaml").at("steps");
+  ASSERT_THAT(steps, SizeIs(7));
+  for (size_t step = 1; step < steps.size(); ++step) EXPECT_EQ(steps[step].at("bytes_copied"), 0) << step;
+  const auto is_of_a_gate = [](const std::string& line) {
+    return line.find("pause_us=") != std::string::npos;
+  };
+  const auto promotions = std::ranges::count_if(logged("event=promoted"), is_of_a_gate);
+  EXPECT_GT(promotions, 0);
+  EXPECT_LE(promotions, steps[0].at("customers_touched"));
+}
+
+TEST_F(Twin, HostsThatStallTogetherForSecondsResetNoSession) {
+  play_and_judge("scenarios/hosts-stall-together.yaml");
+}
+
+TEST_F(Twin, FloodsHarmNobodyElse) {
+  EXPECT_GT(play_and_judge("tests/scenarios/files/floods.yaml").at("flood_sent"), 40'000);
+}
+
+TEST_F(Twin, ASeedReplays) {
+  const std::string file = "tests/scenarios/files/crash-after-failover.yaml";
+  EXPECT_EQ(play_and_judge(file, {.one_core = true}), play_and_judge(file, {.one_core = true}));
+}
+
+}  // namespace
+}  // namespace perch::sim
