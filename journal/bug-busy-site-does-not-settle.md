@@ -35,7 +35,7 @@ took cores too, and the patch stopped at a drain that made no progress.
 The scenario has never passed. A switch that drops at random for every node can still, by chance, lose three of a gate's probes and none of the standby's. More samples
 [were tried](bug-shared-loss-moves-gates.md), and reset BFD on paths that were really lossy. Such a move is a handover, and does not repeat by itself. And a leader still steps down when its etcd answers no probe within 300 ms for 1.5 s.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`; `tests/sim/lossy_link_test.cc`: `ACoreSwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`. These pass: `tests/sim/lossy_link_test.cc`: `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
+**Test.** Expected to fail: `tests/twins/twins_test.cc`: `ASiteThatIsVeryShortOfCpuFailsNothingOver`; `tests/scenarios/test_known_bugs.py`: `test_a_site_that_is_short_of_cpu_settles`; `tests/sim/lossy_link_test.cc`: `ACoreSwitchThatLosesSomeAtRandomForEveryNodeMovesNoGate`. These pass: `tests/sim/lossy_link_test.cc`: `ASwitchThatFaltersForEveryNodeMovesNoGate`, `ASwitchThatFaltersForEveryNodeMakesNoWorkForEachCustomer`,
 `ASwitchThatFaltersWhileTheStandbyIsStalledMovesNoGate`, `ToASwitchIsKeptIfItHasMendedByTheTimeThatTheStandbyIsHeard` `DoNotKeepAGateOnALostPathUntilBfdNotices` and `ToASwitchThatIsLostIsGivenUpForAStandbyThatKeepsStalling`;
 `tests/io/reachability_test.cc`: `AStallAndThenABacklogLoseNoPath`; `tests/daemon/etcd_store_test.cc`: `APulseBeatsForALeaderThatIsKeptFromItsCore`; `tests/node/fabric_busy_test.cc`; `tests/runtime/deputy_test.cc`.
 

@@ -20,6 +20,6 @@ The API's word can be up to 0.9 s old, though, which is [Z27](bug-protection-is-
 **Tried.** Given up after this attempt: to hold the segments for 2 s and not 250 ms. One run in two still reset sessions. No bound would do. A shadow can be slower than its owner by any factor, so either the owner leaves it behind in the end, or the shadow sets the pace
 of routing without limit, which was O13. To acknowledge a batch on receipt would only move the queue to the shadow, which must replay it before it can serve, and would let a stand-in forward by routes that peers have seen changed.
 
-**Test.** Expected to fail: `tests/scenarios/test_known_bugs.py`: `slow-hosts`. What does hold is in `tests/scenarios/test_steps.py`: `test_a_crash_among_slow_hosts_restarts_only_unprotected_customers`; `tests/lab/judge_test.cc`: `ASlowHostExcusesNoResetAtTheCrashOfAProtectedCustomer`.
+**Test.** Expected to fail: `tests/twins/twins_test.cc`: `ACrashAmongSlowHostsResetsNoSession`; `tests/scenarios/test_known_bugs.py`: `slow-hosts`. What does hold is in `tests/scenarios/test_steps.py`: `test_a_crash_among_slow_hosts_restarts_only_unprotected_customers`; `tests/lab/judge_test.cc`: `ASlowHostExcusesNoResetAtTheCrashOfAProtectedCustomer`.
 
 **Until it is fixed.** Give each host a core of its own. If customers stay unprotected because their hosts are short of CPU, add hosts before one fails.

@@ -1,7 +1,7 @@
 """Who loses a router's BFD packets while it feeds a table through a shaper: the shaper, or a move?
 
 Captures BFD on both sides of the shaper, and prints a line for each run. See journal/a-shaper-that-dropped-bfd.md.
-    pytest -s experiments/shaped_bfd
+    PYTHONPATH=tests/interop pytest -s experiments/shaped_bfd
 """
 
 import json
@@ -20,6 +20,10 @@ from test_full_table import FedBird, move_every_second
 from world import World, eventually
 
 BFD_IN_VXLAN = "udp dst port 4789 and udp[28:2] = 0x800 and udp[39] = 17 and udp[52:2] = 3784"
+DROP_BFD_FOR_A_MOMENT = """sleep 0.45
+    nft 'table ip bfd { chain out { type filter hook output priority 0; udp dport 4789 @th,416,16 3784 drop; }; }'
+    sleep 0.65
+    nft delete table ip bfd"""
 
 
 class Packet(NamedTuple):
@@ -48,8 +52,9 @@ def longest_gap_ms(packets):
 
 
 @pytest.mark.parametrize("moving", [True, False], ids=["moving", "still"])
-@pytest.mark.parametrize("shaper, congestion", [("all", "bbr"), ("all", "reno"), ("bgp", "bbr"), ("bgp", "reno")])
-def test_feed(tmp_path, shaper, congestion, moving):
+@pytest.mark.parametrize("shaper, congestion", [("all", "bbr"), ("all", "reno"), ("spare_bfd", "bbr")])
+@pytest.mark.parametrize("forced", [False, True], ids=["chance", "forced"])
+def test_feed(tmp_path, shaper, congestion, moving, forced):
     table = Table(45_000, 5_000)
     with closing(World(tmp_path)) as world, closing(Backbone(world, Bird)) as backbone:
         bird = backbone.add_customer("near").add_router(65001, daemon=FedBird, session={"bfd": True},
@@ -60,7 +65,8 @@ def test_feed(tmp_path, shaper, congestion, moving):
         at_router = capture(machine, f"vx{bird.vni}", "udp dst port 3784")
         at_site = capture(world, "underlay", BFD_IN_VXLAN)
         backbone.start()
-        (machine.shape if shaper == "all" else machine.shape_bgp)("tbf rate 2mbit burst 20k latency 200ms")
+        shape = machine.shape if shaper == "all" else machine.shape_all_but_bfd
+        shape("tbf rate 2mbit burst 20k latency 200ms")
         feeder, updates = Speaker(machine), table.updates([], bird.theirs, internal=True)
         assert feeder.open(feeder.dial("127.0.0.2", 1179), 65001)
         done = threading.Event()
@@ -68,6 +74,8 @@ def test_feed(tmp_path, shaper, congestion, moving):
             for name in ("near", "far") if moving else ():
                 pool.submit(move_every_second, backbone.site, name, done)
             began = time.time()
+            if forced:
+                pool.submit(machine.run, DROP_BFD_FOR_A_MOMENT)
             feeder.send(updates)
             time.sleep(5)
             done.set()

@@ -66,7 +66,8 @@ def test_it_goes_from_bird_to_frr_while_both_sandboxes_move_every_second(world, 
         frr = backbone.add_customer("far").add_router(65002, daemon=Frr)
         backbone.start()
         if not FULL:
-            bird.router.machine.shape_bgp("tbf rate 2mbit burst 20k latency 200ms")  # or it fits between two moves
+            # Or the table would fit between two moves.
+            bird.router.machine.shape_all_but_bfd("tbf rate 2mbit burst 20k latency 200ms")
         feeder, updates = Speaker(bird.router.machine), table.updates([], bird.theirs, internal=True)
         assert feeder.open(feeder.dial("127.0.0.2", 1179), 65001)
 
@@ -92,6 +93,7 @@ def test_it_goes_from_bird_to_frr_while_both_sandboxes_move_every_second(world, 
 
         assert_same(dump_of(frr.router), table.as_heard([ASN, 65001], frr.ours))
         backbone.assert_no_reset()
+        assert bird.router.bfd_is_up()
         for name in ("near", "far"):
             assert "control_limit" not in site.json(f"show circuits {name}")["drops"]
 

@@ -19,7 +19,9 @@ BIN = Path(os.environ.get("PERCH_BIN", Path(__file__).parents[2] / "build/bin"))
 REAL_ROOT = os.geteuid() == 0
 UNDERLAY = ip_network("198.18.0.0/24")
 UNDERLAY_MTU = 9500
-TCP_IN_VXLAN = "match ip dport 4789 0xffff match u16 0x0800 0xffff at 48 match u8 6 0xff at 59"  # for tc-u32(8)
+# For tc-u32(8): the outer port, and the inner EtherType, protocol and port.
+BFD_IN_VXLAN = ("match ip dport 4789 0xffff match u16 0x0800 0xffff at 48 match u8 17 0xff at 59 "
+                "match u16 3784 0xffff at 72")
 ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/lib/frr"}
 
 
@@ -138,13 +140,13 @@ class Machine(Namespace):
         self.run(f"tc qdisc replace dev uplink root {discipline}")
         self._world.run(f"tc qdisc replace dev {self.name} root {discipline}")
 
-    def shape_bgp(self, discipline):
-        """The same for only TCP over IPv4 on its circuits. BFD and ARP pass the queue, as a router's own would."""
+    def shape_all_but_bfd(self, discipline):
+        """The same, but BFD over IPv4 on its circuits passes the queue, as it does in a real router."""
         for namespace, device in ((self, "uplink"), (self._world, self.name)):
-            namespace.run(f"""tc qdisc replace dev {device} root handle 1: htb
+            namespace.run(f"""tc qdisc replace dev {device} root handle 1: htb default 1
                 tc class add dev {device} parent 1: classid 1:1 htb rate 10gbit quantum {UNDERLAY_MTU}
                 tc qdisc add dev {device} parent 1:1 {discipline}
-                tc filter add dev {device} parent 1: protocol ip u32 {TCP_IN_VXLAN} flowid 1:1""")
+                tc filter add dev {device} parent 1: protocol ip u32 {BFD_IN_VXLAN} flowid 1:0""")
 
 
 class World(Namespace):
