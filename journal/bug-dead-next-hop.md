@@ -1,6 +1,6 @@
 # A route kept a next hop that had stopped answering
 
-Bug F22. Fixed.
+Bug F22. Fixed. Effect: routing.
 
 **Found by** a review, with Linux routers.
 

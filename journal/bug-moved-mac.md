@@ -1,6 +1,6 @@
 # A MAC that moved to a circuit's other switch was dark for up to a minute
 
-Bug F24. Fixed.
+Bug F24. Fixed. Effect: routing.
 
 **Found by** a review, with a pair of Linux machines that shared a MAC. With Linux as the edge the gap was 0.2 s.
 
@@ -23,3 +23,4 @@ A table of stations, looked up for every frame, would be exact. It was not built
 **Test.** `tests/forwarding/moved_station_test.cc`, and `tests/interop/test_moved_station.py` with Linux, through moves.
 
 **Cost.** One hash for each frame of a circuit with several switches, and up to 640 scans of a neighbour table a second for data, where there were 10 for each circuit.
+The hash does not show in `sandbox_bench`. In three alternating runs on a shared machine, a packet took 130 to 141 ns with two switches on each circuit, and 150 to 153 ns with one.

@@ -1,6 +1,6 @@
 # A neighbour in the site's own AS was accepted, and discarded every route
 
-Bug F29. Fixed.
+Bug F29. Fixed. Effect: routing.
 
 **Found by** a review, with BIRD.
 

@@ -1,6 +1,6 @@
 # `remove_private_as` hid the neighbour's own AS
 
-Bug F26. Fixed.
+Bug F26. Fixed. Effect: routing.
 
 **Found by** a review, which compared Perch with FRR.
 

@@ -1,6 +1,6 @@
 # After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed
 
-Bug R43. Fixed.
+Bug R43. Fixed. Effect: routing.
 
 **Found by** a tester.
 

@@ -1,6 +1,6 @@
 # A peer's last error had no time and outlived its cause, and its BFD had no state
 
-Bug F35b. Fixed.
+Bug F35b. Fixed. Effect: status.
 
 **Found by** a review, with BIRD.
 

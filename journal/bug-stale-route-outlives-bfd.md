@@ -1,6 +1,6 @@
 # A rebooted router's stale route beat its backup after BFD had failed
 
-Bug F25. Fixed.
+Bug F25. Fixed. Effect: routing.
 
 **Found by** a review, with FRR as the customer's router.
 
