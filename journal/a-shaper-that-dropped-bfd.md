@@ -3,7 +3,7 @@
 **Problem.** `test_it_goes_from_bird_to_frr_while_both_sandboxes_move_every_second` once had a session reset. BIRD logged an unknown BFD session 1.4 s into the feed, and both I/O nodes had lost
 their probes to it. Either a move had broken promise 3, or the test's own 2 Mbit/s shaper had dropped BFD. The sandbox gives BIRD 900 ms, as the test's multiplier of 10 counts only the other way.
 
-**Experiment.** `experiments/shaped_bfd` plays the first 5 s of that feed at a1e777d, and captures BFD on both sides of the shaper.
+**Experiment.** `tests/interop/shaped_bfd_experiment.py` plays the first 5 s of that feed at a1e777d, and captures BFD on both sides of the shaper.
 
 | shaped | BIRD's TCP | moves | runs | in which the shaper dropped BFD | longest gap behind it, ms | both I/O nodes lost their probes |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -1,7 +1,8 @@
 """Who loses a router's BFD packets while it feeds a table through a shaper: the shaper, or a move?
 
+This is no test, and runs only when it is named.
 Captures BFD on both sides of the shaper, and prints a line for each run. See journal/a-shaper-that-dropped-bfd.md.
-    PYTHONPATH=tests/interop pytest -s experiments/shaped_bfd
+    pytest -s tests/interop/shaped_bfd_experiment.py
 """
 
 import json
