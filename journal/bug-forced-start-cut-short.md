@@ -15,7 +15,8 @@ made again while its controller waited was ignored until a restart.
 such a disk forces again. Without one it joins afresh if the others have a quorum, and otherwise waits and says why.
 The mark is read at each try to start, so one that is made while the controller waits counts too.
 
-**Test.** `tests/daemon/test_etcd_membership.py`: `test_a_disk_whose_forced_start_was_cut_short_waits_for_a_mark`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/standing_test.cc`: `ADiskThatAnEarlierReleaseWasForcingIntoAClusterOfOneDoesNotResume`.
 
 **Cost.** A new field in `record.json`, which older releases ignore. An operator who gives up a forced start that has
 begun, even one that failed at once, must empty that disk and mark the sound one, unless the others have a quorum.

@@ -1,6 +1,6 @@
 # A leftover force-recovery file can erase a controller's newer etcd data within the hour
 
-Bug Z47. Open. Effect: config.
+Bug Z47. Fixed. Effect: config.
 
 **Found by** a tester.
 
@@ -10,8 +10,8 @@ Bug Z47. Open. Effect: config.
 
 **Tried.** A mark needs a majority to answer, is read again at each try, and lapses in an hour. Waiting for the third controller would end the loss, and with it every recovery from a machine that is really gone.
 
-**Test.** Expected to fail: `tests/daemon/test_etcd_membership.py`: `test_a_fresh_mark_that_is_not_meant_erases_no_disk`.
+**Fix.** [The mark is gone](one-way-to-recover.md), and a leftover one is ignored. A recovery founds a new cluster, which takes every controller.
 
-**Cost.** None.
+**Test.** `tests/daemon/test_etcd_membership.py`: `test_a_leftover_sole_survivor_mark_loses_no_write`.
 
-**Until it is fixed.** Delete a mark as soon as you decide against it. If its machine is off, empty that `data_dir` before `perchd` next starts there.
+**Cost.** A machine that is really gone must be replaced before the recovery.

@@ -16,9 +16,7 @@ rest are then too few to acknowledge anything. A forgotten mark still takes effe
 lost disk beside a controller that is off: a marked disk, an empty one and a silent third are exactly the state for which
 the step exists, so no controller can tell the two apart. So [a mark lapses after an hour](bug-mark-that-is-no-longer-meant.md).
 
-**Test.** `tests/daemon/test_etcd_membership.py`:
-`test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing`.
-`test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it` used to wait for the lone survivor to vote, and
-now sees it wait. `test_a_forced_cluster_of_one_voter_does_not_lead` checks what it did.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_etcd_membership.py`: `test_a_leftover_sole_survivor_mark_loses_no_write`.
 
 **Cost.** None: a survivor could not lead without a majority anyway.

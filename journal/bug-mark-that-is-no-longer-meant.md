@@ -15,6 +15,7 @@ forces nothing: the controller waits, and says that it must be deleted or touche
 operator's word. Nothing that the controller can see tells a mistaken one from one that is meant, since a controller
 that is switched off looks like one that is lost ([Z47](bug-fresh-mark-that-is-not-meant.md)).
 
-**Test.** `tests/daemon/test_etcd_membership.py`: `test_a_mark_that_is_no_longer_meant_erases_no_disk`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_etcd_membership.py`: `test_a_leftover_sole_survivor_mark_loses_no_write`.
 
 **Cost.** An operator who takes over an hour to bring up a majority must touch the mark again.

@@ -10,6 +10,7 @@ Bug A66. Fixed. Effect: recovery.
 
 **Fix.** Only a certificate of the controller that is sought counts.
 
-**Test.** `tests/daemon/test_controller_recovery.py`: `test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before[passed_on]`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_controller_recovery.py`: `test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record`.
 
 **Cost.** None.

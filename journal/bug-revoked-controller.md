@@ -21,7 +21,7 @@ must commit. A thief who runs a changed etcd and leads Raft could ignore it, and
 `test_a_revoked_controller_that_keeps_running_is_out_of_etcd_and_does_not_lead`,
 `test_the_key_of_a_replaced_controller_is_out_of_etcd`,
 `test_a_revoked_leader_loses_its_member_and_its_connections_with_no_restart`,
-`test_a_revoked_key_stays_out_after_a_sole_survivor_that_has_lost_its_list`, and as a control
+`test_a_revoked_key_stays_out_after_a_restart_of_controllers_that_have_lost_their_lists`, and as a control
 `test_a_controller_that_is_down_keeps_its_member_when_its_earlier_key_is_revoked`.
 
 **Cost.** Revoking a controller's certificate, as `replace-controller` does, leaves the site without a leader for a few

@@ -17,7 +17,7 @@ Of M4's other remarks, it is still true that browsers and Prometheus see no revo
 the clear; [security.md](../docs/security.md) promises neither.
 
 **Test.** `tests/daemon/test_old_decisions.py`: `test_a_restore_does_not_revive_a_token_that_was_revoked_before_the_backup`,
-`test_a_sole_survivor_does_not_revive_a_revoked_token`, `test_a_request_from_before_lost_writes_does_not_revive_a_revoked_token`;
+`test_a_recovery_from_one_disk_does_not_revive_a_revoked_token`, `test_a_request_from_before_lost_writes_does_not_revive_a_revoked_token`;
  `tests/controller/revoked_tokens_test.cc`.
 
 **Cost.** Availability: after lost writes, each token but one must be reinstated; so too after the one needless era that a stolen

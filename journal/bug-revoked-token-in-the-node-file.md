@@ -15,7 +15,7 @@ works, so a stolen key cannot lock the admins out. While an era gathers, a new l
 that it knows have called. Empty disks know of none, so there the token ends when the first node calls, and the era that this
 begins suspends any that it has made. If no node has kept running, [nobody knows](bug-revoked-token-with-nothing-left-running.md).
 
-**Test.** `tests/controller/revoked_tokens_test.cc`: `RevokedTokenOfTheNodeFile.*`; `tests/daemon/test_old_decisions.py`:
-`test_a_sole_survivor_does_not_revive_a_revoked_token_that_the_node_files_still_name`.
+**Test.** `tests/controller/revoked_tokens_test.cc`: `RevokedTokenOfTheNodeFile.*`; `tests/daemon/test_first_token.py`:
+`test_it_stays_revoked_after_a_recovery_from_a_disk_that_missed_the_revocation`.
 
 **Cost.** Availability: those 3 s, if a node is missing. Protocol: 8 bytes in each Hello for each such token, and up to 64 of them in each Lead.

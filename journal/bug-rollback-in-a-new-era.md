@@ -10,6 +10,6 @@ Bug A34. Fixed. Effect: recovery.
 
 **Fix.** It counts back from the last entry of the history.
 
-**Test.** `tests/daemon/test_controller_recovery.py`: `test_a_rollback_finds_the_latest_revision_after_a_sole_survivor`.
+**Test.** `tests/daemon/test_controller_recovery.py`: `test_a_rollback_finds_the_latest_revision_after_a_recovery`.
 
 **Cost.** None.

@@ -15,11 +15,9 @@ lower, and every compare-and-set of the leader fails on it.
 stays until all that is done, so a crash only repeats it. And no learner is promoted, whatever the reason for its
 joining, until all its keys, values and revisions have been compared with a voter's. One that differs joins afresh.
 
-**Test.** `tests/daemon/test_sole_survivor.py`:
-`test_a_change_after_the_sole_survivor_step_outlives_the_loss_of_one_controller`,
-`test_every_member_holds_a_change_that_is_acknowledged_afterwards`,
-`test_a_change_that_is_acknowledged_afterwards_survives_the_crash_of_one_controller`,
-`test_the_members_are_equal_whenever_the_power_was_lost`, `test_a_learner_whose_data_differs_does_not_vote`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_export.py`: `test_no_change_from_before_or_after_a_recovery_is_lost_whenever_the_power_went`;
+`tests/daemon/test_etcd_membership.py`: `test_a_learner_whose_data_differs_does_not_vote`.
 
 **Cost.** The sole-survivor step starts etcd twice, which takes a second or a few longer. A joining member reads all
 data once more.

@@ -13,7 +13,7 @@ it. Since [A54](bug-lone-survivor-erases-a-quorum.md) the forced start needs tho
 
 **Fix.** A marked controller that gets no answer at the recorded address asks at the one in `node.yaml`.
 
-**Test.** `tests/daemon/test_controller_recovery.py`:
-`test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_controller_recovery.py`: `test_a_recovery_goes_on_with_two_new_machines_at_other_addresses`.
 
 **Cost.** None.

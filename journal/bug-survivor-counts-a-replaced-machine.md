@@ -10,6 +10,7 @@ Bug A59. Fixed. Effect: recovery.
 
 **Fix.** It is newer only if the machine at the recorded address has been revoked since. The list that says so revokes that machine's predecessor too. An `insecure` site has no list, and goes by the mark as before.
 
-**Test.** `tests/daemon/test_controller_recovery.py`: `test_a_sole_survivor_does_not_count_a_replaced_machine`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_controller_recovery.py`: `test_a_recovery_does_not_count_a_replaced_machine`.
 
 **Cost.** A sole survivor needs the new `revoked.pem` as well as `node.yaml`. One that was off during the replacement, and has no new files, cannot know of it.

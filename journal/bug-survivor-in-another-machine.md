@@ -13,6 +13,7 @@ certificate was revoked the survivor retired its own member.
 
 **Fix.** A sole survivor sets its member's URL to its own address before it calls itself a voter.
 
-**Test.** `tests/daemon/test_controller_recovery.py`: `test_a_sole_survivors_disk_may_be_put_into_another_machine`.
+**Test.** The mark [has since been removed](one-way-to-recover.md).
+`tests/daemon/test_controller_recovery.py`: `test_a_disk_may_be_exported_in_another_machine`.
 
 **Cost.** None.

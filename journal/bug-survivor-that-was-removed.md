@@ -1,6 +1,6 @@
 # A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor
 
-Bug A73. Open. Effect: recovery.
+Bug A73. Fixed. Effect: recovery.
 
 **Found by** a tester.
 
@@ -12,13 +12,8 @@ mark, its etcd ended with "panic: removed all voters" at each try. Nothing is er
 **Tried.** `etcdctl snapshot restore` makes a new log from the database, and the step then works. We did not make that automatic: a controller
 cannot tell this end of etcd from others, after which the log may hold more than the database, and it does not need `etcdctl` installed.
 
-**Test.** `tests/daemon/test_sole_survivor.py`: `test_the_disk_of_a_member_that_was_removed_can_be_the_sole_survivor`, which passes with
-the commands below, and is expected to fail without.
+**Fix.** [`perchd export`](one-way-to-recover.md) replays the log without etcd, and passes over changes of the members.
+
+**Test.** `tests/daemon/test_export.py`: `test_the_disk_of_a_member_that_was_removed_brings_the_site_back`.
 
 **Cost.** None.
-
-**Until it is fixed.** Stop that controller, run this in its `data_dir`, mark it and start it:
-`mv etcd etcd.kept && etcdctl snapshot restore etcd.kept/member/snap/db --skip-hash-check --data-dir etcd --initial-cluster-token "$(cat /proc/sys/kernel/random/uuid)"`.
-That makes a new cluster, and the token gives it an id that no other has. So empty the `data_dir` of every other controller, also of one that
-is switched off, before it starts again. With its old disk it does not join, and says "this disk is of another cluster". Empty it then:
-the new cluster is no mistake.

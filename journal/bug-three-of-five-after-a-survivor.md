@@ -16,7 +16,7 @@ five. Its URL follows from the list of members and etcd refuses a URL twice, so 
 is removed like any [retired voter](etcd-membership.md), when enough others have joined.
 
 **Test.** `tests/daemon/test_etcd_membership.py`:
-`test_three_of_five_go_on_from_a_sole_survivor_with_a_quorum_of_three`; `tests/daemon/standing_test.cc`:
+`test_three_of_five_go_on_from_a_first_start_with_a_quorum_of_three`; `tests/daemon/standing_test.cc`:
 `PlaceholdersMakeTheQuorumOfAnyMajorityExactlyAMajority`.
 
 **Cost.** If one of those three loses its disk before a fourth has joined, a majority of the disks is lost again, and the step

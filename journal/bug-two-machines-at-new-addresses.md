@@ -12,6 +12,6 @@ replace-controller` refused to prepare the new ones without a leader.
 **Fix.** With `--unchecked` it takes the operator's word, as the sole-survivor step does.
 
 **Test.** `tests/daemon/test_controller_recovery.py`:
-`test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses`.
+`test_a_recovery_goes_on_with_two_new_machines_at_other_addresses`.
 
 **Cost.** One more flag, with which an operator can revoke a controller that runs.

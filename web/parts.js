@@ -7,7 +7,7 @@ import { html } from "./html.js";
 const TONES = {
   good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained"],
   busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching"],
-  warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring", "incompatible_build",
+  warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "incompatible_build",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "switch_not_following", "not_in_flood_list",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "sessions_down", "routes_refused", "shared_rack",

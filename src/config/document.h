@@ -53,6 +53,8 @@ struct Backup {
   std::vector<Hold> holds;
   bool has_tenants =
       false;  // set by every writer; parse_document() upgrades the backups of format 4, which lack it
+  std::string records;  // tokens, history and audit log; see controller/api/backup.h
+  std::string records_sha256;
 
   bool operator==(const Backup&) const = default;
 };

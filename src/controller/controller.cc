@@ -102,7 +102,7 @@ class Controller::State {
   void on_message(StreamId stream, Bytes bytes) {
     if (stream == to_leader_) {
       answered_at_ = network_.now();
-      return;
+      return on_leaders_message(bytes);
     }
     if (relays_.is_from_leader(stream)) return relays_.pass_to_node(stream, bytes) ? void() : hang_up(stream);
     const auto caller = callers_.find(stream);
@@ -169,6 +169,22 @@ class Controller::State {
   }
 
  private:
+  void on_leaders_message(Bytes bytes) {
+    proto::FromController message;
+    if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+      note_if_first_token_is_revoked(options_, message.lead());
+  }
+
+  void greet_follower(StreamId stream, const proto::Hello& hello) {
+    if (!ledger_->is_resigning()) leader_->tokens.take_revocations(hello);
+    name_leader(stream, &self_);
+    proto::FromController message;
+    leader_->tokens.tell_of_revocations(*message.mutable_lead(),
+                                        network_.now().time_since_epoch() / kHelloInterval);
+    if (message.lead().revoked_tokens_size() > 0)
+      network_.send(stream, bytes_of(message.SerializeAsString()));
+  }
+
   void on_hello(StreamId stream, const proto::Hello& hello, const security::Identity* identity) {
     if (!is_valid(hello) || (!callers_.contains(stream) && callers_.size() >= kMaxCallers))
       return hang_up(stream);
@@ -189,7 +205,7 @@ class Controller::State {
     callers_[stream] = {hello, network_.now()};
     if (leader_) leader_->greet(stream, hello);
     if (!ledger_ && hello.role() != proto::ROLE_CONTROLLER) name_leader(stream, election_.other_leader());
-    if (leader_ && hello.role() == proto::ROLE_CONTROLLER) name_leader(stream, &self_);
+    if (leader_ && hello.role() == proto::ROLE_CONTROLLER) greet_follower(stream, hello);
   }
 
   // A leader that does not answer us either is busy, and more streams would only make it busier.
@@ -251,6 +267,7 @@ class Controller::State {
       message.mutable_hello()->set_rack(options_.rack);
       message.mutable_hello()->set_voting(options_.is_voting());
       message.mutable_hello()->set_role(proto::ROLE_CONTROLLER);
+      tell_if_first_token_is_revoked(options_, *message.mutable_hello());
 
       if (network_.backlog(to_leader_) == 0) network_.send(to_leader_, bytes_of(message.SerializeAsString()));
     }
@@ -285,6 +302,7 @@ class Controller::State {
     }
     ledger_->finish(std::move(*unfinished));
     leader_.emplace(options_, generation_, network_, *ledger_, callers_, *stored);
+    leader_->tokens.consult_files(options_, *stored);
     desk_.emplace(*leader_);
   }
 

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "controller/api/api.h"
+#include "controller/api/token_files.h"
 #include "controller/store/store.h"
 #include "runtime/node.h"
 
@@ -28,13 +29,15 @@ struct Options {
   Endpoint self;
   Incarnation incarnation{};
   uint64_t seed = 0;
-  std::vector<Peer> controllers;    // this one too; all listen at the port of `self`
-  std::string admin_token_hash;     // without one, the API asks for no token
-  int64_t certificate_ends_at = 0;  // in seconds since 1970, if it has one
+  std::vector<Peer> controllers;            // this one too; all listen at the port of `self`
+  std::string admin_token_hash;             // of the first token, if node.yaml names one
+  std::shared_ptr<TokenFiles> token_files;  // with neither of these, the API asks for no token
+  int64_t certificate_ends_at = 0;          // in seconds since 1970, if it has one
   std::string build;
   PowerStatus power_status;                                       // optional
   std::function<bool()> is_voting = [] { return true; };          // its own etcd member
   std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known
+  std::function<std::string()> etcd_warning = [] { return ""; };  // likewise, of an etcd that still works
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };

@@ -18,6 +18,26 @@ Descriptor open_folder(const std::filesystem::path& folder) {
   return Descriptor(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
 }
 
+bool write_and_sync(const std::filesystem::path& file, int flags, std::string_view text) {
+  const Descriptor out(open(file.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0600));
+  // A write that fills the disk is only cut short. It is the next that gives the reason.
+  while (out && !text.empty()) {
+    const ssize_t written = write(out.get(), text.data(), text.size());
+    if (written <= 0) return false;
+    text.remove_prefix(static_cast<size_t>(written));
+  }
+  return out && fsync(out.get()) == 0;
+}
+
+bool sync_folder_of(const std::filesystem::path& file) {
+  return fsync(open_folder(absolute(file).parent_path()).get()) == 0;
+}
+
+Result<> write_in_place(const std::filesystem::path& file, int flags, std::string_view text) {
+  if (write_and_sync(file, flags, text) && sync_folder_of(file)) return Ok{};
+  return system_failure("cannot write " + file.string());
+}
+
 }  // namespace
 
 Result<std::string> read_file(const std::filesystem::path& file) {
@@ -35,12 +55,19 @@ Result<std::string> read_file(const std::filesystem::path& file) {
 
 Result<> replace_file(const std::filesystem::path& file, std::string_view text) {
   const std::string draft = file.string() + ".new";
-  const Descriptor out(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
-  if (!out || write(out.get(), text.data(), text.size()) != std::ssize(text) || fsync(out.get()) != 0 ||
-      rename(draft.c_str(), file.c_str()) != 0 || fsync(open_folder(file.parent_path()).get()) != 0) {
+  if (!write_and_sync(draft, O_TRUNC, text) || rename(draft.c_str(), file.c_str()) != 0 ||
+      !sync_folder_of(file)) {
     return system_failure("cannot write " + file.string());
   }
   return Ok{};
+}
+
+Result<> create_file(const std::filesystem::path& file, std::string_view text) {
+  return write_in_place(file, O_EXCL, text);
+}
+
+Result<> append_to_file(const std::filesystem::path& file, std::string_view text) {
+  return write_in_place(file, O_APPEND, text);
 }
 
 Result<Descriptor> claim_folder(const std::filesystem::path& folder) {

@@ -3,6 +3,7 @@
 
 #include "daemon/etcd/external.h"
 #include "daemon/etcd/tls_proxy.h"
+#include "daemon/export/export.h"
 #include "daemon/roles.h"
 #include "manual/manual.h"
 #include "ownership/solo.h"
@@ -20,31 +21,41 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadInput = 2;
 
-// How a host starts a process for one quarantined customer.
-struct Solo {
-  uint32_t customer = 0;
-  uint16_t port = 0;
+struct Arguments {
+  std::string file;  // node.yaml
+  bool only_check = false;
+
+  // How a host starts a process for one quarantined customer.
+  uint32_t solo_for = 0;
+  uint16_t solo_port = 0;
+
+  std::string data_dir;  // to export
+  std::string backup;
 };
 
-int run(Role role, const std::string& file, bool only_check, Solo solo) {
+int run(Role role, const Arguments& arguments) {
+  const std::string& file = arguments.file;
   auto config = read_node_config(file, role);
   if (!config) {
     fmt::print(stderr, "perchd: {}\n", config.error().message);
     return kBadInput;
   }
-  if (only_check) {
+  if (arguments.only_check) {
     if (const auto usable = config->etcd ? etcd::check_external(*config) : Ok{}; !usable) {
       fmt::print(stderr, "perchd: {}\n", usable.error().message);
       return kFailed;
     }
+    if (const std::string warning = config->etcd ? etcd::compaction_warning(*config->etcd) : "";
+        !warning.empty())
+      fmt::print(stderr, "perchd: {}\n", warning);
     fmt::print("{} is valid\n", file);
     return 0;
   }
   config->file = file;
-  if (solo.customer != 0) {
-    config->solo_for = CustomerId{solo.customer};
+  if (arguments.solo_for != 0) {
+    config->solo_for = CustomerId{arguments.solo_for};
     config->name = ownership::solo_name(config->name, config->solo_for);
-    config->solo_port = solo.port;
+    config->solo_port = arguments.solo_port;
   }
   const runtime::Logging logging(config->name, config->log_level);
   const auto ran = run_node(*config, role);
@@ -56,6 +67,38 @@ int run(Role role, const std::string& file, bool only_check, Solo solo) {
   return 0;
 }
 
+int run_export(const Arguments& arguments) {
+  const auto exported = export_disk(arguments.data_dir, arguments.backup);
+  if (!exported) fmt::print(stderr, "perchd: {}\n", exported.error().message);
+  return exported ? 0 : kFailed;
+}
+
+void add_commands(CLI::App& app, Arguments& arguments, int& exit_status) {
+  for (const auto& [role, description] :
+       {std::pair(Role::host, "Run a host"), std::pair(Role::io, "Run an I/O node"),
+        std::pair(Role::controller, "Run a controller")}) {
+    CLI::App& node = *app.add_subcommand(std::string(name_of(role)), description);
+    node.fallthrough();
+    node.footer(fmt::format("Example:\n  perchd {} --config /etc/perch/node.yaml --check", name_of(role)));
+    node.callback([&, role = role] {
+      if (arguments.file.empty()) throw CLI::RequiredError("--config");
+      exit_status = run(role, arguments);
+    });
+  }
+  app.add_option("-c,--config", arguments.file, "This node's settings")->type_name("FILE");
+  app.add_flag("--check", arguments.only_check, "Check the file and start nothing");
+  app.add_option("--solo", arguments.solo_for)->group("");
+  app.add_option("--solo-port", arguments.solo_port)->group("");
+
+  CLI::App& exporter = *app.add_subcommand(
+      "export", "Make a backup from a stopped controller's disk, without changing the disk");
+  exporter.add_option("data_dir", arguments.data_dir, "The controller's data_dir")->required();
+  exporter.add_option("file", arguments.backup, "A new file, for `perch restore`")->required();
+  exporter.footer("Example:\n  perchd export /var/lib/perch ams.backup");
+  exporter.callback([&] { exit_status = run_export(arguments); });
+  app.require_subcommand(1);
+}
+
 }  // namespace
 }  // namespace perch::daemon
 
@@ -65,20 +108,11 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "perchd: {}\n", perch::daemon::etcd::run_proxy(arguments.subspan(2)).message);
     return perch::daemon::kFailed;
   }
-  using perch::daemon::Role;
-  const std::map<std::string, Role> roles{
-      {"host", Role::host}, {"io", Role::io}, {"controller", Role::controller}};
-  std::string role;
-  std::string file;
-  bool only_check = false;
-  perch::daemon::Solo solo;
+  perch::daemon::Arguments parsed;
+  int exit_status = 0;
 
   CLI::App app("Runs one node of a Perch site.", "perchd");
-  app.add_option("role", role, "What this node is")->required()->check(CLI::IsMember(roles));
-  app.add_option("-c,--config", file, "This node's settings")->required()->type_name("FILE");
-  app.add_flag("--check", only_check, "Check the file and start nothing");
-  app.add_option("--solo", solo.customer)->group("");
-  app.add_option("--solo-port", solo.port)->group("");
+  perch::daemon::add_commands(app, parsed, exit_status);
   app.set_version_flag("--version", std::string("perchd ") + perch::build_name());
   app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
   perch::manual::add_options(app);
@@ -87,5 +121,5 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : perch::daemon::kBadInput;
   }
-  return perch::daemon::run(roles.at(role), file, only_check, solo);
+  return exit_status;
 }

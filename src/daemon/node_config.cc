@@ -232,9 +232,6 @@ NodeConfig read_config(const Value& root, Role role) {
   if (config.oldest_format > config.newest_format)
     root.member("oldest_format").reject("is above newest_format");
   if (config.insecure) config.admin_token_sha256.clear();
-  if (role == Role::controller && !config.insecure && config.admin_token_sha256.empty())
-    root.member("admin_token_sha256", {}, root.mark)
-        .reject("missing; `perch init` makes a controller's file");
   return config;
 }
 

@@ -74,7 +74,7 @@ struct NodeConfig {
   std::filesystem::path key_file = "node.pem";  // these three from the folder of node.yaml
   std::filesystem::path ca_file = "ca.pem";
   std::filesystem::path revoked_file = "revoked.pem";  // need not exist
-  std::string admin_token_sha256;
+  std::string admin_token_sha256;  // of the first token; without one, a new site mints its own
   std::shared_ptr<const security::Credentials> credentials;  // what is in the three; null if insecure
 
   // Not keys: where it came from, and whom a solo is for.

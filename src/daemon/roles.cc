@@ -19,6 +19,7 @@
 #include "daemon/power_hook.h"
 #include "daemon/revocation_watch.h"
 #include "daemon/solos.h"
+#include "daemon/token_files.h"
 #include "host/host.h"
 #include "io/io_node.h"
 #include "runtime/event_loop.h"
@@ -177,6 +178,7 @@ EtcdCluster cluster_of_controllers(const NodeConfig& config) {
 struct EtcdState {
   etcd::EtcdStore::Permit may_use;
   std::function<etcd::Standing()> standing;
+  std::function<std::string()> warning = [] { return ""; };
 };
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
@@ -188,6 +190,12 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   controller::Options options = options_for(config, incarnation, hook);
   options.is_voting = [&] { return state.standing().state == etcd::State::voting; };
   options.etcd_problem = [&] { return state.standing().reason; };
+  options.etcd_warning = state.warning;
+  if (config.credentials) {
+    const auto files = open_token_files(config);
+    if (!files) return files.error();
+    options.token_files = *files;
+  }
   controller::Controller controller(std::move(options), loop, store);
 
   const auto api =
@@ -217,7 +225,8 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
                             problem};
     };
     return run_controller(config, incarnation, loop,
-                          {[&](const std::string&) { return check.problem().empty(); }, standing});
+                          {[&](const std::string&) { return check.problem().empty(); }, standing,
+                           [&] { return check.warning(); }});
   }
   const auto supervisor = etcd::Supervisor::start(config);
   if (!supervisor) return supervisor.error();

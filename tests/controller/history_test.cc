@@ -19,6 +19,7 @@ Json stored(TestSite& site) {
   document["backup"].erase("last_id");
   document["backup"].erase("ids");    // a customer that comes back has a new one
   document["backup"].erase("holds");  // they are no config, and no rollback undoes them
+  for (const char* history : {"records", "records_sha256"}) document["backup"].erase(history);
   return document;
 }
 

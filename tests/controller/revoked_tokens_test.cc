@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "security/token.h"
 #include "test_site.h"
 
@@ -135,14 +134,6 @@ TEST_F(RevokedTokenOfTheNodeFile, MakesNoOtherTokenBeforeTheNodesHaveCalled) {
   for (const std::string& name : site.names("controller")) site.start(name);
   site.timeline.after(1s, [this] { site.heal(); });
   EXPECT_EQ(create("thief", "admin"), 401);
-}
-
-TEST_F(RevokedTokenOfTheNodeFile, StaysRevokedIfNothingIsLeftRunning) {
-  const KnownBug bug("A14", "who_is");
-  for (const std::string& name : site.names("controller")) site.power_off(name);
-  restart_nodes();
-  site.set_etcd_back_to({});
-  EXPECT_EQ(who_is("admin").status, 401);
 }
 
 TEST_F(RevokedTokens, TheOneOfTheNodeFileOutlivesLostWritesIfItWasNotRevoked) {

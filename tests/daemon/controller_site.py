@@ -73,6 +73,8 @@ class Controller(Node):
         if disk == "unreadable":
             for log in self.data.glob("etcd/member/wal/*.wal"):
                 log.write_bytes(b"garbage" * 1000)
+        if disk == "without its record":
+            (self.data / "record.json").unlink()
 
     def standing(self):
         tls = ssl.create_default_context(cafile=self.keys / "ca.pem")
@@ -147,6 +149,29 @@ class Site(list):
         self.await_leader()
         self.perch("apply", "-f", "-", text=f"{SITE}\ncustomers: {json.dumps([{'name': name} for name in names])}")
 
+    def customers(self):
+        self.await_leader()
+        return [customer["name"] for customer in self.perch("get", "customers", "--json")["customers"]]
+
+    def start_on_empty_disks(self):
+        kill(*self)
+        for controller in self:
+            shutil.rmtree(controller.data, ignore_errors=True)  # a new machine has none
+        self.writes = 0
+        start(*self)
+        self.await_whole()
+
+    def restore_to_empty_disks(self, backup):
+        self.start_on_empty_disks()
+        self.await_leader()
+        self.perch("restore", backup)
+
+    def recover_from(self, survivor):
+        """What an operator does when only that controller's disk is left."""
+        kill(*self)
+        export(survivor.data, self.folder / "exported").check_returncode()
+        self.restore_to_empty_disks(self.folder / "exported")
+
     def await_leader(self):
         return eventually(lambda: self.perch("status", "--json", check=False).get("leader"))
 
@@ -182,6 +207,15 @@ class Site(list):
             for other in self:
                 if other is not controller:
                     eventually(lambda: other.standing()["record"]["remembered"].get(controller.name, 0) > then)
+
+
+def export(data_dir, file):
+    return subprocess.run([PERCHD, "export", data_dir, file], stderr=subprocess.PIPE, text=True)
+
+
+def run_as(context, *arguments, text=None):
+    command = [PERCHD.with_name("perch"), "--config", context, *arguments]
+    return subprocess.run(command, input=text, capture_output=True, text=True)
 
 
 def start(*controllers):

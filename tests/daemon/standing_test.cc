@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "daemon/etcd/membership.h"
+#include "daemon/etcd/version.h"
 
 namespace perch::daemon::etcd {
 namespace {
@@ -75,21 +76,40 @@ TEST(Standing, AWitnessKeepsTheMostThatItEverHeard) {
   EXPECT_EQ(start_of(old, {witness, member("c")}), kWait);
 }
 
-TEST(Standing, ADiskFromBeforeASoleSurvivorIsOldAndNoWitness) {
+TEST(Standing, ADiskFromBeforeARecoveryIsNoWitness) {
   Standing dark = member("c");
-  dark.record.progress = 800;
-  dark.record.remembered = {{"a", 800}, {"b", 800}};
+  dark.record = {.cluster = 6, .progress = 800, .remembered = {{"a", 800}, {"b", 800}}};
   Standing a = member("a");
-  Standing b = member("b");
-  a.record.lineage = b.record.lineage = next_lineage(a.record, 0);
+  const Standing b = member("b");
 
   remember(a.record, dark);
   EXPECT_TRUE(a.record.remembered.empty());
   EXPECT_FALSE(remembers_more(dark, "b", b.record));
-  EXPECT_TRUE(remembers_more(a, "c", dark.record));
+  EXPECT_EQ(start_of(dark, {a, b}), kWait);
   EXPECT_EQ(start_of(b, {dark}), kWait);
   EXPECT_EQ(start_of(b, {a, dark}), Start::resume);
   EXPECT_EQ(parse_record(to_json(a.record)), a.record);
+}
+
+TEST(Standing, ADiskThatAnEarlierReleaseWasForcingIntoAClusterOfOneDoesNotResume) {
+  Standing forced = member("a");
+  forced.record = parse_record(R"({"cluster":7,"member":5,"moved":{},"outdated":false,"progress":12,)"
+                               R"("remembered":{},"lineage":9,"forcing":true})")
+                      .value_or(Record{});
+  ASSERT_EQ(forced.record.member, 5);
+  EXPECT_EQ(start_of(forced, {member("b"), member("c")}), kWait);
+}
+
+TEST(Membership, ARetiredLearnerThatIsListedAsAVoterAddsNothingToTheQuorum) {
+  const std::vector<Member> members{{.address = {1}}, {.may_be_learner = true}};
+  EXPECT_EQ(min_quorum(members), 1);
+  EXPECT_EQ(max_quorum(members), 2);
+}
+
+TEST(Membership, TakesTheClustersReleaseOfEtcdAndTheNext) {
+  EXPECT_EQ(parse_version("etcd Version: 3.5.16, Go Version: go1.24.0"), (Version{3, 5}));
+  for (const int minor : {4, 5, 6, 7})
+    EXPECT_EQ(static_cast<bool>(check_can_join({3, minor}, {3, 5})), minor == 5 || minor == 6) << minor;
 }
 
 TEST(Membership, VotersAreEnoughWhenTheirQuorumIsAMajorityOfTheControllers) {

@@ -10,51 +10,40 @@ import pytest
 from controller_site import PERCHD, SITE, Controller, address_of, eventually, kill, site, start, stays_out  # noqa: F401
 
 
-def test_changes_take_effect_after_a_sole_survivor_that_lagged(site):
+def test_changes_take_effect_after_a_recovery_from_a_disk_that_lagged(site):
     site.serve_customer()
+    site.write(site[2])
     kill(site[2])
     lost = [site.name_circuit(f"lost-{number}") for number in range(3)]
-    kill(*site)
-    for controller in site[:2]:
-        controller.swap_disk("empty")
-
-    (site[2].data / "sole-survivor").touch()
-    start(*site)
-    site.await_leader()
+    site.recover_from(site[2])
     assert site.name_circuit("later") > max(lost)
 
 
-def test_a_rollback_finds_the_latest_revision_after_a_sole_survivor(site):
+def test_a_rollback_finds_the_latest_revision_after_a_recovery(site):
     site.serve_customer()
     site.name_circuit("second")
-    kill(*site)
-    for controller in site[:2]:
-        controller.swap_disk("empty")
-
-    (site[2].data / "sole-survivor").touch()
-    start(*site)
-    site.await_leader()
+    site.recover_from(site[2])
     eventually(lambda: "nothing was stored" in site.perch("rollback", "--check", check=False))
 
 
-def test_a_disk_from_before_a_sole_survivor_puts_no_good_one_out(site):
-    survivor, emptied, dark = site
-    kill(survivor)
-    behind = json.loads((survivor.data / "record.json").read_text())["progress"]
-    eventually(lambda: emptied.etcdctl("put", "lost", "") and dark.standing()["record"]["remembered"].get(emptied.name, 0) > behind + 150)
-    kill(emptied, dark)
-    emptied.swap_disk("empty")
-    (survivor.data / "sole-survivor").touch()
-    start(survivor, emptied)
-    site.await_voting(emptied)
-    site.writes = eventually(lambda: survivor.etcdctl("get", "--prefix", "test/")).get("count", 0)  # its disk may have lacked the last
+def test_a_disk_from_before_a_recovery_puts_no_good_one_out(site):
+    survivor, other, dark = site
+    site.add_customers("bakery")
+    site.write(survivor)
+    eventually(lambda: other.etcdctl("put", "lost", "") and dark.standing()["record"]["remembered"].get(other.name, 0) > 200)
+    dark.copy_disk()
+    site.recover_from(survivor)
     site.write(survivor)
 
-    kill(emptied)
+    member = other.member_id()
+    kill(other, dark)
+    dark.swap_disk("old")
     start(dark)
     eventually(lambda: dark.standing()["state"] != "down")
-    start(emptied)
-    site.await_whole()
+    start(other)
+    site.await_whole([survivor, other])
+    assert other.member_id() == member
+    eventually(lambda: "of another cluster" in dark.standing()["reason"])
 
 
 def test_changes_take_effect_after_a_restore_to_empty_disks(site):
@@ -172,7 +161,7 @@ def test_a_replacement_goes_by_no_other_sites_word(site):
     assert (other / site[2].name / "node.pem").read_bytes() == key
 
 
-def test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses(site):
+def test_a_recovery_goes_on_with_two_new_machines_at_other_addresses(site):
     site.serve_customer()
     eventually(lambda: site[2].etcdctl("put", "caught-up", ""))
     kill(*site)
@@ -180,81 +169,53 @@ def test_a_sole_survivor_goes_on_with_two_new_machines_at_other_addresses(site):
         new = Controller(index, site.folder)
         new.address = address_of(6 + index)
         site.perch("replace-controller", site.keys, f"{new.name}={new.address}", "--unchecked")
-        site[index].swap_disk("empty")
         site[index] = new
 
-    (site[2].data / "sole-survivor").touch()
-    start(*site)
-    site.await_whole()
-    site.await_leader()
+    site.recover_from(site[2])
     site.name_circuit("later")
 
 
-@pytest.mark.parametrize("machine", ["its successor", "another controller"])
-def test_a_sole_survivors_disk_may_be_put_into_another_machine(site, machine):
+def test_a_disk_may_be_exported_in_another_machine(site):
+    site.add_customers("bakery")
     site.write(site[0])
-    eventually(lambda: site[0].etcdctl("put", "later", "may be lost"))
     kill(*site)
-    for controller in site[1:]:
-        controller.swap_disk("empty")
-    if machine == "its successor":
-        survivor = site[0]
-        survivor.address = address_of(6)
-        site.perch("replace-controller", site.keys, f"{survivor.name}={survivor.address}", "--unchecked")
-    else:
-        survivor = site[1]
-        site[0].data.rename(survivor.data)
-
-    (survivor.data / "sole-survivor").touch()
-    start(*site)
-    site.await_whole()
-    site.await_leader()
+    site[1].swap_disk("empty")
+    site[0].data.rename(site[1].data)
+    site[0].address = address_of(6)
+    site.perch("replace-controller", site.keys, f"{site[0].name}={site[0].address}", "--unchecked")
+    site.recover_from(site[1])
+    assert site.customers() == ["bakery"]
 
 
 @pytest.mark.parametrize("address", ["unused", "passed_on"])
-def test_a_sole_survivor_finds_the_successor_of_a_controller_that_had_moved_before(site, address):
-    survivor, new = site[2], Controller(0, site.folder)
-    kill(*site)
-    record = survivor.data / "record.json"
-    earlier = int(ipaddress.IPv4Address(address_of(4) if address == "unused" else survivor.address))
-    record.write_text(json.dumps({**json.loads(record.read_text()), "moved": {new.name: earlier}}))
-    new.address = address_of(6)
-    site.perch("replace-controller", site.keys, f"{new.name}={new.address}", "--unchecked")
-    site[0].swap_disk("empty")
-    site[0] = new
-
-    (survivor.data / "sole-survivor").touch()
-    start(survivor, new)
-    site.await_leader()
-
-
-def test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record(site):
+def test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record(site, address):
     old, other = site[0], site[1]
     kill(old)
     replace(site, old, address_of(7))
     site.await_whole()
     kill(*site)
     record = other.data / "record.json"
-    earlier = int(ipaddress.IPv4Address(address_of(4)))
+    earlier = int(ipaddress.IPv4Address(address_of(4) if address == "unused" else other.address))
     record.write_text(json.dumps({**json.loads(record.read_text()), "moved": {old.name: earlier}}))
     start(*site[:2])
     site.await_whole(site[:2])
 
 
-def test_a_sole_survivor_does_not_count_a_replaced_machine(site):
+def test_a_recovery_does_not_count_a_replaced_machine(site):
+    """The founder has the revocation list, but an old node.yaml."""
     give_each_machine_its_own_files(site)
-    old, survivor = site[1], site[2]
+    founder, old, other = site
     kill(old)
     replace(site, old, address_of(7))
-    eventually(lambda: old.name in survivor.standing()["record"]["moved"])  # it is given no new files
     kill(*site)
-    old.swap_disk("empty")
-    (survivor.data / "sole-survivor").touch()
-    start(old)
+    (founder.keys / "revoked.pem").write_text((site.keys / "revoked.pem").read_text())
+    for controller in (founder, old, other):
+        controller.swap_disk("empty")
+    start(old, other)
     try:
-        eventually(lambda: old.standing()["state"] == "waiting")
-        start(survivor)
-        stays_out(survivor, "2 controllers must answer, and 1 do")
+        eventually(lambda: old.standing()["state"] == other.standing()["state"] == "waiting")
+        start(founder)
+        stays_out(founder, "needs all 3 controllers, and 2 answer")
     finally:
         kill(old)
 

@@ -1,8 +1,8 @@
 """Real controllers and real etcd members, killed and brought back on good, old and empty disks."""
 
 import contextlib
-import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -68,18 +68,16 @@ def test_a_bad_disk_and_a_laggard_do_not_outvote_an_acknowledged_write(site, dis
 
 
 def test_two_wiped_controllers_do_not_found_a_new_site_and_the_operator_can_recover_the_old(site):
-    # A lone disk gives back what it knows to be committed, and notes that only with a later write.
+    site.add_customers("bakery")
     site.write(site[2])
-    eventually(lambda: site[2].etcdctl("put", "later", "may be lost"))
     kill(*site)
     for controller in site[:2]:
         controller.swap_disk("empty")
     start(*site[:2])
     stays_out(site[0], "needs all 3 controllers")
 
-    (site[2].data / "sole-survivor").touch()
-    start(site[2])
-    site.await_whole()
+    site.recover_from(site[2])
+    assert site.customers() == ["bakery"]
 
 
 def test_a_cluster_that_was_founded_without_the_disks_erases_none_of_them(site):
@@ -240,64 +238,16 @@ def test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_
     assert_two_of_five_commit_nothing(site)
 
 
-def test_a_sole_survivor_acknowledges_nothing_until_a_majority_holds_it(site):
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_log_without_its_record_is_not_taken_for_a_first_start(site):
     kill(*site)
-    site[0].swap_disk("empty")
-    (site[2].data / "sole-survivor").touch()
-    start(site[2])
-    stays_out(site[2], "2 controllers must answer")
-    time.sleep(LONGER_THAN_PATIENCE_S)
-    assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
-    start(site[0])
-    site.await_leader()
+    site[0].swap_disk("without its record")
+    start(*site)
+    eventually(lambda: site[0].standing()["state"] == "voting" or "this disk is old" in site[0].standing()["reason"])
+    assert any(b"acknowledged" in log.read_bytes() for log in site[0].data.glob("etcd/member/wal/*.wal"))
 
 
-@pytest.mark.parametrize("site", [5], indirect=True)
-def test_three_of_five_go_on_from_a_sole_survivor_with_a_quorum_of_three(site):
-    site.write(site[0])
-    eventually(lambda: site[0].etcdctl("put", "later", "may be lost"))
-    kill(*site)
-    for controller in site[1:4]:
-        controller.swap_disk("empty")
-    (site[0].data / "sole-survivor").touch()
-    start(*site[:3])
-    site.await_leader()
-    site.write(site[0])
-    assert len(site[0].voters()) == 4
-
-    start(*site[3:])
-    site.await_whole()
-
-
-def test_a_forced_cluster_of_one_voter_does_not_lead(site):
-    kill(*site)
-    site[0].swap_disk("empty")
-    (site[2].data / "sole-survivor").touch()
-    with eventually(lambda: listener_at(site[0].address, 7478)):  # it answers, but its member cannot start
-        start(site[0], site[2])
-        site.await_voting(site[2])
-        time.sleep(LONGER_THAN_PATIENCE_S)
-        assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
-    site.await_leader()
-
-
-def test_a_mark_on_a_controller_that_ran_alone_costs_a_later_quorum_nothing(site):
-    marked = site[0]
-    kill(*site)
-    (marked.data / "sole-survivor").touch()
-    start(marked)
-    eventually(lambda: marked.standing()["state"] == "voting" or "marked" in marked.standing()["reason"])
-    kill(marked)
-
-    start(*site[1:])
-    site.write(site[1])
-    start(marked)
-    site.await_whole()
-    assert not (marked.data / "sole-survivor").exists()
-
-
-@pytest.mark.xfail(reason="Z47", strict=False)
-def test_a_fresh_mark_that_is_not_meant_erases_no_disk(site):
+def test_a_leftover_sole_survivor_mark_loses_no_write(site):
     marked, emptied, sound = site
     kill(marked)
     (marked.data / "sole-survivor").touch()
@@ -310,69 +260,24 @@ def test_a_fresh_mark_that_is_not_meant_erases_no_disk(site):
     site.await_whole()
 
 
-@pytest.mark.parametrize("fate", ["deleted", "forgotten"])
-def test_a_mark_that_is_no_longer_meant_erases_no_disk(site, fate):
-    marked, emptied, sound = site
-    mark = marked.data / "sole-survivor"
-    kill(marked)
-    site.write(sound)
-    kill(emptied, sound)
-    emptied.swap_disk("empty")
-    mark.touch()
-    start(marked)
-    eventually(lambda: "marked" in marked.standing()["reason"])
-    if fate == "deleted":
-        mark.unlink()
-        eventually(lambda: "marked" not in marked.standing()["reason"], 30)
-        start(emptied)
-    else:
-        os.utime(mark, (time.time() - 2 * 3600,) * 2)
-        start(emptied)
-        eventually(lambda: "not in the last hour" in marked.standing()["reason"], 30)
-        mark.unlink()
+def test_a_learner_whose_data_differs_does_not_vote(tmp_path):
+    """The only voter's database is changed behind its log's back, and it has no snapshot for joiners."""
+    with Site(3, tmp_path) as site:
+        settings, database = site[0].file.read_text(), site[0].data / "etcd/member/snap/db"
+        site[0].file.write_text(re.sub(r".*controller-[12].*\n", "", settings))
+        start(site[0])
+        site.await_voting(site[0])
+        site.write(site[0])
+        site[0].process.terminate()  # so that etcd saves its database
+        site[0].process.wait()
+        assert b"acknowledged" in database.read_bytes()
+        database.write_bytes(database.read_bytes().replace(b"acknowledged", b"ACKNOWLEDGED"))
+        site[0].file.write_text(settings)
 
-    start(sound)
-    site.await_whole()
-
-
-def occupy(address, port):
-    """None while a killed etcd still has the port."""
-    try:
-        return socket.create_server((address, port))
-    except OSError:
-        return None
-
-
-def test_a_disk_whose_forced_start_was_cut_short_waits_for_a_mark(site):
-    marked, emptied, _ = site
-    mark = marked.data / "sole-survivor"
-    kill(*site)
-    emptied.swap_disk("empty")
-    mark.touch()
-    with eventually(lambda: occupy(marked.address, 7478)):  # so that the forced start fails
-        start(marked, emptied)
-        eventually(lambda: json.loads((marked.data / "record.json").read_text()).get("forcing"), 30)
-        kill(marked)
-    mark.unlink()
-    start(marked)
-    eventually(lambda: "a forced start was begun" in marked.standing()["reason"], 30)
-
-    mark.touch()
-    site.await_voting(emptied)
-    assert not marked.standing()["record"]["forcing"]
-
-
-def test_a_sole_survivor_waits_while_another_controller_has_a_disk(site):
-    kill(*site)
-    (site[2].data / "sole-survivor").touch()
-    start(site[1])
-    eventually(lambda: site[1].standing()["state"] == "waiting")
-    start(site[2])
-    stays_out(site[2], "controller-1 has a disk too")
-
-    start(site[0])  # these two have a quorum, so the mark was a mistake
-    site.await_whole()
-    assert not (site[2].data / "sole-survivor").exists()
+        start(*site)
+        eventually(lambda: any("differs" in controller.standing()["reason"] for controller in site[1:]), 40)
+        assert [voter["name"] for voter in site[0].voters() if "https" in voter["peerURLs"][0]] == [site[0].name]
+        assert site.perch("status", "--json", check=False)["verdict"] == "no_leader"
 
 
 @pytest.mark.parametrize("how, status", [(signal.SIGTERM, 0), (signal.SIGKILL, -signal.SIGKILL)])

@@ -1,8 +1,10 @@
 """Real controllers on an etcd that somebody else runs, with certificates from another authority."""
 
+import json
 import os
 import shutil
 import subprocess
+import time
 
 import pytest
 from controller_site import PERCHD, Site, address_of, eventually, kill, start
@@ -122,3 +124,25 @@ def test_the_status_says_when_it_is_full(site):
     site.etcd.stop()
     site.etcd.start(*LIMITS, "--quota-backend-bytes=1")
     eventually(lambda: "database space exceeded" in site.perch("status", check=False), 30)
+
+
+def test_the_status_and_the_check_say_when_it_is_not_being_compacted(site):
+    def is_reported():
+        status = site.perch("status", "--json", check=False)
+        return "--auto-compaction-retention" in str(status) if status.get("leader") else None
+
+    key = PREFIX + "perch/uncompacted-since"
+    site.etcd.start(*LIMITS)
+    start_controllers(site)
+    site.await_leader()
+    eventually(lambda: site.etcd.etcdctl("get", key), 30)
+    assert not is_reported()
+
+    site.etcd.etcdctl("put", key, str(int(time.time()) - 4 * 3600))
+    eventually(is_reported)
+    result = subprocess.run([PERCHD, "controller", "--config", site[0].file, "--check"], capture_output=True, text=True)
+    assert result.returncode == 0 and "for 4 hours" in result.stderr
+
+    latest = json.loads(site.etcd.etcdctl("get", key, "--write-out=json"))["header"]["revision"]
+    site.etcd.etcdctl("compact", str(latest))
+    eventually(lambda: is_reported() is False)

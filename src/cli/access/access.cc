@@ -37,9 +37,8 @@ void revoke_token(const Arguments& arguments) {
   fmt::print("token {} {}\n", arguments.name, answer.at("deleted") == true ? "revoked" : "does not exist");
   if (answer.contains("in_node_file")) {
     fmt::print(
-        "The controllers' admin_token_sha256 still names it. Put another admin token's hash there, or this "
-        "one "
-        "comes back if their disks are lost.\n");
+        "The controllers note that beside their node.yaml. Delete admin_token_sha256 from any copy of those "
+        "files, or controllers that are all installed anew from it will take this token for a new site's.\n");
   }
 }
 

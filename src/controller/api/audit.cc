@@ -85,9 +85,23 @@ bool Audit::begins_capture(Time now, CustomerId customer, const std::string& tok
 
 void Audit::add(Time now, const AuditRecord& record) {
   if (is_denial(record) && !denied_[record.who].take(now, kDenials)) return;
-  const uint64_t sequence = records_.empty() ? 1 : records_.rbegin()->first + 1;
+  const uint64_t sequence = next_sequence();
   spdlog::info("event=audit sequence={} who={} role={} from={} status={} request=\"{}\"", sequence,
                record.who, record.role, record.from, record.status, record.what);
+  store(sequence, record);
+}
+
+void Audit::restore(const std::map<uint64_t, AuditRecord>& earlier) {
+  if (earlier.empty()) return;
+  const auto own = std::exchange(records_, {});
+  changes_.clear();
+  denials_.clear();
+  for (const auto& [sequence, record] : own) ledger_.erase(keys::audit(sequence));
+  for (const auto& [sequence, record] : earlier) store(sequence, record);
+  for (const auto& [sequence, record] : own) store(next_sequence(), record);
+}
+
+void Audit::store(uint64_t sequence, const AuditRecord& record) {
   ledger_.put(keys::audit(sequence), records_[sequence] = record);
 
   std::deque<uint64_t>& kept = is_denial(record) ? denials_ : changes_;

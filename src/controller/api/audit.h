@@ -21,6 +21,9 @@ class Audit {
 
   void add(Time now, const AuditRecord& record);
 
+  // Puts a backup's records before those that a blank site has made.
+  void restore(const std::map<uint64_t, AuditRecord>& earlier);
+
   // Notes that a token reads a customer's capture, and will until `until`. True if it was not reading it yet.
   bool begins_capture(Time now, CustomerId customer, const std::string& token, Time until);
 
@@ -28,6 +31,9 @@ class Audit {
   [[nodiscard]] const std::map<uint64_t, AuditRecord>& records() const { return records_; }
 
  private:
+  [[nodiscard]] uint64_t next_sequence() const { return records_.empty() ? 1 : records_.rbegin()->first + 1; }
+  void store(uint64_t sequence, const AuditRecord& record);
+
   Ledger& ledger_;
   std::map<uint64_t, AuditRecord> records_;
 

@@ -137,7 +137,6 @@ void FrontDesk::admit(Request request, Reply reply) {
   if (auto refusal = leader_.rate_limits.admit(leader_.cell.now(), *caller))
     return reply(*std::move(refusal));
   request.caller = *caller;
-  if (request.method == "GET" && request.path == "/v1/whoami") return reply(who_am_i(leader_.cell, *caller));
   parse_body(request);
   Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
   if (!serve(visit)) seat(std::move(visit));
@@ -175,6 +174,11 @@ Time FrontDesk::poll() {
 bool FrontDesk::serve(Visit& visit) {
   const Request& request = visit.request;
   const Time now = leader_.cell.now();
+  if (leader_.tokens.awaits_controllers()) return false;
+  if (request.method == "GET" && request.path == "/v1/whoami") {
+    visit.reply(who_am_i(leader_.cell, request.caller));
+    return true;
+  }
   if (leader_.cell.ledger.is_resigning()) return false;
   // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
   if (leader_.cell.fleet.warming(now) && !request.parsed && request.path != "/v1/ticket") return false;

@@ -1,7 +1,7 @@
 // The requests that read and change config, its history and its backups.
 
-#include "config/secrets.h"
 #include "config/text.h"
+#include "controller/api/backup.h"
 #include "controller/api/handlers.h"
 #include "controller/api/history_views.h"
 #include "controller/api/views.h"
@@ -101,30 +101,36 @@ Result<std::optional<Revision>, Response> revision_in(const Json& body, const ch
 }
 
 // By name. They never change, so another thread may read them.
-std::vector<std::shared_ptr<const CustomerRecord>> stored_customers(const Cell& cell) {
-  std::vector<std::shared_ptr<const CustomerRecord>> records;
-  for (const auto& [name, id] : cell.ids) records.push_back(cell.customers.at(id).stored);
-  return records;
+std::vector<SharedCustomer> stored_customers(const Cell& cell) {
+  std::vector<SharedCustomer> customers;
+  for (const auto& [name, id] : cell.ids) customers.push_back({id, cell.customers.at(id).stored});
+  return customers;
 }
 
-// With secrets if it is a backup.
-Response whole_config(const Call& call, config::Document document) {
-  if (call.cell().site) document.site = *call.cell().site;
-  document.based_on = raw(call.leader.catalog.revision());
-  // One customer at a time, as a JSON value of a whole site would take gigabytes.
-  const auto render = [document = std::move(document), records = stored_customers(call.cell())] {
-    config::Document head = document;
-    std::string customers;
-    for (const auto& record : records) {
-      customers += customers.empty() ? R"(,"customers":[)" : ",";
-      customers += to_text(config::to_json(head.backup ? record->config : config::redacted(record->config)));
-      if (head.backup) head.backup->own_targets.push_back(record->own_target);
-    }
-    std::string text = to_text(config::to_json(head));
-    if (!customers.empty()) text.insert(text.size() - 1, customers += ']');
-    return text;
-  };
-  return {.render = render, .is_bulky = true};
+std::optional<config::Site> site_of(const Cell& cell) {
+  return cell.site ? std::optional(*cell.site) : std::nullopt;
+}
+
+// All that a backup is made from, but for the customers.
+Stored state_for_backup(const Leader& leader) {
+  Stored stored{.catalog = {leader.catalog.revision(), leader.catalog.last_id(), site_of(leader.cell)},
+                .vacated = leader.catalog.vacated().stored_records(),
+                .tokens = leader.tokens.all(),
+                .audit = leader.audit.records(),
+                .era = leader.cell.era};
+  for (const auto& [name, node] : leader.cell.fleet.nodes()) stored.nodes[name] = node.record;
+  leader.catalog.history().copy_to(stored);
+  return stored;
+}
+
+// Once the backup's config is stored. A site that was not blank keeps its own tokens and history.
+void restore_records(Leader& leader, const config::Document& document, Stored records, bool was_blank) {
+  leader.tokens.revoke_hashes(document.backup->revoked_tokens);
+  if (!was_blank) return;
+  leader.eras.compare_gates_with(*document.backup);
+  leader.tokens.restore(records.tokens);
+  leader.audit.restore(records.audit);
+  leader.catalog.history().restore(std::move(records), Revision{*document.based_on});
 }
 
 bool is_backup(const config::Document& document) {
@@ -152,7 +158,12 @@ Answer apply(const Call& call) {
   return submit(call, std::move(*edit), "apply");
 }
 
-Answer get_config(const Call& call) { return whole_config(call, {}); }
+Answer get_config(const Call& call) {
+  const config::Document head{.based_on = raw(call.leader.catalog.revision()), .site = site_of(call.cell())};
+  return Response{
+      .render = [head, customers = stored_customers(call.cell())] { return redacted_text(head, customers); },
+      .is_bulky = true};
+}
 
 // All that must differ from other sites', which only a client can compare.
 Answer list_identities(const Call& call) {
@@ -171,7 +182,7 @@ Answer list_identities(const Call& call) {
                                 held = std::move(held), on_trial = std::move(on_trial)] {
     Json view{{"customers", Json::array()}, {"held", held}, {"has_tenants", true}};
     if (site) view["numbering"] = numbering_view(*site);
-    for (const auto& record : records) view["customers"].push_back(identity_view(record->config));
+    for (const auto& [id, record] : records) view["customers"].push_back(identity_view(record->config));
     const Changes changes = on_trial().value_or(Changes{});
     if (changes.site.before) view["held_numbering"] = numbering_view(*changes.site.before);
     for (const auto& change : changes.customers) {
@@ -261,14 +272,9 @@ Answer confirm(const Call& call) {
 
 Answer get_backup(const Call& call) {
   if (!call.cell().site) return not_found("no site is stored yet");
-  config::Backup backup{.last_id = raw(call.leader.catalog.last_id()), .has_tenants = true};
-  for (const auto& [name, id] : call.cell().ids) backup.ids.push_back(raw(id));
-  backup.io_nodes = io_nodes_for_backup(call.cell());
-  backup.holds = call.leader.catalog.vacated().holds();
-  backup.revoked_tokens = call.leader.tokens.revoked_hashes();
-  Response response = whole_config(call, {.backup = std::move(backup)});
-  response.summary = "with passwords";
-  return response;
+  auto render = [rest = std::make_shared<const Stored>(state_for_backup(call.leader)),
+                 customers = stored_customers(call.cell())] { return backup_text(*rest, customers); };
+  return Response{.render = std::move(render), .summary = "with passwords", .is_bulky = true};
 }
 
 Answer restore(const Call& call) {
@@ -276,6 +282,8 @@ Answer restore(const Call& call) {
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
   if (!is_backup(document)) return invalid({"backup", "this is not what `perch backup` wrote"});
+  auto records = records_in(*document.backup);
+  if (!records) return invalid({"backup.records", records.error().message});
   const Cell& cell = call.cell();
   if (cell.site && cell.site->name != document.site->name) {
     return conflict(
@@ -297,8 +305,7 @@ Answer restore(const Call& call) {
   const bool was_blank = cell.is_blank();
   Answer answer = submit(call, std::move(*edit), "restore");
   if (!answer || answer->status != 200 || call.flag("dry_run")) return answer;
-  call.leader.tokens.revoke_hashes(document.backup->revoked_tokens);
-  if (was_blank) call.leader.eras.compare_gates_with(*document.backup);
+  restore_records(call.leader, document, *std::move(records), was_blank);
   return answer;
 }
 

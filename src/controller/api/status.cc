@@ -451,6 +451,8 @@ Json status_view(const Leader& leader) {
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);
+  if (const std::string warning = leader.options.etcd_warning(); !warning.empty())
+    status["problems"].push_back(node_problem("etcd_not_compacted", leader.options.name, warning));
   add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;

@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include <spdlog/spdlog.h>
+
 #include "security/token.h"
 
 namespace perch::controller {
@@ -10,6 +12,8 @@ namespace {
 constexpr std::array<std::string_view, 3> kAccessNames{"customer", "operator", "admin"};
 constexpr size_t kMaxRecords = 100'000;  // revoked ones too
 constexpr char kFirstName[] = "admin";
+constexpr std::string_view kMintedPrefix = "admin@";  // and a controller's name; no client can choose that
+constexpr uint64_t kNoEra = UINT64_MAX;               // suspends a token in every era
 constexpr char kNoSuchToken[] = "this site has no such token; it may have been revoked";
 constexpr char kNoAdmin[] =
     ". No admin token works now: put the hash of a new one in each controller's admin_token_sha256, and "
@@ -31,6 +35,10 @@ bool may_be_an_admins(const TokenRecord& token) {
   return token.holder.access == Access::admin || token.holder.name.empty();
 }
 
+bool is_minted(const TokenRecord& token) {
+  return !token.revoked && token.holder.name.starts_with(kMintedPrefix);
+}
+
 // A node lists them in order.
 bool says_revoked(const proto::Hello& hello, const std::string& hash) {
   const auto& said = hello.revoked_tokens();
@@ -47,32 +55,92 @@ std::optional<Access> parse_access(std::string_view name) {
   return static_cast<Access>(found - kAccessNames.begin());
 }
 
+void note_if_first_token_is_revoked(const Options& options, const proto::Lead& lead) {
+  if (!options.token_files || options.admin_token_hash.empty()) return;
+  if (std::ranges::count(lead.revoked_tokens(), fingerprint_of(options.admin_token_hash)) > 0)
+    options.token_files->note_first_token_revoked();
+}
+
+void tell_if_first_token_is_revoked(const Options& options, proto::Hello& hello) {
+  if (options.token_files && options.token_files->is_first_token_revoked())
+    hello.add_revoked_tokens(fingerprint_of(options.admin_token_hash));
+}
+
 Tokens::Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
                const std::vector<const proto::Hello*>& hellos)
     : cell_(cell),
       admin_hash_(admin_hash),
       records_(stored.tokens),
       listening_since_(cell.fleet.listening_time(cell.now())) {
-  if (admin_hash.empty()) return;
   for (const auto& [hash, token] : records_) {
     if (token.revoked && may_be_an_admins(token)) told_.push_back(fingerprint_of(hash));
   }
   for (const proto::Hello* hello : hellos) take_revocations(*hello);
-  if (const auto named = records_.find(admin_hash); named == records_.end()) {
-    if (const auto earlier = find_live(kFirstName); earlier != records_.end()) end(earlier);
-    vouch_for(records_.emplace(admin_hash, TokenRecord{{kFirstName, Access::admin}}).first);
-  } else if (!named->second.revoked && is_suspended(named->second)) {
-    vouch_for(named);
+  if (!admin_hash_.empty()) admit_first_token();
+}
+
+void Tokens::admit_first_token() {
+  const auto earlier = find_live(kFirstName);
+  const auto [first, is_new] = records_.try_emplace(admin_hash_, TokenRecord{{kFirstName, Access::admin}});
+  if (first->second.revoked || (!is_new && !is_suspended(first->second))) return;
+  if (is_new && earlier != records_.end()) end(earlier);
+  vouch_for(first);
+  has_admitted_first_token_ = true;
+}
+
+void Tokens::consult_files(const Options& options, const Stored& stored) {
+  files_ = options.token_files;
+  is_insecure_ = !files_ && admin_hash_.empty();
+  if (!files_) return;
+  controller_ = options.name;
+  for (auto token = records_.begin(); token != records_.end(); ++token) {
+    const auto& [hash, record] = *token;
+    if (record.revoked && hash == admin_hash_) files_->note_first_token_revoked();
+    // A blank site has minted its token after the writes that were lost, and a restore with it begins an era.
+    if (is_minted(record) && is_suspended(record) && cell_.is_blank() && !stored.history_lost)
+      vouch_for(token);
+  }
+  if (files_->is_first_token_revoked()) revoke_hashes({admin_hash_});
+  mint_if_no_admin_works();
+  for (const Peer& peer : options.controllers) {
+    if (has_admitted_first_token_ && peer.name != options.name) awaited_controllers_.insert(peer.name);
   }
 }
 
+void Tokens::mint_if_no_admin_works() {
+  if (!files_ || working_admins() > 0) return;
+  const Result<std::string> hash = files_->mint();
+  if (!hash) return spdlog::error("event=no_admin_token cause=\"{}\"", hash.error().message);
+  for (auto token = records_.begin(); token != records_.end(); ++token) {
+    if (is_minted(token->second)) mark_revoked(token);
+  }
+  const std::string name = std::string(kMintedPrefix) + controller_;
+  vouch_for(records_.emplace(*hash, TokenRecord{{name, Access::admin}}).first);
+  spdlog::warn(
+      "event=token_minted name={} cause=\"no admin token works; this one is in admin.yaml in the data_dir\"",
+      name);
+}
+
+// For an operator who is locked out. Empty while any of their own admin tokens works.
+std::string Tokens::way_in() const {
+  std::string advice = kNoAdmin;
+  for (const auto& [hash, token] : records_) {
+    if (!is_working_admin(token)) continue;
+    if (!is_minted(token)) return "";
+    advice = fmt::format(". The site has made itself an admin token: use admin.yaml in the data_dir of {}",
+                         token.holder.name.substr(kMintedPrefix.size()));
+  }
+  return advice;
+}
+
 Result<Principal> Tokens::authenticate(std::string_view token) const {
-  if (admin_hash_.empty()) return Principal{"anonymous", Access::admin};
+  if (is_insecure_) return Principal{"anonymous", Access::admin};
   const auto found = records_.find(security::hash_token(token));
-  if (found == records_.end()) return fail("{}", kNoSuchToken);
+  // A blank site knows none of the tokens that its operators hold.
+  if (found == records_.end()) return fail("{}{}", kNoSuchToken, cell_.is_blank() ? way_in() : "");
   const TokenRecord& record = found->second;
   if (!record.revoked && !is_suspended(record)) return record.holder;
-  const char* advice = record.holder.access == Access::admin && working_admins() == 0 ? kNoAdmin : "";
+  const std::string advice = may_be_an_admins(record) ? way_in() : "";
   if (record.revoked) return fail("{}{}", kNoSuchToken, advice);
   return fail(
       "token {0} is suspended, since the site has lost writes that may have revoked it; an admin can run "
@@ -124,7 +192,7 @@ const TokenRecord* Tokens::reinstate(const std::string& name) {
 }
 
 bool Tokens::is_revoked(const std::string& name) const {
-  return !admin_hash_.empty() && std::ranges::none_of(records_, [&](const auto& entry) {
+  return !is_insecure_ && std::ranges::none_of(records_, [&](const auto& entry) {
     return !entry.second.revoked && entry.second.holder.name == name;
   });
 }
@@ -134,12 +202,16 @@ bool Tokens::is_in_node_file(const std::string& name) const {
   return named != records_.end() && !named->second.revoked && named->second.holder.name == name;
 }
 
-std::vector<std::string> Tokens::revoked_hashes() const {
-  std::vector<std::string> hashes;
+void Tokens::restore(const std::map<std::string, TokenRecord>& tokens) {
+  std::set<std::string> names;
   for (const auto& [hash, token] : records_) {
-    if (token.revoked) hashes.push_back(hash);
+    if (!token.revoked) names.insert(token.holder.name);
   }
-  return hashes;
+  for (const auto& [hash, token] : tokens) {
+    if (token.revoked || records_.contains(hash) || records_.size() >= kMaxRecords) continue;
+    if (!names.insert(token.holder.name).second) continue;  // a newer token has taken its place
+    cell_.ledger.put(keys::token(hash), records_[hash] = {token.holder, kNoEra});
+  }
 }
 
 bool Tokens::are_hashes(const std::vector<std::string>& hashes) {
@@ -148,10 +220,21 @@ bool Tokens::are_hashes(const std::vector<std::string>& hashes) {
 
 // Even the last admin's: it works only because the site has forgotten that it was revoked.
 void Tokens::revoke_hashes(const std::vector<std::string>& hashes) {
+  bool was_revived = false;
   for (const std::string& hash : hashes) {
     if (records_.size() >= kMaxRecords && !records_.contains(hash)) continue;
-    mark_revoked(records_.try_emplace(hash).first);
+    const auto token = records_.try_emplace(hash).first;
+    was_revived |= is_working_admin(token->second);
+    mark_revoked(token);
   }
+  if (!was_revived) return;
+  // Whoever held it may have made other tokens meanwhile.
+  for (auto& [hash, token] : records_) {
+    if (token.revoked || is_suspended(token) || is_minted(token)) continue;
+    token.era = kNoEra;
+    cell_.ledger.put(keys::token(hash), token);
+  }
+  mint_if_no_admin_works();
 }
 
 void Tokens::tell_of_revocations(proto::Lead& lead, size_t turn) const {
@@ -163,13 +246,18 @@ void Tokens::tell_of_revocations(proto::Lead& lead, size_t turn) const {
 
 // Any other token is suspended if its revocation can have been lost.
 void Tokens::take_revocations(const proto::Hello& hello) {
-  if (!admin_hash_.empty() && says_revoked(hello, admin_hash_))
-    mark_revoked(records_.try_emplace(admin_hash_, TokenRecord{{kFirstName, Access::admin}}).first);
+  if (hello.role() == proto::ROLE_CONTROLLER) awaited_controllers_.erase(hello.process().node());
+  if (!admin_hash_.empty() && says_revoked(hello, admin_hash_)) revoke_hashes({admin_hash_});
 }
 
+bool Tokens::may_yet_be_called() const {
+  return cell_.fleet.listening_time(cell_.now()) < listening_since_ + kNodesCallWithin;
+}
+
+bool Tokens::awaits_controllers() const { return !awaited_controllers_.empty() && may_yet_be_called(); }
+
 bool Tokens::awaits_nodes() const {
-  return !admin_hash_.empty() && cell_.era.is_gathering &&
-         cell_.fleet.listening_time(cell_.now()) < listening_since_ + kNodesCallWithin &&
+  return !admin_hash_.empty() && cell_.era.is_gathering && may_yet_be_called() &&
          std::ranges::any_of(cell_.fleet.nodes(), [](const auto& entry) { return !entry.second.up; });
 }
 
@@ -177,9 +265,10 @@ void Tokens::mark_revoked(Records::iterator token) {
   if (std::exchange(token->second.revoked, true)) return;
   cell_.ledger.put(keys::token(token->first), token->second);
   if (token->first != admin_hash_ && !may_be_an_admins(token->second)) return;
-  cell_.ledger.then([this, fingerprint = fingerprint_of(token->first)](Outcome outcome) {
+  cell_.ledger.then([this, hash = token->first](Outcome outcome) {
     if (outcome != Outcome::committed) return;
-    told_.push_back(fingerprint);
+    if (hash == admin_hash_ && files_) files_->note_first_token_revoked();
+    told_.push_back(fingerprint_of(hash));
     has_news_ = true;
   });
 }

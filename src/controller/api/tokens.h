@@ -8,8 +8,11 @@
 // the one that the leader's file names. Hosts and I/O nodes outlive etcd's disks, so they are told which
 // admins' tokens are revoked, and say so in each Hello. They are told a fingerprint, the first 64 bits of the
 // hash, and never that of a token that works. So a stolen node's key cannot revoke one.
+//
+// Each controller also notes, beside the file that names it, that the first token is revoked. A site that is
+// left with no working admin token mints one on its leader. See journal/first-token.md.
 
-#include "controller/api/api.h"
+#include "controller/controller.h"
 #include "controller/site/cell.h"
 
 namespace perch::controller {
@@ -17,13 +20,20 @@ namespace perch::controller {
 std::string_view name_of(Access access);
 std::optional<Access> parse_access(std::string_view name);
 
+// For a controller that follows: from its leader, and to it.
+void note_if_first_token_is_revoked(const Options& options, const proto::Lead& lead);
+void tell_if_first_token_is_revoked(const Options& options, proto::Hello& hello);
+
 class Tokens {
  public:
-  // `admin_hash` is from node.yaml. If the site has never seen it, it becomes the token "admin". If it is
-  // empty, the site is insecure and everybody is an admin.
-  // `hellos` are of the nodes that are connected.
+  // If the site has never seen the token that node.yaml names, it becomes the token "admin". `hellos` are of
+  // the nodes that are connected.
   Tokens(Cell& cell, const Stored& stored, const std::string& admin_hash,
          const std::vector<const proto::Hello*>& hellos);
+
+  // Brings in what the controller keeps outside etcd, if it keeps anything. Call it before any request is
+  // served.
+  void consult_files(const Options& options, const Stored& stored);
 
   [[nodiscard]] Result<Principal> authenticate(std::string_view token) const;
 
@@ -42,8 +52,8 @@ class Tokens {
   [[nodiscard]] bool is_revoked(const std::string& name) const;
   [[nodiscard]] bool is_in_node_file(const std::string& name) const;
 
-  // For a backup, and from one.
-  [[nodiscard]] std::vector<std::string> revoked_hashes() const;
+  // From a backup. Its tokens come back suspended, since later writes may have revoked them.
+  void restore(const std::map<std::string, TokenRecord>& tokens);
   [[nodiscard]] static bool are_hashes(const std::vector<std::string>& hashes);
   void revoke_hashes(const std::vector<std::string>& hashes);
 
@@ -60,6 +70,9 @@ class Tokens {
   // Writes have been lost, and a node that may know of a revocation has not had time to call.
   [[nodiscard]] bool awaits_nodes() const;
 
+  // The first token has just been let in, and a controller that may know better has not had time to call.
+  [[nodiscard]] bool awaits_controllers() const;
+
   // By hash, revoked ones too.
   [[nodiscard]] const std::map<std::string, TokenRecord>& all() const { return records_; }
 
@@ -69,12 +82,21 @@ class Tokens {
   Records::iterator find_live(const std::string& name);
   [[nodiscard]] bool is_working_admin(const TokenRecord& token) const;
   [[nodiscard]] ptrdiff_t working_admins() const;
+  [[nodiscard]] bool may_yet_be_called() const;
+  [[nodiscard]] std::string way_in() const;
+  void admit_first_token();
+  void mint_if_no_admin_works();
   void vouch_for(Records::iterator token);
   void end(Records::iterator token);
   void mark_revoked(Records::iterator token);
 
   Cell& cell_;
   std::string admin_hash_;
+  std::shared_ptr<TokenFiles> files_;
+  bool is_insecure_ = false;               // everybody is an admin
+  std::string controller_;                 // the leader's name
+  bool has_admitted_first_token_ = false;  // under this leader
+  std::set<std::string> awaited_controllers_;
   Records records_;
   std::set<std::string> ended_;
   std::vector<uint64_t> told_;  // the fingerprints of committed revocations

@@ -293,11 +293,11 @@ const Node* reporting_at(const Fleet& fleet, const Process& process) {
 
 // ---- Backups
 
-std::vector<config::IoNode> io_nodes_for_backup(const Cell& cell) {
-  std::vector<Process> processes = cell.era.awaited_gates;
-  for (const auto& [name, node] : cell.fleet.nodes()) {
-    if (node.record.role == Role::io && !cell.era.awaits(node.process().incarnation))
-      processes.push_back(node.process());
+std::vector<config::IoNode> io_nodes_for_backup(const EraRecord& era,
+                                                const std::map<std::string, NodeRecord>& nodes) {
+  std::vector<Process> processes = era.awaited_gates;
+  for (const auto& [name, node] : nodes) {
+    if (node.role == Role::io && !era.awaits(node.process.incarnation)) processes.push_back(node.process);
   }
   std::vector<config::IoNode> listed;
   for (const Process& process : processes) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Carries a site on after etcd has lost its latest writes: to a sole survivor, a snapshot, or new disks and a
+// Carries a site on after etcd has lost its latest writes: to a snapshot, or new disks and a
 // backup. Nodes that kept running hold numbers from the lost writes, and some of those nodes may be cut off.
 //
 // So each such loss begins a new era, in which leaders' generations, revisions, epochs and customer ids all
@@ -66,7 +66,8 @@ bool hears_no_awaited_gate(const Cell& cell);
 
 // ---- Backups name the I/O nodes, since empty disks know of none
 
-std::vector<config::IoNode> io_nodes_for_backup(const Cell& cell);
+std::vector<config::IoNode> io_nodes_for_backup(const EraRecord& era,
+                                                const std::map<std::string, NodeRecord>& nodes);
 bool has_valid_io_nodes(const config::Backup& backup);
 
 // Call just before the backup is stored. `last_id` is the last that its era can have given out.

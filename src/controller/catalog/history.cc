@@ -77,10 +77,7 @@ History::History(Cell& cell, const Stored& stored)
 void History::add(const RevisionRecord& record, const Changes& changes, Duration confirm_within) {
   if (open_trial()) end_trial(Trial::rolled_back);
   cell_.ledger.put(keys::revision(record.revision), revisions_[record.revision] = record);
-  const std::string& undo = *(undos_[record.revision] = std::make_shared<std::string>(encode_undo(changes)));
-  for (size_t piece = 0; piece * kUndoPieceBytes < undo.size(); ++piece)
-    cell_.ledger.write(keys::undo(record.revision, piece),
-                       undo.substr(piece * kUndoPieceBytes, kUndoPieceBytes));
+  store_undo(record.revision, encode_undo(changes));
   obstacle_.clear();
   trial_ends_at_ = cell_.now() + confirm_within;
   count_at_ = Time::min();
@@ -90,6 +87,54 @@ void History::add(const RevisionRecord& record, const Changes& changes, Duration
   cell_.log({.kind = "config",
              .message = fmt::format("revision {}: {} by {}", raw(record.revision), signature.action,
                                     signature.author)});
+}
+
+void History::store_undo(Revision revision, std::string undo) {
+  for (size_t piece = 0; piece * kUndoPieceBytes < undo.size(); ++piece)
+    cell_.ledger.write(keys::undo(revision, piece), undo.substr(piece * kUndoPieceBytes, kUndoPieceBytes));
+  undos_[revision] = std::make_shared<std::string>(std::move(undo));
+}
+
+void History::erase_undo(Revision revision) {
+  for (size_t piece = 0; piece * kUndoPieceBytes < undos_.at(revision)->size(); ++piece)
+    cell_.ledger.erase(keys::undo(revision, piece));
+  undos_.erase(revision);
+}
+
+void History::copy_to(Stored& stored) const {
+  stored.revisions = revisions_;
+  for (const auto& [revision, undo] : undos_) stored.undos[revision] = *undo;
+  stored.deleted = deleted_;
+  stored.deletions_since = deletions_since_;
+}
+
+void History::restore(Stored earlier, Revision based_on) {
+  if (earlier.revisions.empty() || earlier.revisions.rbegin()->first > based_on) return;
+  // The restore now follows the revision whose config it brought, and so has changed nothing. With its own
+  // undo, a rollback past it would delete every customer.
+  RevisionRecord& restored = revisions_.rbegin()->second;
+  restored = {.revision = restored.revision,
+              .signature = restored.signature,
+              .unchanged = restored.created.size(),
+              .trial = restored.trial};
+  cell_.ledger.put(keys::revision(restored.revision), restored);
+  erase_undo(restored.revision);
+  store_undo(restored.revision, encode_undo({}));
+
+  bool can_undo_later = true;
+  for (auto each = earlier.revisions.rbegin(); each != earlier.revisions.rend(); ++each) {
+    auto& [revision, record] = *each;
+    record.revision = revision;
+    if (record.trial == Trial::open) record.trial = Trial::confirmed;  // by the restore
+    cell_.ledger.put(keys::revision(revision), revisions_[revision] = std::move(record));
+    can_undo_later = can_undo_later && earlier.undos.contains(revision);
+    if (can_undo_later) store_undo(revision, std::move(earlier.undos.at(revision)));
+  }
+  if (earlier.deletions_since)
+    cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(*earlier.deletions_since));
+  for (auto& [revision, names] : earlier.deleted)
+    remember_deletions({.revision = revision, .deleted = std::move(names)});
+  trim();
 }
 
 void History::trim() {
@@ -103,10 +148,8 @@ void History::trim() {
   size_t bytes = 0;
   for (const auto& [revision, undo] : undos_) bytes += undo->size();
   while (undos_.size() > kMaxRevisions || (undos_.size() > 1 && bytes > kMaxUndoBytes)) {
-    const auto oldest = undos_.extract(undos_.begin());
-    bytes -= oldest.mapped()->size();
-    for (size_t piece = 0; piece * kUndoPieceBytes < oldest.mapped()->size(); ++piece)
-      cell_.ledger.erase(keys::undo(oldest.key(), piece));
+    bytes -= undos_.begin()->second->size();
+    erase_undo(undos_.begin()->first);
   }
 }
 

@@ -30,6 +30,13 @@ class History {
   // Ends the trial of the revision before, which only a rollback can have followed.
   void add(const RevisionRecord& record, const Changes& changes, Duration confirm_within);
 
+  // For a backup.
+  void copy_to(Stored& stored) const;
+
+  // Puts a backup's history, which ends at `based_on`, before the revision that has restored it to a blank
+  // site.
+  void restore(Stored earlier, Revision based_on);
+
   [[nodiscard]] const std::map<Revision, RevisionRecord>& revisions() const { return revisions_; }
   [[nodiscard]] const RevisionRecord* find(Revision revision) const;
   [[nodiscard]] bool can_undo(Revision revision) const { return undos_.contains(revision); }
@@ -60,6 +67,8 @@ class History {
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
 
  private:
+  void store_undo(Revision revision, std::string undo);
+  void erase_undo(Revision revision);
   void trim();
   void remember_deletions(RevisionRecord record);
 

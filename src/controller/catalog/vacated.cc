@@ -219,10 +219,10 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
   return holds;
 }
 
-std::vector<config::Hold> Vacated::holds() const {
+std::map<CustomerId, VacatedRecord> Vacated::stored_records() const {
   std::map<CustomerId, VacatedRecord> all = retired_;
   all.insert(records_.begin(), records_.end());
-  return holds_for_backup(all);
+  return all;
 }
 
 // Nobody knows how much of their time has passed, so it starts again.

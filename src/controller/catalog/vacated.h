@@ -60,8 +60,7 @@ class Vacated {
   void hold_back_heirs();
   void review_heirs();
 
-  // For a backup, and from one that is restored to a blank site.
-  [[nodiscard]] std::vector<config::Hold> holds() const;
+  // From a backup that is restored to a blank site.
   void restore(const std::vector<config::Hold>& holds);
 
   // Holds the label of a customer that a gate has served, if the stored config lacks that customer.
@@ -86,6 +85,7 @@ class Vacated {
   void tick();
 
   [[nodiscard]] const std::map<CustomerId, VacatedRecord>& records() const { return records_; }
+  [[nodiscard]] std::map<CustomerId, VacatedRecord> stored_records() const;  // those, and the retired labels
 
  private:
   struct Dismissal {

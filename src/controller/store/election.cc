@@ -40,7 +40,7 @@ void Election::read() {
 void Election::on_read(const Listing& listing, Time asked_at) {
   const bool has_leader = !listing.entries.empty() && listing.entries.front().key == keys::kLeader;
   const StoreRevision revision = has_leader ? listing.entries.front().modified : kAbsent;
-  // Revisions go back with a sole survivor, and are then used again. A read that began after the last change
+  // Revisions go back when etcd is restored, and are then used again. A read that began after the last change
   // was seen cannot have been overtaken, so it is believed whatever it says.
   const bool is_lower = revision_ && revision < *revision_;
   if (is_lower && asked_at <= changed_at_) return;

@@ -53,7 +53,7 @@ void Ledger::send(Time now) {
   queue_.pop_front();
   sent_at_ = now;
 
-  // The revision alone is not enough: after a sole survivor the same ones are used again.
+  // The revision alone is not enough: after etcd is restored the same ones are used again.
   Transaction transaction{.compares = {{keys::kLeader, revision_, std::exchange(stored_leader_, leader_)}},
                           .puts = {{keys::kLeader, leader_}}};
   for (auto& [key, value] : in_flight_->writes) {

@@ -1,15 +1,8 @@
 #include "daemon/etcd/agreement.h"
 
-#include <csignal>
-
-#include "daemon/etcd/server.h"
-#include "daemon/pause.h"
-
 namespace perch::daemon::etcd {
 namespace {
 
-constexpr Duration kPollInterval = 50ms;
-constexpr Duration kExitPatience = 30s;
 constexpr Duration kPageTimeout = 20s;
 constexpr int64_t kKeysPerPage = 256;
 
@@ -39,22 +32,6 @@ Result<bool> compare_at(int64_t revision, Client& learner, Client& voter) {
 }
 
 }  // namespace
-
-Result<> snapshot_survivor(const NodeConfig& config, const std::filesystem::path& program, const Disk& disk,
-                           const std::stop_token& stop) {
-  const auto server = Server::start(config, program, {"--force-new-cluster", "--snapshot-count=1"});
-  if (!server) return server.error();
-  Client member(config.address, config);
-  // etcd skips, and leaves unanswered, entries at indexes that its database has applied before.
-  while (!member.commit_nothing() || !disk.has_snapshot()) {
-    if (const auto status = server->etcd->wait()) return fail("etcd ended with status {}", *status);
-    if (server->has_lost_proxy()) return fail("the proxy in front of etcd has ended");
-    if (!pause(stop, kPollInterval)) return fail("perchd is stopping");
-  }
-  server->etcd->signal(SIGTERM);
-  if (!server->etcd->wait(kExitPatience)) return fail("etcd did not finish its snapshot");
-  return Ok{};
-}
 
 Result<bool> holds_same_data(Client& learner, Client& voter) {
   const auto goal = voter.status();

@@ -14,6 +14,9 @@ namespace pb = etcdserverpb;
 // The error of a member that knows of no leader. It has done nothing with the request.
 inline constexpr std::string_view kNoLeader = "etcdserver: no leader";
 
+// How the error of a read at a revision that is gone ends.
+inline constexpr std::string_view kCompacted = "revision has been compacted";
+
 // A connection of its own, made at the first call, and so free of any backoff that an earlier one ran into.
 std::shared_ptr<grpc::Channel> open_channel(const std::string& endpoint, const std::optional<EtcdTls>& tls);
 

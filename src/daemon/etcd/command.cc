@@ -23,7 +23,7 @@ std::string peer_url(const NodeConfig& config, Ipv4Address controller) {
   return fmt::format("{}{}:{}", url_scheme(config), controller, config.etcd_peer_port);
 }
 
-std::filesystem::path etcd_folder(const NodeConfig& config) { return config.data_dir / "etcd"; }
+std::filesystem::path etcd_folder(const std::filesystem::path& data_dir) { return data_dir / "etcd"; }
 
 std::filesystem::path revocations_file(const NodeConfig& config) { return config.data_dir / "revoked.pem"; }
 
@@ -38,7 +38,7 @@ Command etcd_command(const NodeConfig& config, const std::filesystem::path& prog
   };
   std::vector<std::string> flags{
       "--name=" + config.name,
-      "--data-dir=" + absolute(etcd_folder(config)).string(),
+      "--data-dir=" + absolute(etcd_folder(config.data_dir)).string(),
       "--listen-peer-urls=" + listen_at(peer_url(config, config.address), kPeerSocket),
       "--initial-advertise-peer-urls=" + peer_url(config, config.address),
       "--listen-client-urls=" + listen_at(client_url, kClientSocket),

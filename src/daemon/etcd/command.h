@@ -20,7 +20,7 @@ inline std::string_view url_scheme(const NodeConfig& config) {
 
 std::string peer_url(const NodeConfig& config, Ipv4Address controller);
 
-std::filesystem::path etcd_folder(const NodeConfig& config);
+std::filesystem::path etcd_folder(const std::filesystem::path& data_dir);
 std::filesystem::path revocations_file(const NodeConfig& config);  // the proxy's copy of the list
 
 // Where a member with TLS listens, behind tls_proxy.h. etcd wants each name to look like a host and a port.

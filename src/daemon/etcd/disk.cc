@@ -1,5 +1,7 @@
 #include "daemon/etcd/disk.h"
 
+#include <spdlog/spdlog.h>
+
 #include "daemon/etcd/command.h"
 #include "daemon/files.h"
 
@@ -7,7 +9,6 @@ namespace perch::daemon::etcd {
 namespace {
 
 constexpr const char* kRecordFile = "record.json";
-constexpr const char* kSoleSurvivorFile = "sole-survivor";
 
 }  // namespace
 
@@ -17,11 +18,16 @@ Result<Disk> Disk::open(const NodeConfig& config) {
   Disk disk;
   disk.claim_ = *std::move(claim);
   disk.folder_ = config.data_dir;
-  disk.etcd_folder_ = etcd_folder(config);
+  disk.etcd_folder_ = etcd_folder(config.data_dir);
 
   const std::filesystem::path file = disk.folder_ / kRecordFile;
   std::error_code error;
-  if (!std::filesystem::exists(file, error) && !error) return disk;
+  if (!std::filesystem::exists(file, error) && !error) {
+    // Nothing tells how old a log without a record is.
+    disk.record_.outdated = disk.has_log();
+    if (const auto saved = replace_file(file, to_json(disk.record_)); !saved) return saved.error();
+    return disk;
+  }
   const auto text = read_file(file);
   if (!text) return text.error();
   const auto record = parse_record(*text);
@@ -43,17 +49,21 @@ bool Disk::has_log() const {
   return !std::filesystem::is_empty(etcd_folder_ / "member" / "wal", error) && !error;
 }
 
-bool Disk::has_snapshot() const {
+Result<> Disk::set_log_aside() {
   std::error_code error;
-  for (std::filesystem::directory_iterator file(etcd_folder_ / "member" / "snap", error);
-       file != std::filesystem::directory_iterator(); file.increment(error)) {
-    if (file->path().extension() == ".snap") return true;
-  }
-  return false;
+  if (!std::filesystem::exists(etcd_folder_, error) && !error) return Ok{};
+  const auto folder = [this](int number) { return folder_ / fmt::format("set-aside-{}", number); };
+  int number = 1;
+  while (std::filesystem::exists(etcd_folder(folder(number)), error)) ++number;
+  std::filesystem::create_directory(folder(number), error);
+  if (!error) std::filesystem::rename(etcd_folder_, etcd_folder(folder(number)), error);
+  if (error) return fail("cannot set {} aside: {}", etcd_folder_.string(), error.message());
+  spdlog::warn("event=etcd_log_set_aside folder={}", folder(number).string());
+  return Ok{};
 }
 
 // Renamed first, so that a crash cannot leave half a log for etcd to start on.
-Result<> Disk::erase_log() {
+Result<> Disk::discard_learners_copy() {
   const std::filesystem::path discarded = etcd_folder_.string() + ".discarded";
   std::error_code error;
   std::filesystem::remove_all(discarded, error);
@@ -62,23 +72,6 @@ Result<> Disk::erase_log() {
   if (!error) std::filesystem::remove_all(discarded, error);
   if (error) return fail("cannot erase {}: {}", etcd_folder_.string(), error.message());
   return Ok{};
-}
-
-bool Disk::has_sole_survivor_mark() const {
-  std::error_code error;
-  return std::filesystem::exists(folder_ / kSoleSurvivorFile, error);
-}
-
-bool Disk::was_marked_within(Duration span) const {
-  std::error_code error;
-  const auto marked_at = std::filesystem::last_write_time(folder_ / kSoleSurvivorFile, error);
-  const auto now = std::filesystem::file_time_type::clock::now();
-  return !error && marked_at > now - span && marked_at < now + span;
-}
-
-void Disk::remove_sole_survivor_mark() {
-  std::error_code error;
-  std::filesystem::remove(folder_ / kSoleSurvivorFile, error);
 }
 
 }  // namespace perch::daemon::etcd

@@ -15,13 +15,13 @@ class Disk {
   Result<> save(const Record& record);
 
   [[nodiscard]] bool has_log() const;
-  [[nodiscard]] bool has_snapshot() const;
-  Result<> erase_log();
 
-  // Whether the operator has declared this the only disk left.
-  [[nodiscard]] bool has_sole_survivor_mark() const;
-  [[nodiscard]] bool was_marked_within(Duration span) const;
-  void remove_sole_survivor_mark();
+  // Makes room for a new member. etcd's files go into a new folder, set-aside-N, which `perchd export` can
+  // read and only the operator deletes.
+  Result<> set_log_aside();
+
+  // Only for a learner that has never asked to vote: all that it has is a copy of what the voters hold.
+  Result<> discard_learners_copy();
 
  private:
   Disk() = default;

@@ -84,9 +84,7 @@ pb::TxnRequest encode(controller::Transaction transaction, const std::string& pr
 bool is_worth_another_try(const grpc::Status& status) {
   return status.error_message() == kNoLeader || status.error_message() == "etcdserver: too many requests";
 }
-bool is_compacted(const grpc::Status& status) {
-  return status.error_message().ends_with("revision has been compacted");
-}
+bool is_compacted(const grpc::Status& status) { return status.error_message().ends_with(kCompacted); }
 bool is_rejection(const grpc::Status& status) {
   return status.error_code() == grpc::StatusCode::INVALID_ARGUMENT ||
          status.error_message().starts_with("grpc: received message larger than max");

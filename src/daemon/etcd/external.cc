@@ -1,5 +1,8 @@
 #include "daemon/etcd/external.h"
 
+#include <ctime>
+
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
@@ -17,6 +20,9 @@ using controller::kMaxTransactionOps;
 
 constexpr const char* kSiteKey = "perch/site";
 constexpr const char* kRevokedKey = "perch/revoked";
+constexpr const char* kUncompactedKey = "perch/uncompacted-since";  // seconds since 1970
+constexpr auto kLongestHistory = 3h;  // of which Perch's heartbeats make about 10 MB
+constexpr int kChecksPerCompactionCheck = 10;
 constexpr Duration kCheckInterval = 1s;
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kLargeReadTimeout = 20s;
@@ -142,7 +148,42 @@ Result<> share_revocations(const NodeConfig& config) {
   return error;
 }
 
+// etcd does not tell its flags. So a key holds the time of its own writing, and while the revision before it
+// can still be read, nothing has been compacted since. With `may_write`, the key is then written anew.
+Result<std::chrono::hours> uncompacted_for(Client& member, const std::string& prefix, bool may_write) {
+  const auto mark = read_key(member, prefix + kUncompactedKey);
+  if (!mark) return mark.error();
+  const int64_t now_s = std::time(nullptr);
+  if (uint32_t since_s = 0; absl::SimpleAtoi(mark->value(), &since_s)) {
+    pb::RangeRequest earlier = quorum_probe(prefix);
+    earlier.set_revision(mark->mod_revision() - 1);
+    const auto read = member.call(&pb::KV::Stub::Range, earlier);
+    if (read) return std::chrono::floor<std::chrono::hours>(std::chrono::seconds(now_s - since_s));
+    if (!read.error().message.ends_with(kCompacted)) return read.error();
+  }
+  if (may_write) (void)replace_key(member, *mark, std::to_string(now_s));
+  return 0h;
+}
+
+std::string check_compaction(const EtcdCluster& cluster, bool may_write) {
+  for (const std::string& endpoint : cluster.endpoints) {
+    Client member(endpoint, cluster.tls);
+    const auto age = uncompacted_for(member, cluster.prefix, may_write);
+    if (!age) continue;
+    if (*age < kLongestHistory) break;
+    return fmt::format(
+        "etcd has not compacted its history for {} hours, and the site will have no leader once it is full; "
+        "start it with --auto-compaction-retention=1m",
+        age->count());
+  }
+  return "";
+}
+
 }  // namespace
+
+std::string compaction_warning(const EtcdCluster& cluster) {
+  return check_compaction(cluster, /*may_write=*/false);
+}
 
 Result<> check_external(const NodeConfig& config) { return check_site(config, /*claim=*/false); }
 
@@ -153,8 +194,9 @@ ExternalCheck::ExternalCheck(const NodeConfig& config)
           report(checked.error().message);
           if (!pause(stop, kCheckInterval)) return;
         }
-        while (!config.credentials || !config.credentials->is_revoked()) {
+        for (uint64_t round = 0; !config.credentials || !config.credentials->is_revoked(); ++round) {
           report("");
+          if (round % kChecksPerCompactionCheck == 0) watch_compaction(*config.etcd);
           if (!pause(stop, kCheckInterval)) return;
           (void)share_revocations(config);
         }
@@ -165,6 +207,17 @@ void ExternalCheck::report(const std::string& problem) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(problem_, problem) != problem && !problem.empty())
     spdlog::error("event=etcd_unusable cause=\"{}\"", problem);
+}
+
+void ExternalCheck::watch_compaction(const EtcdCluster& cluster) {
+  std::string warning = check_compaction(cluster, /*may_write=*/true);
+  const std::scoped_lock lock(mutex_);
+  warning_ = std::move(warning);
+}
+
+std::string ExternalCheck::warning() const {
+  const std::scoped_lock lock(mutex_);
+  return warning_;
 }
 
 std::string ExternalCheck::problem() const {

@@ -14,20 +14,26 @@ namespace perch::daemon::etcd {
 // Fails if another site has claimed the prefix. Writes nothing.
 Result<> check_external(const NodeConfig& config);
 
-// Repeats that check until it passes, and claims the prefix. After a loss of power, etcd may start later than
-// the controllers.
+// Empty unless etcd is seen to keep its history for hours. It fills in weeks, so this stops no controller.
+std::string compaction_warning(const EtcdCluster& cluster);
+
+// Repeats check_external() until it passes, and claims the prefix. After a loss of power, etcd may start
+// later than the controllers.
 class ExternalCheck {
  public:
   explicit ExternalCheck(const NodeConfig& config);
 
   // Empty once it has passed, unless this controller has been revoked. From any thread.
   [[nodiscard]] std::string problem() const;
+  [[nodiscard]] std::string warning() const;  // the latest compaction_warning()
 
  private:
   void report(const std::string& problem);
+  void watch_compaction(const EtcdCluster& cluster);
 
   mutable std::mutex mutex_;
   std::string problem_ = "etcd has not answered yet";
+  std::string warning_;
   std::jthread thread_;
 };
 

@@ -38,6 +38,18 @@ std::optional<Client> Others::find_quorum(const std::vector<Standing>& standings
   return std::nullopt;
 }
 
+Result<Version> Others::oldest_version(const std::vector<Standing>& standings) const {
+  std::set<Version> versions;
+  for (const Standing& other : standings) {
+    if (other.state != State::voting) continue;
+    const auto status = Client(found_at_.at(other.name), config_).status();
+    if (const auto version = status ? parse_version(status->version()) : std::nullopt)
+      versions.insert(*version);
+  }
+  if (versions.empty()) return fail("no other etcd member tells its version");
+  return *versions.begin();
+}
+
 Ipv4Address Others::address_of(const std::string& name) const {
   if (const auto moved = record_.moved.find(name); moved != record_.moved.end()) return {moved->second};
   return std::ranges::find(config_.controllers, name, &controller::Peer::name)->address;

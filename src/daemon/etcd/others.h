@@ -5,6 +5,7 @@
 
 #include "daemon/etcd/client.h"
 #include "daemon/etcd/standing.h"
+#include "daemon/etcd/version.h"
 #include "daemon/node_config.h"
 #include "security/api_connections.h"
 
@@ -30,6 +31,9 @@ class Others {
   // A member that has just committed an entry. So every earlier write is now on a quorum of the members that
   // are running, and its list of members is up to date.
   [[nodiscard]] std::optional<Client> find_quorum(const std::vector<Standing>& standings) const;
+
+  // Among the etcd members of those that vote.
+  [[nodiscard]] Result<Version> oldest_version(const std::vector<Standing>& standings) const;
 
  private:
   [[nodiscard]] Ipv4Address address_of(const std::string& name) const;

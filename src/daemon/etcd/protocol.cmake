@@ -13,6 +13,9 @@ foreach(path auth/authpb/auth.proto mvcc/mvccpb/kv.proto etcdserver/etcdserverpb
   list(APPEND definitions ${root}/etcd/${name}.proto)
   list(APPEND generated ${root}/etcd/${name}.pb.cc ${root}/etcd/${name}.pb.h)
 endforeach()
+configure_file(etcd/log.proto ${root}/etcd/log.proto COPYONLY)
+list(APPEND definitions ${root}/etcd/log.proto)
+list(APPEND generated ${root}/etcd/log.pb.cc ${root}/etcd/log.pb.h)
 list(APPEND generated ${root}/etcd/rpc.grpc.pb.cc ${root}/etcd/rpc.grpc.pb.h)
 
 add_custom_command(

@@ -17,8 +17,7 @@ void to_json(nlohmann::json& json, const Record& record) {
   json = {{"cluster", record.cluster},   {"member", record.member},
           {"progress", record.progress}, {"remembered", record.remembered},
           {"moved", record.moved},       {"certificates", record.certificates},
-          {"outdated", record.outdated}, {"is_voter", record.is_voter},
-          {"lineage", record.lineage},   {"forcing", record.forcing}};
+          {"outdated", record.outdated}, {"is_voter", record.is_voter}};
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -30,9 +29,9 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("outdated").get_to(record.outdated);
   record.is_voter = json.value("is_voter", false);
   if (json.contains("certificates"))
-    json.at("certificates").get_to(record.certificates);                    // not in older releases
-  if (json.contains("lineage")) json.at("lineage").get_to(record.lineage);  // nor is this
-  if (json.contains("forcing")) json.at("forcing").get_to(record.forcing);  // nor this
+    json.at("certificates").get_to(record.certificates);  // not in older releases
+  // An older release was cut short while it made this log into a cluster of one voter.
+  if (json.value("forcing", false)) record.outdated = true;
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
@@ -57,14 +56,6 @@ std::optional<T> parse(std::string_view json) {
   }
 }
 
-bool share_history(const Record& one, const Record& other) {
-  return one.cluster == other.cluster && one.lineage == other.lineage;
-}
-
-bool is_superseded(const Record& record, const Record& by) {
-  return record.cluster == by.cluster && record.lineage < by.lineage;
-}
-
 // A majority of empty disks is not enough: the one that is missing may hold the site's config.
 Result<Start> first_start(const Situation& situation) {
   const size_t answering = situation.others.size() + 1;
@@ -74,37 +65,16 @@ Result<Start> first_start(const Situation& situation) {
   return Start::found;
 }
 
-// A forced cluster supersedes every other disk. So those that do not answer must be too few for a quorum,
-// with which they could have acknowledged something, or could yet.
-Result<Start> start_as_sole_survivor(const Situation& situation) {
-  const auto rival = std::ranges::find(situation.others, true, &Standing::has_log);
-  if (rival == situation.others.end()) {
-    const size_t answering = situation.others.size() + 1;
-    const size_t majority = situation.controllers / 2 + 1;
-    if (answering >= majority) return Start::force;
-    return fail("marked as the sole survivor, but {} controllers must answer, and {} do", majority,
-                answering);
-  }
-  if (const Record& own = situation.self.record; own.lineage != rival->record.lineage) {
-    return fail("marked as the sole survivor, but {} has a disk too, of {} lineage; empty the older",
-                rival->name, own.lineage < rival->record.lineage ? "a later" : "an earlier");
-  }
-  return fail("marked as the sole survivor at index {}, but {} has a disk too, at index {}; empty the older",
-              situation.self.record.progress, rival->name, rival->record.progress);
-}
-
 Result<Start> resume_among_witnesses(const Situation& situation) {
   const Record& record = situation.self.record;
   if (!situation.self.has_log) return fail("this disk is empty, and the others have no quorum");
   if (record.outdated) return fail("this disk is old, and the others have no quorum");
-  if (record.forcing)
-    return fail("a forced start was begun on this disk; mark it again, or empty it and mark another");
 
   size_t witnesses = 1;
   size_t empty = 0;
   for (const Standing& other : situation.others) {
-    witnesses += share_history(other.record, record) ? 1 : 0;
-    empty += other.record.cluster == 0 || is_superseded(other.record, record) ? 1 : 0;
+    witnesses += other.record.cluster == record.cluster ? 1 : 0;
+    empty += other.record.cluster == 0 ? 1 : 0;
   }
   if (witnesses + empty == situation.controllers) return Start::resume;  // nobody is left to ask
   const size_t majority = situation.controllers / 2 + 1;
@@ -123,35 +93,23 @@ std::optional<Record> parse_record(std::string_view json) { return parse<Record>
 std::optional<Standing> parse_standing(std::string_view json) { return parse<Standing>(json); }
 
 Result<Start> start_without_quorum(const Situation& situation) {
-  if (situation.is_sole_survivor && situation.self.has_log) return start_as_sole_survivor(situation);
-  const auto was_member = [](const Standing& standing) { return standing.record.cluster != 0; };
+  const auto was_member = [](const Standing& standing) {
+    return standing.record.cluster != 0 || (standing.has_log && standing.record.outdated);
+  };
   if (was_member(situation.self) || std::ranges::any_of(situation.others, was_member))
     return resume_among_witnesses(situation);
   return first_start(situation);
 }
 
-uint64_t next_lineage(const Record& record, uint64_t unix_time_s) {
-  return std::max(record.lineage + 1, unix_time_s);
-}
-
-uint64_t lineage_of_voters(const std::vector<Standing>& others) {
-  uint64_t lineage = 0;
-  for (const Standing& other : others) {
-    if (other.state == State::voting) lineage = std::max(lineage, other.record.lineage);
-  }
-  return lineage;
-}
-
 void remember(Record& record, const Standing& other) {
-  if (record.cluster == 0 || !share_history(record, other.record)) return;
+  if (record.cluster == 0 || record.cluster != other.record.cluster) return;
   uint64_t& highest = record.remembered[other.name];
   highest = std::max(highest, other.record.progress);
 }
 
 bool remembers_more(const Standing& other, const std::string& name, const Record& record) {
-  if (is_superseded(record, other.record)) return true;
   const auto heard = other.record.remembered.find(name);
-  return share_history(record, other.record) && heard != other.record.remembered.end() &&
+  return record.cluster == other.record.cluster && heard != other.record.remembered.end() &&
          heard->second > record.progress;
 }
 

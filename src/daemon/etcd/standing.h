@@ -26,14 +26,6 @@ struct Record {
   bool outdated = false;                       // this disk never votes again
   bool is_voter = false;  // `member` has been listed as one before it was retired, if it was
 
-  // Rises with each sole survivor, whose cluster keeps its id while the index goes back. Progress can be
-  // compared only within one lineage.
-  uint64_t lineage = 0;
-
-  // From before a forced start touches the log until the loss of history is written in it. Such a log may be
-  // a cluster of one voter already, so it never resumes.
-  bool forcing = false;
-
   bool operator==(const Record&) const = default;
 };
 
@@ -66,14 +58,12 @@ struct Situation {
   std::vector<Standing> others;  // those that answered
   size_t controllers = 0;
   bool is_founder = false;
-  bool is_sole_survivor = false;  // by the operator's word
   Duration waited{};
 };
 
 enum class Start : uint8_t {
   found,   // empty, as a cluster of one that the others then join
   resume,  // on the disk as it is
-  force,   // on the disk, as a cluster of one
 };
 
 // How long a start without a quorum waits for the controllers that do not answer.
@@ -82,15 +72,9 @@ inline constexpr Duration kWitnessPatience = 3s;
 // An error is the reason to wait.
 Result<Start> start_without_quorum(const Situation& situation);
 
-// For a sole survivor. It goes by the date too, so as to pass any that this disk has not heard of.
-uint64_t next_lineage(const Record& record, uint64_t unix_time_s);
-
-// For a member that joins them.
-uint64_t lineage_of_voters(const std::vector<Standing>& others);
-
 void remember(Record& record, const Standing& other);
 
-// Whether `other` has heard of more progress from `name` than its disk now shows, or of a later lineage.
+// Whether `other` has heard of more progress from `name` than its disk now shows.
 bool remembers_more(const Standing& other, const std::string& name, const Record& record);
 
 }  // namespace perch::daemon::etcd

@@ -1,11 +1,9 @@
 #include "daemon/etcd/supervisor.h"
 
 #include <csignal>
-#include <ctime>
 
 #include <spdlog/spdlog.h>
 
-#include "controller/store/records.h"
 #include "daemon/etcd/agreement.h"
 #include "daemon/etcd/command.h"
 #include "daemon/pause.h"
@@ -20,11 +18,11 @@ constexpr Duration kEagerInterval = 50ms;  // until the member votes
 constexpr Duration kRecordInterval = 500ms;
 constexpr Duration kAnswerLasts = 3s;  // longer than an election in etcd
 constexpr Duration kRestartPause = 500ms;
+constexpr int kMaxPauseDoublings = 4;  // after joins that have failed
 constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
 constexpr Duration kJoinPatience = 5s;  // a new cluster that all join needs no placeholder
 constexpr Duration kExitPatience = 2s;
-constexpr Duration kMarkLasts = 1h;   // an older one may be forgotten, and speak of another loss
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
 // By its name too, since the address may have passed to another controller.
@@ -60,8 +58,7 @@ Supervisor::Supervisor(const NodeConfig& config, std::filesystem::path program, 
       disk_(std::move(disk)),
       record_(disk_.record()),
       others_(config, record_),
-      trust_(config, record_.certificates),
-      is_sole_survivor_(disk_.has_sole_survivor_mark()) {
+      trust_(config, record_.certificates) {
   publish(State::waiting);
   thread_ = std::jthread([this](std::stop_token stop) {
     stop_ = std::move(stop);
@@ -92,11 +89,14 @@ void Supervisor::run() {
       continue;
     }
     publish(State::starting);
+    const Result<Version> version = version_of(program_);
+    version_ = version ? *version : Version{};
     std::string why = watch(*server);
     server->etcd->signal(SIGTERM);  // as the leader it hands over first
     server->etcd->wait(kExitPatience);
     publish(State::waiting, std::move(why));
-    if (!must_reconnect_) pause(stop_, kRestartPause);
+    if (!must_reconnect_)
+      pause(stop_, kRestartPause * (1 << std::min(unfinished_joins_, kMaxPauseDoublings)));
     since = monotonic_now();
   }
 }
@@ -105,7 +105,7 @@ void Supervisor::run() {
 Result<std::vector<Standing>> Supervisor::hear_others() {
   // New files revoke the machine that is on record. Old ones may name the machine that it has replaced.
   std::vector<Standing> others = others_.standings([this](const std::string& name, Ipv4Address recorded) {
-    return config_.credentials ? !trust_.admits(recorded, name) : is_sole_survivor_;
+    return config_.credentials && !trust_.admits(recorded, name);
   });
   for (const Standing& other : others) {
     remember(record_, other);
@@ -127,13 +127,8 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   for (const Standing& other : others) record_.outdated |= remembers_more(other, config_.name, record_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   std::optional<Client> quorum = others_.find_quorum(others);
-  is_sole_survivor_ = disk_.has_sole_survivor_mark();
   if (!quorum) return start_alone(others, waited);
 
-  if (std::exchange(is_sole_survivor_, false)) {
-    spdlog::error("event=sole_survivor_refused cause=\"the other controllers have a quorum\"");
-    disk_.remove_sole_survivor_mark();
-  }
   // Their quorum vouches only for its own history. It may have been founded while no disk was mounted.
   const auto theirs = quorum->status();
   if (!theirs) return theirs.error();
@@ -142,7 +137,6 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
         "this disk is of another cluster than the others run; if theirs was founded by mistake, "
         "restart them on their own disks, and otherwise empty this data_dir");
   }
-  record_.outdated |= record_.forcing;
   const auto members = read_members(*quorum);
   if (!members) return members.error();
   if (disk_.has_log() && !record_.outdated && !has_failed_on_disk_ && find_own(*members) != nullptr) {
@@ -151,11 +145,27 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
     spdlog::info("event=etcd_start how=resume progress={}", record_.progress);
     return Flags{"--initial-cluster-state=existing"};
   }
+  if (const auto fits = check_version(others); !fits) {
+    pause(stop_, kRestartPause);
+    return fits.error();
+  }
   for (const Member& member : *members) {
     if (!member.is_learner || member.is_retired() || member.address == config_.address) continue;
     if (const auto evicted = evict_learner(*quorum, member, others, waited); !evicted) return evicted.error();
   }
-  return rejoin(*quorum, *members, lineage_of_voters(others));
+  return rejoin(*quorum, *members);
+}
+
+// An etcd that cannot run with the others ends just as it does on a bad disk, and a new member would too.
+Result<> Supervisor::check_version(const std::vector<Standing>& others) {
+  const Result<Version> own = version_of(program_);
+  if (!own) return own.error();
+  if (has_failed_on_disk_ && *own != version_) {
+    has_failed_on_disk_ = false;
+    return fail("etcd has been replaced, so this disk gets another try");
+  }
+  const Result<Version> oldest = others_.oldest_version(others);
+  return oldest ? check_can_join(*own, *oldest) : oldest.error();
 }
 
 Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& others, Duration waited) {
@@ -164,31 +174,16 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
                                                     others,
                                                     config_.controllers.size(),
                                                     founder == config_.name,
-                                                    is_sole_survivor_,
                                                     waited});
   if (!start) return start.error();
-  if (*start == Start::force && !disk_.was_marked_within(kMarkLasts))
-    return fail("marked as the sole survivor, but not in the last hour; delete the mark, or touch it again");
-  spdlog::info("event=etcd_start how={}", std::array{"found", "resume", "sole_survivor"}[raw(*start)]);
+  spdlog::info("event=etcd_start how={}", *start == Start::found ? "found" : "resume");
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
-  if (*start == Start::force) {
-    record_.forcing = true;
-    if (const auto saved = disk_.save(record_); !saved) return saved.error();
-    if (const auto taken = snapshot_survivor(config_, program_, disk_, stop_); !taken) return taken.error();
-    record_ = {.cluster = record_.cluster,
-               .member = record_.member,
-               .certificates = record_.certificates,
-               .lineage = next_lineage(record_, static_cast<uint64_t>(std::time(nullptr))),
-               .forcing = true};
-    return Flags{"--force-new-cluster"};
-  }
-  if (const auto erased = disk_.erase_log(); !erased) return erased.error();
+  if (const auto moved = disk_.set_log_aside(); !moved) return moved.error();
   return Flags{fmt::format("--initial-cluster-token={}", runtime::random_bits())};
 }
 
-// The log is erased only after a quorum has committed entries without it.
-Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members,
-                                             uint64_t lineage) {
+// The log is set aside only after a quorum has committed entries without it.
+Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
   if (has_failed_on_disk_ && !record_.outdated) spdlog::warn("event=etcd_disk_unreadable");
   record_.outdated = true;
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
@@ -206,15 +201,17 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
   if (!added) return added.error();
   const auto status = quorum.status();
   if (!status) return status.error();
-  if (const auto erased = disk_.erase_log(); !erased) return erased.error();
+  const Result<> cleared = is_learners_copy_ ? disk_.discard_learners_copy() : disk_.set_log_aside();
+  if (!cleared) return cleared.error();
+  is_learners_copy_ = true;
+  ++unfinished_joins_;
 
   // The index of the addition is past any progress that this controller ever reported.
   record_ = {.cluster = status->header().cluster_id(),
              .member = added->member().id(),
              .progress = status->raftindex(),
              .moved = record_.moved,
-             .certificates = record_.certificates,
-             .lineage = lineage};
+             .certificates = record_.certificates};
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   spdlog::info("event=etcd_start how=join");
 
@@ -293,16 +290,9 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
       if (!members) return Ok{};
       if (find_own(*members) == nullptr) return fail("this learner has been evicted");
     }
-    // A forced cluster keeps the URL that its member had, and the disk may be in another machine now.
-    if (is_sole_survivor_ && !correct_url(member, {.id = record_.member}, peer_url(config_, config_.address)))
-      return Ok{};
     if (!remove_retired(member, config_.controllers.size())) return Ok{};
-    pb::PutRequest history_lost;
-    history_lost.set_key(controller::keys::kHistoryLost);
-    if (is_sole_survivor_ && !member.call(&pb::KV::Stub::Put, history_lost)) return Ok{};
-    record_.forcing = false;
-    if (const auto saved = disk_.save(record_); !saved) return saved.error();
-    if (std::exchange(is_sole_survivor_, false)) disk_.remove_sole_survivor_mark();
+    is_learners_copy_ = false;
+    unfinished_joins_ = 0;
     note_answer(monotonic_now());
     publish(State::voting);
     return Ok{};
@@ -328,6 +318,7 @@ Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum) {
     }
     has_same_data_ = true;
   }
+  is_learners_copy_ = false;
   pb::MemberPromoteRequest request;
   request.set_id(record_.member);
   (void)quorum.call(&pb::Cluster::Stub::MemberPromote, request);  // refused until it has caught up

@@ -14,6 +14,7 @@
 #include "daemon/etcd/server.h"
 #include "daemon/etcd/space.h"
 #include "daemon/etcd/trust.h"
+#include "daemon/etcd/version.h"
 
 namespace perch::daemon::etcd {
 
@@ -37,7 +38,8 @@ class Supervisor {
   Result<std::vector<Standing>> hear_others();
   Result<Flags> try_to_start(Duration waited);
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
-  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members, uint64_t lineage);
+  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
+  Result<> check_version(const std::vector<Standing>& others);
 
   std::string watch(const Server& server);
   bool is_in_the_way(Client& member, const std::vector<Standing>& others);
@@ -60,10 +62,12 @@ class Supervisor {
   Trust trust_;
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
-  bool is_sole_survivor_;
+  Version version_;  // of the program, when the member was last started
   bool has_failed_on_disk_ = false;
-  size_t revoked_ = 0;           // controllers' certificates on etcd's copy of the list
-  bool must_reconnect_ = false;  // its member may have connections to a revoked controller
+  bool is_learners_copy_ = false;  // this process began the log, and has not asked for its promotion
+  int unfinished_joins_ = 0;       // in a row
+  size_t revoked_ = 0;             // controllers' certificates on etcd's copy of the list
+  bool must_reconnect_ = false;    // its member may have connections to a revoked controller
   std::map<uint64_t, std::vector<std::string>> distrusted_;  // members, and where it has dialled them
   bool has_same_data_ = false;                               // as a learner, since its member was started
   std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say

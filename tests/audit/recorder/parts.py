@@ -64,7 +64,7 @@ class Part:
     def wait_until_restored(self):
         """Between the loss of all disks and the restore there is no config, and nothing is promised of it."""
         for span in self._losses_so_far():
-            if span.needs_a_restore and span not in self._restored:
+            if span not in self._restored:
                 sleep_until(self.start + span.last)
                 wait_for(lambda: self.api.get("site").get("config"), 2 * RESTORING_S)
                 self._restored.add(span)

@@ -27,7 +27,7 @@ FAULTS = sorted({*COMMON, *RARE, "kill_all_hosts", "lose_most_disks"})
 # Times are seconds from the start, and a step's from its episode's. A step without an aim draws one.
 Step = collections.namedtuple("Step", "what for_s aim after_s", defaults=[None, 0])
 Episode = collections.namedtuple("Episode", "number name at steps")
-Span = collections.namedtuple("Span", "first last needs_a_restore")
+Span = collections.namedtuple("Span", "first last")
 Drain = collections.namedtuple("Drain", "at node off_s")
 
 
@@ -70,8 +70,7 @@ def restoring(*meanwhile):
     return [Step("lose_all_disks", 1), *meanwhile, Step("restore", 0, after_s=19)]
 
 
-# The three tours below have the faults behind bugs that the ones above had missed. A sole survivor comes first, as etcd
-# has no snapshot while a site is young.
+# The three tours below have the faults behind bugs that the ones above had missed.
 STORE = {
     "crash_a_sole_survivor": [Step("outlive_the_others", 1), Step("kill", 26, "survivor", after_s=20)],
     "hang_etcd": [Step("hang_etcd", 16)],
@@ -192,5 +191,5 @@ class Schedule:
 
     def writes_may_be_lost(self):
         """The spans in which a write may not be on the sole survivor's disk or in the backup, with a margin for those under way."""
-        return [Span(episode.at - 5, episode.at + PREPARING_S[step.what] + step.for_s, has(episode, "restore"))
+        return [Span(episode.at - 5, episode.at + PREPARING_S[step.what] + step.for_s)
                 for episode in self.episodes for step in episode.steps if step.what in LOSES_WRITES]

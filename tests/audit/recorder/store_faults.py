@@ -3,10 +3,12 @@
 import contextlib
 import os
 import signal
+import threading
 import time
 
 from .chores import Chores, insist, sleep_until, wait_for
 from .faults import Faults
+from .machines import run
 from .schedule import LOST_WRITES_S, RESTORING_S
 
 
@@ -19,13 +21,7 @@ class StoreFaults(Faults):
         if survives:
             self._node.back_up_disk()
         sleep_until(restart_at)
-
-        def replace_disk():
-            self._node.replace_disk(old=survives)
-            if survives:
-                (self._node.disk / "sole-survivor").touch()
-
-        with self._off(self._layout.controllers, then=replace_disk) as facts:
+        with self._recovering(self._node.old_disk if survives else None) as facts:
             yield facts
 
     @contextlib.contextmanager
@@ -33,16 +29,23 @@ class StoreFaults(Faults):
         """The sole survivor has its own disk, as it was when it crashed, two seconds after it had lost its quorum."""
         survives = self._seats["survivor"] == self._me
         time.sleep(2 * survives)
-
-        def replace_disk():
-            if survives:
-                (self._node.disk / "sole-survivor").touch()
-            else:
-                self._node.replace_disk(old=False)
-                time.sleep(2)
-
-        with self._off(self._layout.controllers, then=replace_disk) as facts:
+        with self._recovering(self._node.disk if survives else None, later_s=2 * (not survives)) as facts:
             yield facts
+
+    @contextlib.contextmanager
+    def _recovering(self, surviving_disk, later_s=0):
+        """All controllers start on empty disks. The one that had the last disk restores what it exported from it."""
+        def export_and_empty():
+            if surviving_disk:
+                self._backup.unlink(missing_ok=True)
+                run(self._part.kit.programs / "perchd", "export", surviving_disk, self._backup)
+            self._node.replace_disk(old=False)
+            time.sleep(later_s)
+
+        with self._off(self._layout.controllers, then=export_and_empty) as facts:
+            yield facts
+        if surviving_disk:  # apart, so that the fault, and with it every excuse, ends when the controllers start
+            threading.Thread(target=self._restore_backup, daemon=True).start()
 
     @contextlib.contextmanager
     def lose_all_disks(self):
@@ -65,15 +68,18 @@ class StoreFaults(Faults):
         leader = is_controller and wait_for(lambda: self._api.get("status").get("leader"), 3)
         return self._off([leader])
 
-    @contextlib.contextmanager
-    def restore(self):
+    def _restore_backup(self):
         def is_restored():
             done = self._api.perch("restore", self._backup)
             self._part.diary.write("restore", status=done.returncode, said=done.stderr[-300:])
             return not done.returncode or self._api.get("site").get("config")
 
+        wait_for(is_restored, RESTORING_S)
+
+    @contextlib.contextmanager
+    def restore(self):
         if self._me == self._layout.controllers[0]:
-            wait_for(is_restored, RESTORING_S)
+            self._restore_backup()
         yield None
 
     @contextlib.contextmanager

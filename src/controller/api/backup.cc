@@ -1,0 +1,123 @@
+#include "controller/api/backup.h"
+
+#include <absl/strings/escaping.h>
+
+#include "config/secrets.h"
+#include "config/size.h"
+#include "controller/api/responses.h"
+#include "controller/catalog/eras.h"
+#include "security/token.h"
+
+namespace perch::controller {
+namespace {
+
+using Records = std::map<std::string, std::string>;  // values, by their keys in etcd
+
+// Of text: within the weight that a document may have beyond a site's.
+constexpr size_t kMaxRecordsBytes = 14 << 20;
+constexpr size_t kFramingBytes = 256;  // of the two keys in the document, and the checksum
+
+// The most needed first. A backup that is short of room leaves out a group and all after it.
+std::vector<Records> record_groups(const Stored& stored) {
+  Records tokens;
+  for (const auto& [hash, token] : stored.tokens) {
+    if (!token.revoked) tokens[keys::token(hash)] = encode(token);
+  }
+  Records audit;
+  for (const auto& [sequence, record] : stored.audit) audit[keys::audit(sequence)] = encode(record);
+  Records history;
+  for (const auto& [revision, record] : stored.revisions) history[keys::revision(revision)] = encode(record);
+  for (const auto& [revision, names] : stored.deleted) history[keys::deleted(revision)] = encode(names);
+  if (stored.deletions_since) history[keys::kDeletionsSince] = encode(*stored.deletions_since);
+
+  std::vector<Records> groups{std::move(tokens), std::move(audit), std::move(history)};
+  std::transform(stored.undos.rbegin(), stored.undos.rend(), std::back_inserter(groups),
+                 [](const auto& undo) {
+                   return Records{{keys::undo(undo.first), undo.second}};
+                 });
+  return groups;
+}
+
+std::string records_text(const Stored& stored, size_t max_bytes) {
+  Records records;
+  size_t bytes = 0;
+  for (Records& group : record_groups(stored)) {
+    bytes += (save(group).size() / 3 + 1) * 4;  // in Base64
+    if (bytes > max_bytes) break;
+    records.merge(group);
+  }
+  return absl::Base64Escape(std::string(text_of(save(records))));
+}
+
+// One at a time, as a JSON value of a whole site would take gigabytes.
+std::string customers_text(const std::vector<SharedCustomer>& customers, bool with_secrets) {
+  std::string text;
+  for (const auto& [id, record] : customers) {
+    text += text.empty() ? R"(,"customers":[)" : ",";
+    text += to_text(config::to_json(with_secrets ? record->config : config::redacted(record->config)));
+  }
+  if (!text.empty()) text += ']';
+  return text;
+}
+
+std::string join(const config::Document& head, const std::string& customers) {
+  std::string text = to_text(config::to_json(head));
+  text.insert(text.size() - 1, customers);
+  return text;
+}
+
+config::Backup describe_backup(const Stored& stored, const std::vector<SharedCustomer>& customers) {
+  config::Backup backup{raw(stored.catalog.last_id)};
+  backup.has_tenants = true;
+  for (const auto& [id, record] : customers) {
+    backup.ids.push_back(raw(id));
+    backup.own_targets.push_back(record->own_target);
+  }
+  backup.io_nodes = io_nodes_for_backup(stored.era, stored.nodes);
+  backup.holds = holds_for_backup(stored.vacated);
+  for (const auto& [hash, token] : stored.tokens) {
+    if (token.revoked) backup.revoked_tokens.push_back(hash);
+  }
+  return backup;
+}
+
+}  // namespace
+
+std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers) {
+  return join(head, customers_text(customers, /*with_secrets=*/false));
+}
+
+std::string backup_text(const Stored& stored) {
+  std::vector<SharedCustomer> customers;
+  for (const auto& [id, record] : stored.customers)
+    customers.push_back({id, std::make_shared<CustomerRecord>(record)});
+  std::ranges::sort(customers, {},
+                    [](const SharedCustomer& customer) { return customer.record->config.name; });
+  return backup_text(stored, customers);
+}
+
+std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers) {
+  config::Document head{.based_on = raw(rest.catalog.revision), .site = rest.catalog.site};
+  config::Backup& backup = head.backup.emplace(describe_backup(rest, customers));
+  const std::string configs = customers_text(customers, /*with_secrets=*/true);
+  // The backup of the largest site must still be small enough to be restored.
+  const size_t used = join(head, "").size() + configs.size() + kFramingBytes;
+  const size_t room = config::kMaxDocumentSize.bytes - std::min(used, config::kMaxDocumentSize.bytes);
+  backup.records = records_text(rest, std::min(room, kMaxRecordsBytes));
+  backup.records_sha256 = security::hash_token(backup.records);
+  return join(head, configs);
+}
+
+Result<Stored> records_in(const config::Backup& backup) {
+  if (backup.records.empty()) return Stored{};
+  std::string archive;
+  const bool is_intact = security::hash_token(backup.records) == backup.records_sha256 &&
+                         absl::Base64Unescape(backup.records, &archive);
+  auto records = is_intact ? load<Records>(bytes_of(archive)) : std::nullopt;
+  if (!records) return fail("is damaged");
+  Listing listing;
+  for (auto& [key, value] : *records) listing.entries.push_back({key, std::move(value)});
+  return decode_state(listing);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,27 @@
+#pragma once
+
+// The text of a backup, from the leader or from a stopped controller's disk. Beside the config it carries the
+// tokens, the history and the audit log as etcd's own records, which every later release can read.
+
+#include "config/document.h"
+#include "controller/store/records.h"
+
+namespace perch::controller {
+
+struct SharedCustomer {
+  CustomerId id{};
+  std::shared_ptr<const CustomerRecord> record;
+};
+
+// `head` with these customers, as JSON, without their secrets.
+std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers);
+
+std::string backup_text(const Stored& stored);
+
+// For the leader, which cannot afford a copy of its customers. They come in the order of their names.
+std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers);
+
+// The tokens, history and audit log of a backup. One of an earlier release has none.
+Result<Stored> records_in(const config::Backup& backup);
+
+}  // namespace perch::controller

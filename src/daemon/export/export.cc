@@ -1,0 +1,47 @@
+#include "daemon/export/export.h"
+
+#include "controller/api/backup.h"
+#include "controller/store/staging.h"
+#include "daemon/etcd/command.h"
+#include "daemon/export/replay.h"
+#include "daemon/files.h"
+
+namespace perch::daemon {
+namespace {
+
+// As a new leader would load it.
+Result<controller::Stored> state_in(controller::Listing keys) {
+  std::erase_if(keys.entries,
+                [](const auto& entry) { return !entry.key.starts_with(controller::keys::kState); });
+  const auto finished = controller::finish_staging(keys);
+  return finished ? controller::decode_state(keys) : finished.error();
+}
+
+}  // namespace
+
+Result<> export_disk(const std::filesystem::path& data_dir, const std::filesystem::path& file) {
+  const std::filesystem::path folder = etcd::etcd_folder(data_dir);
+  if (std::error_code error; !exists(folder, error) && !error)
+    return fail("there is no {}; give a controller's data_dir, or a set-aside-N in it", folder.string());
+  const auto claim = claim_folder(data_dir);
+  if (!claim) return fail("{}; stop its controller, and run this as the same user", claim.error().message);
+  auto replayed = replay(folder);
+  if (!replayed) return replayed.error();
+  const auto stored = state_in(std::move(replayed->keys));
+  if (!stored) return stored.error();
+  if (!stored->catalog.site) return fail("{} holds no site's config", data_dir.string());
+
+  if (const auto written = create_file(file, controller::backup_text(*stored) + "\n"); !written)
+    return written.error();
+  fmt::print(
+      "site {} and {} customers, as of revision {} (etcd's entry {}), are in {}; it holds their passwords\n",
+      stored->catalog.site->name, stored->customers.size(), raw(stored->catalog.revision),
+      replayed->raft_index, file.string());
+  if (!replayed->damage.empty())
+    fmt::print(stderr, "perchd: later changes may be missing, as {}\n", replayed->damage);
+  if (!stored->revisions.empty() && stored->revisions.rbegin()->second.trial == controller::Trial::open)
+    fmt::print(stderr, "perchd: the latest revision was not confirmed, and a restore makes it final\n");
+  return Ok{};
+}
+
+}  // namespace perch::daemon
