@@ -82,12 +82,17 @@ Where the fault did not bite at the model's speed, the twin has slower cores.
 | `GRACE`: [no allowance for a common silence](overload.md) | `stalls` | tables were copied |
 | `STALL`: [no wait for stalled hosts](bug-two-hosts-stall.md) | `hosts-stall-together` | 560 resets |
 
+### Other seeds
+
+In 24 runs of the files with seeds 2 to 4, on the twins' cores, one gave another verdict. **`flood-at-slow-gates.yaml` at half speed lost 0.28% of the light customers' packets with seed 3,** where 0.1% is allowed,
+and 0.08% with seed 2. That was not traced; it may be a remainder of Z22. To replay it: `perch-sim 3 --scenario scenarios/flood-at-slow-gates.yaml --slowdown 2`.
+
 ## What the twins cannot show
 
 - Memory, so the judge's limit on it is idle; a process that crashes by itself takes the test with it.
 - etcd, TLS, HTTP's threads and TCP's buffers. A throttled controller's etcd is only given more latency.
 - The order of `EventLoop::run`, the deputy's thread, and the settings in `daemon/roles.cc`, which `timed_loop.cc` and `costs.h` repeat.
-- [L14](bug-faltering-switch-moves-busy-gates.md), which no run showed. The simulated scheduler is probably fairer than Linux's, and the lab's routers pay only for their sockets.
+- [L14](bug-faltering-switch-moves-busy-gates.md), which no simulated run showed. The simulated scheduler is probably fairer than Linux's, and the lab's routers pay only for their sockets.
 
 So the originals are still played.
 
