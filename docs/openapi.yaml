@@ -772,6 +772,7 @@ components:
         advertised: *count
         last_error: *text
         last_error_age_s: *number
+        discontinuity_id: *count
         bfd:
           type: object
           description: "Only if BFD is configured. It watches the peer only while it is up"
@@ -901,15 +902,17 @@ components:
         next: *text
     Circuits:
       type: object
-      required: [circuits, forwarded_packets, drops]
+      required: [circuits, forwarded_packets, drops, discontinuity_time_ms]
       properties:
         circuits: {type: array, items: {$ref: "#/components/schemas/Circuit"}}
         forwarded_packets: *count
+        discontinuity_time_ms: *count
         drops: *counts
         next: *text
     Circuit:
       type: object
-      required: [name, vni, addresses, mtu, received_packets, received_bytes, sent_packets, sent_bytes, drops]
+      required: [name, vni, addresses, mtu, received_packets, received_bytes, sent_packets, sent_bytes, drops,
+                 discontinuity_time_ms]
       properties:
         name: *text
         vni: *count
@@ -923,6 +926,7 @@ components:
         received_bytes: *count
         sent_packets: *count
         sent_bytes: *count
+        discontinuity_time_ms: *count
         drops: *counts
     Neighbours:
       type: object

@@ -6,11 +6,11 @@ import { html } from "./html.js";
 const [WIDTH, HEIGHT] = [600, 100];
 const LONGEST_GAP_S = 4;
 
-// A counter can step back when a shadow takes over; that leaves a gap.
+// A counter that has started again leaves a gap.
 export const rates = (samples, counter) => samples.slice(1).map((sample, i) => ({
   at: sample.at,
   value: (counter(sample.value) - counter(samples[i].value)) / (sample.at - samples[i].at),
-})).filter((point) => point.value >= 0);
+})).filter((point, i) => point.value >= 0 && samples[i].value.discontinuity === samples[i + 1].value.discontinuity);
 
 function roundUp(value) {
   const power = 10 ** Math.floor(Math.log10(value));

@@ -54,6 +54,11 @@ void BfdSession::enter(Time now, BfdState state, BfdDiagnostic diagnostic) {
 // Section 6.8.6.
 BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet) {
   if (packet.your_discriminator != 0 && packet.your_discriminator != discriminator_) return Change::none;
+  // Anyone who forges the neighbour's address can send a packet that has neither discriminator. Section 6.8.6
+  // would let it end the session. If the neighbour has really restarted, the detection time does that.
+  if (state_ == BfdState::up && packet.your_discriminator == 0 &&
+      packet.my_discriminator != peer_.discriminator)
+    return Change::none;
   peer_ = {packet.my_discriminator,
            packet.multiplier,
            packet.demand && packet.state == BfdState::up,

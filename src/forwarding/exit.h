@@ -74,11 +74,10 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
 }
 
 // Returns the room for the first `written` bytes of an IP packet, behind whatever it needs in order to leave.
-inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, Meters& meters,
-                               const Exit& exit, const wire::Hop& hop, Family family, uint8_t traffic_class,
-                               size_t size, size_t written) {
+inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, const Exit& exit,
+                               const wire::Hop& hop, Family family, uint8_t traffic_class, size_t size,
+                               size_t written) {
   constexpr uint8_t kLabelTtl = 255;
-  meters.circuits[exit.interface->index].sent.count(wire::kEthernetHeaderBytes + exit.overhead() + size);
   if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), written);
   Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + written));
   // The label has room only for the IP precedence, which a gateway to a plain MPLS backbone goes by.

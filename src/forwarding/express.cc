@@ -206,15 +206,15 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
     return false;
 
   circuit.policer.charge(now, as_of_arrival(now, in.rate()), shortcut.frame_bytes);
-  circuit.received.count(shortcut.frame_bytes);
   ++meters_.forwarded;
   const auto send = [&](size_t written) {
     copy_forwarded(shortcut.packet, shortcut.ttl, shortcut.traffic_class,
-                   add_packet(out, *interfaces_, meters_, exit, *hop, shortcut.family, shortcut.traffic_class,
+                   add_packet(out, *interfaces_, exit, *hop, shortcut.family, shortcut.traffic_class,
                               shortcut.packet_bytes, written)
                        .first(written));
   };
   shortcut.is_head ? send(Shortcut::kRewrittenBytes) : send(shortcut.packet_bytes);
+  if (!shortcut.is_head) out.add_verdict(in.vni, wire::Verdict::forwarded, std::nullopt);
   return true;
 }
 

@@ -147,7 +147,7 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
       waiting_.push_back(std::move(packet));
     } else if ((neighbour != nullptr && neighbour->resolved && is_overdue) ||
                (packet.original && !out.takes_sequels_of(*packet.original))) {
-      ++meters_.drops[Drop::unresolved];
+      meters_.count_drop(packet.port.vni, Drop::unresolved, out);
     } else {
       const bool gate_has_copy = packet.granted && out.takes_sequels_of(*packet.granted);
       wire::SequelSink sink(out, gate_has_copy ? packet.granted : packet.original);
@@ -176,7 +176,6 @@ void Forwarder::set_waiting(Time now, std::vector<WaitingPacket> packets) {
 void Forwarder::count_control_sent(Vni circuit, size_t size) {
   const Interface* on = interfaces_->find(circuit);
   if (on == nullptr) return;
-  meters_.circuits[on->index].sent.count(size);
   if (size >= kBulkFrameBytes) share_of(*on, &ControlBuckets::frames, control_rate()).refund();
 }
 

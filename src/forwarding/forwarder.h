@@ -140,7 +140,6 @@ class Forwarder {
   void prefetch(const Interface& interface) const {
     prefetch_object(interface);
     const CircuitMeters& meters = meters_.circuits[interfaces_->index_of(interface)];
-    prefetch_line(&meters.received);
     prefetch_line(&meters.policer);
   }
 

@@ -1,7 +1,8 @@
 #pragma once
 
 // What the packet path changes. None of it is journalled, and nothing that is journalled may depend on it;
-// followers are sent it whole from time to time.
+// followers are sent it whole from time to time. The counts here are for the host's metrics: those of
+// `perch show circuits` are kept by the gate (io/circuit_counters.h).
 
 #include <vector>
 
@@ -9,18 +10,9 @@
 
 #include "base/token_bucket.h"
 #include "forwarding/drop.h"
+#include "wire/frame.h"
 
 namespace perch::forwarding {
-
-struct Traffic {
-  uint64_t packets = 0;
-  uint64_t bytes = 0;  // of Ethernet frames
-
-  void count(size_t size) {
-    ++packets;
-    bytes += size;
-  }
-};
 
 using DropCounts = boost::container::flat_map<Drop, uint64_t>;
 
@@ -32,14 +24,16 @@ struct ControlBuckets {
 };
 
 struct CircuitMeters {
-  Traffic received;
-  Traffic sent;
   TokenBucket policer;
-  DropCounts drops;        // of what it received
   ControlBuckets control;  // its guaranteed share
 };
 
 struct Meters {
+  void count_drop(Vni circuit, Drop reason, wire::FrameSink& gate) {
+    ++drops[reason];
+    gate.add_verdict(circuit, static_cast<wire::Verdict>(reason), std::nullopt);
+  }
+
   std::vector<CircuitMeters> circuits;  // beside Interfaces::all()
   uint64_t forwarded = 0;
   DropCounts drops;  // of all circuits, past ones too

@@ -23,14 +23,11 @@ Rate rate_of_refusals(Rate control) {
 Referral Passage::run() {
   in_ = interfaces_.find(frame_.port.vni);
   if (in_ == nullptr) {
-    ++meters_.drops[Drop::unknown_circuit];
+    meters_.count_drop(frame_.port.vni, Drop::unknown_circuit, out_);
     return {};
   }
-  CircuitMeters& circuit = meters_.circuits[in_->index];
-  if (mode_ != Mode::second_try) circuit.received.count(frame_.bytes.size());
   if (const Outcome drop = receive()) [[unlikely]] {
-    ++circuit.drops[*drop];
-    ++meters_.drops[*drop];
+    meters_.count_drop(frame_.port.vni, *drop, out_);
     if (trace_ != nullptr) trace_->drop = drop;
   }
   return referral_;

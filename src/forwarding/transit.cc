@@ -82,6 +82,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   } else {
     send_in_fragments(exit, *hop, packet);
   }
+  out_.add_verdict(in_->vni, wire::Verdict::forwarded, std::nullopt);
   return std::nullopt;
 }
 
@@ -165,8 +166,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
 
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
-  return forwarding::add_packet(out_, interfaces_, meters_, exit, hop, header.family(), header.traffic_class,
-                                size, size);
+  return forwarding::add_packet(out_, interfaces_, exit, hop, header.family(), header.traffic_class, size,
+                                size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

@@ -38,6 +38,13 @@ class GateSink final : public wire::FrameSink {
     return out.extend(size);
   }
 
+  void add_verdict(Vni circuit, wire::Verdict verdict, std::optional<wire::Original> original) override {
+    Writer out(
+        add(wire::RecordKind::verdict, {circuit}, sizeof verdict + (original ? sizeof(wire::Ticket) : 0)));
+    out.u8(raw(verdict));
+    if (original) out.u32(raw(original->ticket));
+  }
+
   [[nodiscard]] Incarnation incarnation() const { return gate_->incarnation(); }
 
   MutableBytes add_splice(wire::Port port, const wire::Splice& splice, size_t size) const {
@@ -111,6 +118,11 @@ class AnswerSink final : public wire::FrameSink {
   }
 
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return gate_.path_mtu(its_switch); }
+
+  void add_verdict(Vni circuit, wire::Verdict verdict, std::optional<wire::Original> /*original*/) override {
+    has_answered_ = true;
+    gate_.add_verdict(circuit, verdict, original());
+  }
 
   void finish() {
     if (!has_answered_) add_frame({}, 0);

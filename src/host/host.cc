@@ -132,6 +132,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_reserve()) keep_reserve(now, order.reserve());
   if (order.has_query()) start_query(now, order.query());
   if (order.has_cancel()) queries_.cancel(order.cancel());
+  for (const uint32_t id : order.forget().customers()) replicas_.forget(CustomerId{id});
 }
 
 void Host::follow_lead(const proto::Lead& lead) {
@@ -167,6 +168,7 @@ void Host::assign(Time now, const proto::Assign& order) {
 void Host::release(Time now, const proto::Release& order) {
   const CustomerId id{order.customer()};
   report_soon(id);
+  if (order.deleted()) replicas_.dropped().note_deletion(id);
   if (Replica* replica = replicas_.find(id); replica != nullptr && order.deleted()) {
     replica->dismiss(now);
     agenda_.wake(id);
@@ -327,6 +329,7 @@ void Host::report(Time now, proto::Report& report, bool all) {
   reserves_.for_each([&](CustomerId id) { report.add_reserves(raw(id)); });
   std::set<CustomerId> customers = take_changed();
   if (all) {
+    replicas_.dropped().report(report);
     customers.insert(replicas_.ids().begin(), replicas_.ids().end());
     (*report.mutable_counters())["dropped_stale_epoch"] = path_.stale_frames();
     (*report.mutable_counters())["dropped_malformed"] = path_.malformed();

@@ -158,6 +158,7 @@ class Replica final : public ownership::ReplicaControl {
   bool mind_gate(Time now);
   void mind_hold(Time now);
   void write_journal(Time now, bool with_counters);
+  void list_sessions(Time now);
   void watch_gates();
   [[nodiscard]] bool may_copy(Incarnation host) const;
   [[nodiscard]] bool is_noticed_learner(Incarnation host, runtime::StreamId stream) const;
@@ -187,6 +188,8 @@ class Replica final : public ownership::ReplicaControl {
   Time told_at_{};           // by the leader's word, all peers but `untold_`
   std::optional<std::vector<uint32_t>> untold_;
   Time counters_at_{};
+  Time list_sessions_at_{};
+  std::pair<uint64_t, uint64_t> listed_sessions_;  // how many were up, and had been lost
   Time corrected_at_{};
   Time worked_at_{};
   Time go_by_ = kNever;

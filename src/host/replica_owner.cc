@@ -10,6 +10,7 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kCountersInterval = 5s;
+constexpr Duration kRepeatSessions = 1s;  // a third of the shortest hold time
 constexpr Duration kStalestReserve = 1s;  // or it would forward by routes that were withdrawn
 constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
@@ -54,6 +55,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   if (!serve.handed_over && serve.epoch == ownership::promoted(ownership::term_of(serve.epoch)))
     sandbox.expect_repeated_frames(now);
   hold_ = {};
+  list_sessions_at_ = {};
+  list_sessions(now);
   if (serve.new_gate) announce(now);
   apply_config(now);
   write_journal(now, /*with_counters=*/true);
@@ -114,6 +117,19 @@ void Replica::write_journal(Time now, bool with_counters) {
   fsm_.on_wrote(batch);
 }
 
+// For the gate's policer; see io/known_sessions.h. The list is repeated, as a record may be lost.
+void Replica::list_sessions(Time now) {
+  const sandbox::Summary summary = sandbox()->summary();
+  const std::pair<uint64_t, uint64_t> sessions{summary.established, sandbox()->counts().sessions_lost};
+  if (sessions == listed_sessions_ && now < list_sessions_at_) return;
+  listed_sessions_ = sessions;
+  list_sessions_at_ = now + kRepeatSessions;
+  const std::vector<uint32_t> digests = sandbox()->session_digests();
+  const wire::RecordHeader header{wire::RecordKind::sessions, port_.customer, fsm_.epoch()};
+  Writer out(host_.fabric.add(*host_.fabric.watch(fsm_.gate()), header, digests.size() * sizeof(uint32_t)));
+  for (const uint32_t digest : digests) out.u32(digest);
+}
+
 // While the gate is silent so is every peer, through no fault of theirs: their timers must not run out.
 bool Replica::mind_gate(Time now) {
   if (port_.liveness(fsm_.gate()) != ownership::Liveness::up) {
@@ -166,6 +182,7 @@ Time Replica::serve(Time now) {
     apply_config(now);
     if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
     if (hears_gate && timers_at() <= now) sandbox.poll(now, outbox_.output());
+    if (sandbox.has_journal()) list_sessions(now);
     if (sandbox.has_journal() || now >= outbox_.probe_at()) write_journal(now, now >= counters_at_);
   }
   const Incarnation shadow = fsm_.shadow();

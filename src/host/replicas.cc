@@ -4,6 +4,7 @@ namespace perch::host {
 
 Replica& Replicas::add(CustomerId id, config::Router config) {
   ids_.insert(id);
+  dropped_.remove(id);
   const ownership::SignalPort port{self_, id, &host_.fabric};
   return *(replicas_[id] =
                std::make_unique<Replica>(port, fsm(id), seat(id).starvation, std::move(config), host_));
@@ -12,6 +13,22 @@ Replica& Replicas::add(CustomerId id, config::Router config) {
 void Replicas::remove(CustomerId id) {
   replicas_.erase(id);
   ids_.erase(id);
+  dropped_.add(id);
+}
+
+void Replicas::forget(CustomerId id) {
+  if (!dropped_.contains(id)) return;
+  forgotten_[id] = std::max(fsm(id).latest_term(), forgotten_[id]);
+  dropped_.remove(id);
+  seats_.erase(id);
+}
+
+Replicas::Seat& Replicas::seat(CustomerId id) {
+  const auto [entry, is_new] = seats_.try_emplace(id, self_, id, host_.fabric);
+  if (is_new && !ids_.contains(id)) dropped_.add(id);
+  if (is_new && forgotten_.contains(id))
+    entry->second.fsm.release(Time{}, ownership::next_term(forgotten_[id]));
+  return entry->second;
 }
 
 std::set<Incarnation> Replicas::partners() const {
@@ -36,6 +53,7 @@ void Replicas::measure(Metrics& metrics) {
     owned.sessions += summary.sessions;
     owned.established += summary.established;
   }
+  dropped_.measure(metrics);
   host_.tally.measure(metrics);
   metrics.add_each({"sandboxes", "Sandboxes on this host, by state."}, states, "state",
                    std::array{"empty", "copying", "behind", "in_step", "serving"});

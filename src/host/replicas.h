@@ -3,6 +3,7 @@
 // The customers that a host holds, and the terms that it has ever had a seat in.
 
 #include "host/replica.h"
+#include "node/dropped_customers.h"
 
 namespace perch::host {
 
@@ -27,6 +28,11 @@ class Replicas {
   // It outlives the replica, so that a host which has left a term can say so for good.
   ownership::HostFsm& fsm(CustomerId id) { return seat(id).fsm; }
 
+  node::DroppedCustomers& dropped() { return dropped_; }
+
+  // Frees all of a deleted customer but its last term, with which a restore may bring it back.
+  void forget(CustomerId id);
+
   void measure(Metrics& metrics);
 
  private:
@@ -38,11 +44,13 @@ class Replicas {
     ownership::HostFsm fsm;
   };
 
-  Seat& seat(CustomerId id) { return seats_.try_emplace(id, self_, id, host_.fabric).first->second; }
+  Seat& seat(CustomerId id);
 
   Incarnation self_;
   Surroundings& host_;
   std::map<CustomerId, Seat> seats_;
+  node::DroppedCustomers dropped_;  // those with a seat and no replica
+  absl::flat_hash_map<CustomerId, Epoch> forgotten_;
   absl::flat_hash_map<CustomerId, std::unique_ptr<Replica>> replicas_;
   std::set<CustomerId> ids_;  // of replicas_, so that no walk depends on the order of a hash table
 };

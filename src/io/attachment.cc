@@ -63,6 +63,7 @@ Attachment::Attachment(const config::Router& config)
   core_ = {core.vni,
            core.framing,
            true,
+           0,
            {core.switches.begin(), core.switches.end()},
            {IpAddress::from(config.customer.identity.address.value_or(Ipv4Address{}))}};
   core_neighbours_ = core.gateways;
@@ -70,12 +71,15 @@ Attachment::Attachment(const config::Router& config)
   if (config.site.bmp) core_neighbours_.push_back(config.site.bmp->address);
   for (const config::Circuit& from : config.customer.circuits) {
     Circuit& circuit = circuits_.emplace_back(
-        Circuit{from.vni, from.framing, false, {from.switches.begin(), from.switches.end()}});
+        Circuit{from.vni, from.framing, false, 0, {from.switches.begin(), from.switches.end()}});
     circuit.is_filtered = from.urpf != config::Urpf::off || !from.acl_in.empty() || from.rate_kbps != 0;
     for (const Prefix& address : from.addresses) circuit.addresses.push_back(address.address);
   }
   std::ranges::sort(circuits_, {}, &Circuit::vni);
-  for (const Circuit& circuit : circuits_) vnis_.push_back(circuit.vni);
+  for (Circuit& circuit : circuits_) {
+    vnis_.push_back(circuit.vni);
+    circuit.index = static_cast<uint16_t>(vnis_.size());
+  }
   for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
   std::ranges::sort(peers_);
 }

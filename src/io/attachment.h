@@ -14,9 +14,12 @@
 namespace perch::io {
 
 struct Circuit {
+  static constexpr uint16_t kRemoved = UINT16_MAX;  // the index of one that is no longer configured
+
   Vni vni{};
   config::Framing framing{};
   bool is_core = false;
+  uint16_t index = 0;  // among its customer's: the core, and then the others by VNI
   absl::InlinedVector<Endpoint, 2> switches;
   absl::InlinedVector<IpAddress, 2> addresses;  // the sandbox's own
   bool is_filtered = false;                     // by uRPF, an inbound ACL or a policer

@@ -36,6 +36,15 @@ bool ControlPolicer::admit_other(Time now, const Attachment& attachment, const C
       .take(now, config::control_packets_in(frame_bytes));
 }
 
+bool ControlPolicer::admit_unproven(Time now, const Attachment& attachment, const Circuit& circuit,
+                                    Unproven kind, size_t frame_bytes) {
+  constexpr std::array kBuckets{&Buckets::unproven_bgp, &Buckets::unproven_bfd, &Buckets::arp_or_nd};
+  const Rate rate{(uint64_t{attachment.limits().control_pps} + 3) / 4, 250ms};
+  // The sandbox charges more for a segment with an MD5 signature, which a flood may carry.
+  return share_of(attachment, circuit, kBuckets.at(raw(kind)), rate)
+      .take(now, config::control_packets_in(frame_bytes, kind == Unproven::bgp));
+}
+
 SharedRate ControlPolicer::share_of(const Attachment& attachment, const Circuit& circuit,
                                     TokenBucket Buckets::*bucket, Rate rate) {
   if (circuit.is_core) return {rate, 1, core_.*bucket, nullptr};

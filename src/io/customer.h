@@ -5,9 +5,11 @@
 #include "io/bypass_watch.h"
 #include "io/capture.h"
 #include "io/control_policer.h"
+#include "io/counter_transfer.h"
 #include "io/crash_watch.h"
 #include "io/data_policer.h"
 #include "io/interruptions.h"
+#include "io/known_sessions.h"
 #include "io/merge.h"
 #include "io/parking.h"
 #include "node/fabric.h"
@@ -61,6 +63,12 @@ struct Customer {
     return steering == ownership::Steering::Kind::open || steering == ownership::Steering::Kind::hold;
   }
 
+  // For a frame that no host will be sent again.
+  void count_received(const wire::Frame& frame) {
+    if (const Circuit* circuit = attachment.find_circuit(frame.port.vni))
+      counters.count_received(circuit->index, frame.bytes.size());
+  }
+
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
@@ -80,13 +88,16 @@ struct Customer {
   Time relayed_until{};  // an earlier gate may be relaying
   std::unique_ptr<Capture> capture;
   std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
+  CircuitCounters counters;
   Attachment attachment;
   DataPolicer data_policer;
   ControlPolicer control_policer;
+  KnownSessions sessions;
   Duration bfd_silence = Duration::max();
   node::StarvationWatch starvation;
   CrashWatch crashes;
   ownership::GateFsm gate;
+  CounterTransfer counter_transfer{counters};
 
   std::vector<node::Watch> watches;
   std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts

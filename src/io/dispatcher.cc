@@ -53,6 +53,19 @@ bool awaits_answer(Time now, const Customer& customer) {
   return customer.parked.awaits_answer(now) && goes_to_owner(customer);
 }
 
+// These frames were counted when the last owner kept them, and will be again when the next one answers.
+Backlog discounted(Time now, Customer& customer, Backlog frames) {
+  Backlog same;
+  while (!frames.empty()) {
+    frames.pop().frames.drain([&](const wire::Frame& frame) {
+      if (const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni))
+        customer.counters.discount_received(circuit->index, frame.bytes.size());
+      same.push(now, frame);
+    });
+  }
+  return same;
+}
+
 template <typename Key>
 size_t count_of(const std::map<Key, size_t>& counts, Key key) {
   const auto found = counts.find(key);
@@ -119,12 +132,22 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
     // A frame that is not parked gets no answer, so only the link's window can count it.
     if (customer.steering == Kind::open) customer.data.link->add_work(customer.attachment.acl_cost());
   }
+  if (customer.steering == Kind::open) customer.count_received(frame);
+  send_whole(customer, plane, frame);
+  return true;
+}
+
+void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {
+  if (customer.steering == Kind::open) return send_whole(customer, Plane::control, frame);
+  steer(now, customer, Plane::control, frame);
+}
+
+void Dispatcher::send_whole(const Customer& customer, Plane plane, const wire::Frame& frame) {
   const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
   const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
   const MutableBytes room =
       fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
   std::memcpy(room.data(), frame.bytes.data(), room.size());
-  return true;
 }
 
 bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
@@ -195,7 +218,7 @@ void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
   Backlog frames = granted_.on_owner(now, customer.id, owner);
   if (frames.empty()) return;
   release_deferred(now);  // which came later
-  send_again(customer, std::move(frames));
+  send_again(customer, discounted(now, customer, std::move(frames)));
 }
 
 [[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame,

@@ -43,11 +43,14 @@ class Dispatcher {
   void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void hold(Time now, Customer& customer, const wire::Frame& frame);
 
+  // For a frame that this node has made up, and that no circuit has received.
+  void send_prompt(Time now, Customer& customer, const wire::Frame& frame);
+
   // Whether a handover could go on holding the customer's frames, with room to spare for those that arrive
   // before it ends.
   [[nodiscard]] bool can_hold(const Customer& customer) const;
 
-  // A parked frame has left for its switch.
+  // A host has answered for a parked frame.
   void unpark(Customer& customer, wire::Ticket ticket) { customer.parked.remove(lot_, ticket); }
 
   // The host keeps that frame's packet, and the frame is about to be unparked.
@@ -78,6 +81,11 @@ class Dispatcher {
   // Ends a round: sends waiting frames on their way, as far as they may go. Returns when to call it again.
   Time poll(Time now);
 
+  [[nodiscard]] bool refers_to(const Customer& customer) const {
+    return !customer.backlog.empty() || customer.parked.is_in_use() || customer.draws_on_pool ||
+           deferred_.contains(customer.id);
+  }
+
   [[nodiscard]] uint64_t recalls() const { return recalls_; }
   void measure(Metrics& metrics) const;
 
@@ -106,6 +114,7 @@ class Dispatcher {
 
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void send_whole(const Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket);
   void release_deferred(Time now);

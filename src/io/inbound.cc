@@ -40,6 +40,13 @@ bool is_icmp(const wire::IpPacket& packet, const wire::IcmpMeaning& meaning) {
          packet.payload[0] == meaning.in(packet.family()).type;
 }
 
+bool is_bgp(const wire::IpPacket& packet) {
+  Reader ports(packet.payload);
+  const uint16_t source = ports.u16();
+  const uint16_t destination = ports.u16();
+  return packet.protocol == wire::Protocol::tcp && (source == kBgpPort || destination == kBgpPort);
+}
+
 // BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
 bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
                           const wire::IpPacket& packet) {
@@ -49,15 +56,20 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
     return udp && udp->destination_port == wire::kBfdPort &&
            (circuit.is_core || attachment.is_peer(packet.source));
   }
-  if (packet.protocol == wire::Protocol::tcp) {
-    Reader ports(packet.payload);
-    const uint16_t source = ports.u16();
-    const uint16_t destination = ports.u16();
-    return circuit.is_core ||
-           ((source == kBgpPort || destination == kBgpPort) && attachment.is_peer(packet.source));
-  }
+  if (packet.protocol == wire::Protocol::tcp)
+    return circuit.is_core || (is_bgp(packet) && attachment.is_peer(packet.source));
   return wire::is_nd(packet) || (circuit.is_core && (is_icmp(packet, wire::kExtendedEchoRequest) ||
                                                      is_icmp(packet, wire::kExtendedEchoReply)));
+}
+
+// For a unicast frame that the control plane needs. It is ARP if it has no `packet`.
+std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessions, Vni circuit,
+                                                      const std::optional<wire::IpPacket>& packet) {
+  using enum ControlPolicer::Unproven;
+  if (!packet || wire::is_nd(*packet)) return arp_or_nd;
+  if (packet->protocol == wire::Protocol::udp && !sessions.has_bfd_packet(*packet)) return bfd;
+  if (is_bgp(*packet) && !sessions.has_segment(circuit, *packet)) return bgp;
+  return std::nullopt;
 }
 
 [[gnu::noinline]] bool admits_control(Time now, Customer& customer, const Circuit& circuit,
@@ -70,6 +82,10 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
     return policer.admit_ping(now, customer.attachment, circuit, size);
   const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
                                 : ethernet && ethernet->type == wire::EtherType::arp;
+  if (is_needed && !is_multicast(frame)) {
+    if (const auto kind = unproven_kind(customer.sessions, circuit.vni, packet))
+      return policer.admit_unproven(now, customer.attachment, circuit, *kind, size);
+  }
   return is_needed || is_multicast(frame)
              ? policer.admit(now, customer.attachment, circuit, is_multicast(frame), size)
              : policer.admit_other(now, customer.attachment, circuit, size);

@@ -88,7 +88,7 @@ void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switc
 void Inbound::remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch) {
   if (circuit.addresses.empty()) return;
   const Buffer prompt = make_prompt(circuit.addresses.front(), reachability_.mac_toward(its_switch));
-  dispatcher_.steer(now, customer, Plane::control, {{circuit.vni, its_switch}, prompt});
+  dispatcher_.send_prompt(now, customer, {{circuit.vni, its_switch}, prompt});
 }
 
 }  // namespace perch::io

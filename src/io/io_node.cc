@@ -17,7 +17,9 @@
 #include "io/outbound.h"
 #include "io/path_comparison.h"
 #include "io/report.h"
+#include "io/site_clock.h"
 #include "node/agenda.h"
+#include "node/dropped_customers.h"
 #include "node/metrics.h"
 #include "node/query.h"
 #include "node/restarter.h"
@@ -65,8 +67,11 @@ class IoNode final : public node::Member {
   void release(Time now, const proto::Release& order);
 
   Result<nlohmann::json> read_capture(Time now, const proto::Query& query);
+  void read_counters(const proto::Query& query);
+  void on_earlier_counts(const proto::EarlierCounts& order);
 
   Customer& find_or_add(CustomerId id);
+  void forget(CustomerId id);
   Time watch_gateways(Time now);
   void wake_watchers();
   void attend(Time now, Customer& customer);
@@ -86,10 +91,18 @@ class IoNode final : public node::Member {
   Outbound outbound_;
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   Captures captures_;
+  SiteClock clock_;
   LabelLog labels_;
   Interruptions interruptions_;
-  absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;  // never forgotten
-  std::set<CustomerId> held_;                                             // those that are not dropped
+  absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;
+  std::set<CustomerId> held_;       // those that are not dropped
+  node::DroppedCustomers dropped_;  // the others
+  // All that is kept of a deleted customer. A restore may bring it back with a term that this node has left.
+  struct LastTerm {
+    Epoch epoch{};
+    bool has_standby = false;
+  };
+  absl::flat_hash_map<CustomerId, LastTerm> forgotten_;
   node::Agenda agenda_;
   struct Plea {
     ownership::Process standby;
@@ -128,6 +141,7 @@ void keep_removed_circuits(Time now, Customer& customer, const Attachment& befor
     };
     if (std::ranges::all_of(circuit.switches, is_left)) return;
     customer.removed_circuits.push_back({circuit, now + kTimeForCease});
+    customer.removed_circuits.back().circuit.index = Circuit::kRemoved;
   };
   std::ranges::for_each(before.circuits(), keep_unless_whole);
   keep_unless_whole(before.core());
@@ -141,10 +155,32 @@ ownership::Process assigned_owner(const Customer& customer) {
 
 Customer& IoNode::find_or_add(CustomerId id) {
   auto& customer = customers_[id];
-  if (!customer)
-    customer =
-        std::make_unique<Customer>(settings().self.incarnation, id, fabric(), settings().introducer.get());
+  if (customer) return *customer;
+  customer =
+      std::make_unique<Customer>(settings().self.incarnation, id, fabric(), settings().introducer.get());
+  dropped_.add(id);
+  if (const auto last = forgotten_.extract(id)) {
+    ownership::Term term{{last.mapped().epoch}};
+    if (last.mapped().has_standby) term.members.standby.emplace();
+    customer->gate.assign(Time{}, term, std::nullopt);
+    customer->gate.release(Time{}, term.members.end());
+    proto::Term assigned;
+    ownership::to_proto(term, assigned);
+    customer->term = assigned.SerializeAsString();
+  }
   return *customer;
+}
+
+// If anything still points at the customer, the leader is asked again.
+void IoNode::forget(CustomerId id) {
+  if (!dropped_.contains(id)) return;
+  const Customer& customer = *customers_.at(id);
+  if (dispatcher_.refers_to(customer) || customer.merge || customer.capture || pleas_.contains(id)) return;
+  if (proto::Term last; last.ParseFromString(customer.term) && last.has_members())
+    forgotten_[id] = {Epoch{last.members().epoch()}, last.members().has_standby()};
+  dropped_.remove(id);
+  agenda_.set(id, kNever);
+  customers_.erase(id);
 }
 
 // A signal ends a group, so it keeps its place among the frames. A handover relies on that.
@@ -212,6 +248,7 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   // A host has nothing to say of a customer that this node was never given.
   if (!is_only_for_gates && !customers_.contains(record.header.customer)) return;
   Customer& customer = find_or_add(record.header.customer);
+  customer.counter_transfer.on_signal(*signal);
   const auto* ack = std::get_if<ownership::LeaveAck>(&*signal);
   if (ack != nullptr && (!bundle.from_host || customer.gate.is_member(bundle.from->peer(), ack->term)))
     inbound_.on_leave_ack(now, customer, *ack);
@@ -258,6 +295,10 @@ void IoNode::on_blame(Time now, const node::Link& host, const wire::RecordHeader
 
 void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
+  if (order.has_lead()) clock_.set(now, order.lead().unix_s());
+  if (order.has_read_counters()) read_counters(order.read_counters());
+  if (order.has_earlier_counts()) on_earlier_counts(order.earlier_counts());
+  for (const uint32_t id : order.forget().customers()) forget(CustomerId{id});
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_switches()) reachability_.set_switches(now, order.switches());
@@ -280,6 +321,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     }
     keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
+    customer.counters.configure(*config, clock_.unix_ms(now));
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
@@ -301,6 +343,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
         [&](const ownership::Process& node) { customer.io_nodes.push_back(node.incarnation); });
   });
   held_.insert(customer.id);
+  dropped_.remove(customer.id);
   customer.gate.keep_pledge(order.keeps_pledge());
   customer.crashes.set_short_hold(order.short_hold_s());
   pass_on(order, customer.gate);
@@ -316,6 +359,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
 void IoNode::release(Time now, const proto::Release& order) {
   Customer& customer = find_or_add(CustomerId{order.customer()});
   report_soon(customer.id);
+  if (order.deleted()) dropped_.note_deletion(customer.id);
   if (customer.state == State::dropped || customer.state == State::deleted) return;
   if (order.deleted()) {
     customer.state = State::deleted;
@@ -334,6 +378,25 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
   if (!captures_.keep(now, customer))
     return fail("{} runs {} captures already", settings().self.node, Captures::kMost);
   return Captures::read(now, customer, query);
+}
+
+void IoNode::read_counters(const proto::Query& query) {
+  proto::FromNode message;
+  message.mutable_answer()->set_id(query.id());
+  const auto found = customers_.find(CustomerId{query.customer()});
+  if (found != customers_.end() && found->second->counter_transfer.is_readable()) {
+    proto::Counts counts;
+    found->second->counters.write(counts);
+    message.mutable_answer()->set_counts(counts.SerializeAsString());
+  }
+  send_to_leader(message);
+}
+
+void IoNode::on_earlier_counts(const proto::EarlierCounts& order) {
+  const CustomerId id{order.customer()};
+  if (!held_.contains(id)) return;
+  customers_.at(id)->counter_transfer.on_order(order);
+  agenda_.wake(id);
 }
 
 Time IoNode::work(Time now, bool liveness_changed) {
@@ -422,6 +485,9 @@ void IoNode::attend(Time now, Customer& customer) {
   follow_steering(now, customer);
   const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
   if (bypass_at == kNever || !customer.is_gate()) customer.bypass.reset();
+  customer.counter_transfer.follow_gate(now, customer.gate.epoch(),
+                                        customer.steering == Kind::hold && customer.state == State::assigned,
+                                        clock_.unix_ms(now));
 
   agenda_.set(customer.id, std::min({gate_at, forget_at, retire_at, crashes_at, starvation_at, bypass_at}));
 
@@ -515,20 +581,24 @@ Time IoNode::retire(Time now, Customer& customer) {
     customer.packets = 0;
   }
   if (now < customer.drop_at) return customer.drop_at;
+  if (customer.state == State::released && customer.counter_transfer.has_counts()) return kNever;
 
   if (customer.state == State::deleted) customer.gate.release(now, Epoch{~0u});
   classifier_.remove(customer);
   labels_.let_go(now, customer.id);
   customer.attachment = {};
+  customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
   held_.erase(customer.id);
+  dropped_.add(customer.id);
   return kNever;
 }
 
 void IoNode::measure(Metrics& metrics) {
   Member::measure(metrics);
   interruptions_.measure(metrics);
+  dropped_.measure(metrics);
   dispatcher_.measure(metrics);
   reachability_.measure(metrics);
   metrics.add_each(node::kPacketsDropped, drops_.counts(), "reason", kDropNames);
@@ -544,6 +614,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (report.complete()) labels_.report(report);
   if (all) {
     inbound_.report(report);
+    dropped_.report(report);
     customers.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = interruptions_.stand_ins();
     (*report.mutable_counters())["recalls"] = dispatcher_.recalls();
@@ -552,12 +623,13 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     }
   }
   for (const CustomerId id : customers) {
-    Customer& customer = *customers_.at(id);
+    Customer& customer = find_or_add(id);
     proto::GateReport& entry = *report.add_gates() = report_of(customer);
     if (report.complete() && customer.state == State::assigned)
       entry.mutable_term()->ParseFromString(customer.term);
     if (customer.fault_at && entry.recovering() && customer.gate.epoch() == customer.logged_epoch)
       entry.set_fault_ms_ago(static_cast<uint32_t>(std::min<Duration>(now - *customer.fault_at, 24h) / 1ms));
+    customer.counter_transfer.report_counts(now, entry);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
   }
 }

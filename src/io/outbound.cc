@@ -55,6 +55,7 @@ Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::S
     if (const auto ticket = ticket_in(record)) customer->parked.prefetch(*ticket);
   }
   for (const auto& [record, customer, circuit] : group) {
+    if (circuit != nullptr) customer->counters.prefetch(circuit->index);
     const auto ticket = ticket_in(record);
     if (const ParkingLot::Place* place = ticket ? customer->parked.find(*ticket) : nullptr)
       prefetch_between(place->bytes().data(),
@@ -80,6 +81,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (broadcasts_.wants_permits() && header.epoch == customer.gate.epoch()) [[unlikely]]
     broadcasts_.renew(&customer, {sender, header.epoch, bundle.expires_at});
   if (header.kind == wire::RecordKind::splice) return splice(now, *bundle.from, leaver);
+  if (header.kind == wire::RecordKind::verdict) return count_verdict(leaver);
+  if (header.kind == wire::RecordKind::sessions) return customer.sessions.set_bgp_sessions(record.payload);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
   if (header.kind == wire::RecordKind::refusal) {
     const wire::Ticket ticket{in.u32()};
@@ -93,6 +96,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   }
   if (in.empty()) return;
   const Bytes frame = in.rest();
+  if (header.kind == wire::RecordKind::frame)
+    customer.sessions.note_sent(customer.attachment, {header.port, frame});
   if (const Circuit* removed = wire::is_segment(header.kind) ? removed_way(leaver) : nullptr) [[unlikely]] {
     send(now, {record, &customer, removed}, frame);
     if (leaver.circuit == nullptr) return;  // or else its router may be behind another switch by now
@@ -123,7 +128,7 @@ void Outbound::prompt(Time now, Customer& customer) {
   const Circuit& core = customer.attachment.core();
   const wire::Port port{core.vni, core.switches.front().address};
   const Buffer frame = make_prompt(core.addresses.front(), probe_mac("prompt", port.via));
-  dispatcher_.steer(now, customer, Plane::control, {port, frame});
+  dispatcher_.send_prompt(now, customer, {port, frame});
 }
 
 // It is fenced as if it had only just come, for an announcement from a former gate would draw the switches
@@ -150,16 +155,36 @@ void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
   const ParkingLot::Place* place = customer.parked.find(ticket);
   if (place == nullptr) return;  // it has been reclaimed
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
+  const bool is_deferred = in.empty() && wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket);
+  if (!is_deferred) customer.count_received(place->frame());
   if (!in.empty()) {
+    // Only the fast path uses the parked payload, and it sends no verdict.
+    if (to != 0) customer.counters.count_forwarded();
     send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
     dispatcher_.grant(customer, host, ticket);
     if (leaver.record.header.port == wire::kAlwaysSequel)
       dispatcher_.keep_copy(now, customer, leaver.record.header.epoch, ticket, place->frame());
-  } else if (wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket)) {
+  } else if (is_deferred) {
     dispatcher_.defer(now, customer, place->frame(), leaver.record.header.port);
   }
   dispatcher_.unpark(customer, ticket);
+}
+
+void Outbound::count_verdict(const Leaver& leaver) {
+  Customer& customer = *leaver.customer;
+  Reader in(leaver.record.payload);
+  const wire::Verdict verdict{in.u8()};
+  const auto ticket = in.empty() ? std::nullopt : std::optional(wire::Ticket{in.u32()});
+  if (!in.ok()) return drop(Drop::malformed);
+  if (ticket && customer.parked.was_reclaimed(*ticket)) return;  // another host's verdict counts
+  if (const ParkingLot::Place* place = ticket ? customer.parked.find(*ticket) : nullptr) {
+    customer.count_received(place->frame());
+    dispatcher_.unpark(customer, *ticket);
+  }
+  if (verdict == wire::Verdict::forwarded) return customer.counters.count_forwarded();
+  customer.counters.count_drop(
+      leaver.circuit != nullptr ? std::optional<size_t>(leaver.circuit->index) : std::nullopt, verdict);
 }
 
 // All that is checked lies in `start`.
@@ -167,6 +192,8 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
   const auto& [record, customer, circuit] = leaver;
   if (circuit == nullptr) return drop(Drop::wrong_circuit);
   if (const auto fault = customer->attachment.check_outbound(*circuit, start)) return drop(*fault);
+  if (circuit->index != Circuit::kRemoved)
+    customer->counters.count_sent(circuit->index, start.size() + rest.size());
   if (customer->capture) [[unlikely]]
     capture_leaving(now, leaver, start, rest);
   // If the switch is unknown, or one that the circuit no longer has, to all.

@@ -41,6 +41,7 @@ class Outbound {
   void let_out(Time now, Broadcasts::Waiting waiting);
   void prompt(Time now, Customer& customer);
   void splice(Time now, node::Link& host, const Leaver& leaver);
+  void count_verdict(const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
   MutableBytes add_to_bundle(const Circuit& circuit, Endpoint to, size_t size, uint8_t traffic_class);

@@ -37,6 +37,7 @@ proto::GateReport report_of(const Customer& customer) {
   customer.crashes.for_each_crashed([&](Incarnation host) { report.add_crashed(raw(host)); });
   report.set_is_stuck_on_owner(customer.crashes.has_stuck_host());
   report.set_hangs_a_host(customer.crashes.hangs_a_host());
+  customer.counter_transfer.report_state(report);
   return report;
 }
 

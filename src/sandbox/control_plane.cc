@@ -82,6 +82,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::PassOn& /*for the data plane*/) {}
 
   void note_fault() {
+    plane_.discontinuity_id_ = static_cast<uint32_t>(
+        mix(plane_.discontinuity_id_ + static_cast<uint64_t>(now_.time_since_epoch().count())));
     if (speaker_.fault() != kNever) links_.note_own_fault(speaker_.fault());
   }
 
@@ -160,7 +162,8 @@ ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing
     : config_(std::move(config)),
       table_(std::move(table)),
       links_(config_, mix(seed)),
-      speaker_(table_, config_, seed) {}
+      speaker_(table_, config_, seed),
+      discontinuity_id_(static_cast<uint32_t>(mix(~seed))) {}
 
 uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
   progress_ = {progress_.inputs + 1, time};

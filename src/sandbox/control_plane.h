@@ -25,6 +25,9 @@ class ControlPlane {
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
+  // Changes whenever a copy may have gone on from a state behind its owner's, and so with lower counters.
+  [[nodiscard]] uint32_t discontinuity_id() const { return discontinuity_id_; }
+
   // Of every frame that it has ever sent, and of where it stands now.
   [[nodiscard]] uint64_t digest() const;
 
@@ -37,7 +40,7 @@ class ControlPlane {
   // Everything but the config and the table.
   template <class Archive>
   void fields(Archive& a) {
-    a(progress_, sent_digest_, links_, speaker_);
+    a(progress_, sent_digest_, discontinuity_id_, links_, speaker_);
     a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
   }
 
@@ -50,6 +53,7 @@ class ControlPlane {
   bgp::Speaker speaker_;
   Progress progress_;
   uint64_t sent_digest_ = 0;
+  uint32_t discontinuity_id_ = 0;
 };
 
 // Takes frames that go nowhere.

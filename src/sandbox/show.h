@@ -32,7 +32,7 @@ struct Question {
 };
 
 Result<nlohmann::json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
-                                  const Question& question);
+                                  uint32_t discontinuity_id, const Question& question);
 
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);

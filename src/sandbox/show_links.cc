@@ -42,7 +42,7 @@ json drops_json(const forwarding::DropCounts& drops) {
   return counts;
 }
 
-json circuit_json(const Interface& interface, const forwarding::CircuitMeters& meters) {
+json circuit_json(const Interface& interface) {
   constexpr std::array kUrpfModes{"off", "loose", "strict"};
   json addresses = json::array();
   for (const Prefix& address : interface.circuit->addresses) addresses.push_back(to_string(address));
@@ -53,12 +53,7 @@ json circuit_json(const Interface& interface, const forwarding::CircuitMeters& m
           {"acl_in", interface.circuit->unpack().acl_in},
           {"acl_out", interface.circuit->unpack().acl_out},
           {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
-          {"rate_kbps", interface.rate_kbps},
-          {"received_packets", meters.received.packets},
-          {"received_bytes", meters.received.bytes},
-          {"sent_packets", meters.sent.packets},
-          {"sent_bytes", meters.sent.bytes},
-          {"drops", drops_json(meters.drops)}};
+          {"rate_kbps", interface.rate_kbps}};
 }
 
 json bfd_json(const forwarding::BfdSession& session) {
@@ -86,12 +81,13 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
 }  // namespace
 
 Result<json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
-                        const Question& question) {
+                        uint32_t discontinuity_id, const Question& question) {
   constexpr size_t kSlicePeers = 8;  // their rows are long
   const auto first = question.first_row();
   if (!first) return first.error();
   json page = speaker.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
   for (json& row : page["peers"]) {
+    row["discontinuity_id"] = discontinuity_id;
     if (row["role"] != "customer") continue;
     const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
     if (const forwarding::BfdSession* session = links.bfd(peer)) row["bfd"] = bfd_json(*session);
@@ -104,7 +100,7 @@ Result<json> show_circuits(const forwarding::Interfaces& interfaces, const forwa
   auto page = Page::open(question);
   if (!page) return page.error();
   for (const Interface& interface : interfaces.all()) {
-    page->offer({interface.vni}, [&] { return circuit_json(interface, meters.circuits[interface.index]); });
+    page->offer({interface.vni}, [&] { return circuit_json(interface); });
   }
   json answer = page->close("circuits");
   answer["forwarded_packets"] = meters.forwarded;

@@ -367,7 +367,7 @@ TEST(Neighbours, FewerAreAskedForOnACircuitOfManySwitches) {
   EXPECT_LT(asked_in_scan(256), asked_in_scan(1) / 4);
 }
 
-TEST(Neighbours, AndCountersStayWithTheirCircuitWhenAnotherIsRemoved) {
+TEST(Neighbours, StayWithTheirCircuitWhenAnotherIsRemoved) {
   config::Router config = edge_config();
   Edge edge(config);
   eastward(edge, "10.2.0.1");
@@ -376,7 +376,7 @@ TEST(Neighbours, AndCountersStayWithTheirCircuitWhenAnotherIsRemoved) {
   config.customer.static_routes = {{prefix("2001:db8:200::/48"), {ip("2001:db8:b::2")}}};
   edge.configure(config);
   EXPECT_EQ(edge.send(kEast, udp({"2001:db8:b::3", "2001:db8:200::1"})).size(), 1u);
-  EXPECT_EQ(edge.forwarder.meters().circuits.at(1).sent.packets, 2u);
+  EXPECT_EQ(edge.forwarder.meters().forwarded, 2u);
 }
 
 // An anycast or proxied address is advertised without the Override flag (RFC 4861, 7.2.4 and 7.2.7).

@@ -199,7 +199,7 @@ TEST(Limits, ThePolicerPassesTheContractedRateAndCountsTheRest) {
       answered_in_ten_seconds(edge, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 986}));
   EXPECT_NEAR(passed, 10'000 + 100, 2);  // and one burst
   EXPECT_EQ(edge.drops(), fmt::format("policer {}", 50'000 - passed));
-  EXPECT_EQ(edge.forwarder.meters().circuits[2].sent.bytes, passed * 1000);
+  EXPECT_EQ(edge.forwarder.meters().forwarded, passed);
 }
 
 TEST(Limits, ErrorsAreLimitedButDoNotStarvePathMtuDiscovery) {

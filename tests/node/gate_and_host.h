@@ -42,6 +42,10 @@ class GateAndHost {
   explicit GateAndHost(bool host_owns) {
     gate.node = io::make_io_node({.self = kGate, .controllers = {{}}}, gate.network);
     host.node = host::make_host({.self = kHost, .controllers = {{}}}, host.network);
+    assign(host_owns);
+  }
+
+  void assign(bool host_owns) const {
     assign(*gate.node, host_owns);
     assign(*host.node, host_owns);
   }

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "../forwarding/frames.h"
-#include "../known_bug.h"
 #include "gate_and_host.h"
 #include "wire/vxlan.h"
 
@@ -57,7 +56,6 @@ TEST(Gate, PassesACircuitsControlFramesThroughAStrangersFloodAtTheirPorts) {
 }
 
 TEST(Gate, PassesACircuitsControlFramesThroughAFloodFromItsNeighboursAddress) {
-  const KnownBug bug("B60", "sent.bytes, bfd");
   const Buffer syn{0xc0, 0, 0, 179, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
   expect_bfd_to_pass_a_flood_of(test::packet_of(
       {*IpAddress::parse("192.0.2.2"), *IpAddress::parse("192.0.2.1"), wire::Protocol::tcp}, syn));

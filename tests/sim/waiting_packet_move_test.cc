@@ -369,7 +369,6 @@ class StandIn : public WaitingPacket {};
 
 TEST_P(StandIn, HasItsPacketsCounted) {
   const bool stalls = GetParam() == std::string_view("stalled");
-  const KnownBug bug("B44", "counted", stalls);
   constexpr Ipv4Address kMartian{0x7f000001};
   timeline.run_for(3s);
   Machine& owner = holder_of("owner");

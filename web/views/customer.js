@@ -36,6 +36,7 @@ function counters(data) {
   return {
     received: 8 * sum(own, (circuit) => circuit.received_bytes),
     sent: 8 * sum(own, (circuit) => circuit.sent_bytes),
+    discontinuity: Math.max(...data.circuits.map((circuit) => circuit.discontinuity_time_ms)),
     forwarded: data.forwarded_packets,
     dropped: sum(Object.values(data.drops), (count) => count),
   };
@@ -60,6 +61,7 @@ const circuits = (subject) => html`${panel("Circuits", circuitsOf(subject), (dat
   "#Packets in": (circuit) => number(circuit.received_packets),
   "#Packets out": (circuit) => number(circuit.sent_packets),
   "#Dropped": (circuit) => number(sum(Object.values(circuit.drops), (count) => count)),
+  "Counted since": (circuit) => new Date(circuit.discontinuity_time_ms).toLocaleString(),
 }))}${panel("Drops", circuitsOf(subject), (data) => dropTable(data.drops))}`;
 
 function nextHop(hop) {

@@ -155,6 +155,7 @@ void show_circuits(const Arguments& arguments) {
                           {"RX-BYTES", "received_bytes"},
                           {"TX-PACKETS", "sent_packets"},
                           {"TX-BYTES", "sent_bytes"},
+                          {"SINCE-UNIX-MS", "discontinuity_time_ms"},
                           {"DROPS", "drops"}});
   if (!arguments.json)
     fmt::print("\nforwarded: {}\ndropped: {}\n", text_at(last, "forwarded_packets"), text_at(last, "drops"));

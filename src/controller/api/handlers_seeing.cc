@@ -1,6 +1,7 @@
 // The requests that only look: at the site, and into a sandbox or at a gate, whose node then answers.
 
 #include "config/text.h"
+#include "controller/api/circuits_view.h"
 #include "controller/api/handlers.h"
 #include "controller/api/views.h"
 
@@ -17,6 +18,18 @@ std::vector<std::string> gates_of(const Customer& customer, const Fleet& fleet) 
     if (link.gate && fleet.up(link.process)) names.push_back(name);
   }
   return names;
+}
+
+// The owner describes the circuits, and the gate has their counters.
+Reply adding_counters(const Call& call, CustomerId customer, Reply reply) {
+  return [&queries = call.leader.queries, caller = call.request.caller, customer,
+          reply = std::move(reply)](Response page) {
+    if (page.status != 200) return reply(std::move(page));
+    queries.ask_for_counters(caller, customer, [page = std::move(page.body), reply](Response counts) {
+      if (counts.status != 200) return reply(std::move(counts));
+      reply(deferred([page, counts = std::move(counts.body)] { return circuits_view(page, counts); }));
+    });
+  };
 }
 
 }  // namespace
@@ -50,6 +63,7 @@ void show(const Call& call, Reply reply) {
     if (!limit) return reply(invalid({"limit", "must be a number"}));
     arguments["limit"] = *limit;
   }
+  if (call.names[1] == "circuits") reply = adding_counters(call, customer->id, std::move(reply));
   call.leader.queries.ask(call.request, *customer, call.names[1], to_text(arguments), std::move(reply));
 }
 

@@ -1,6 +1,7 @@
 #include "controller/api/queries.h"
 
 #include "controller/api/responses.h"
+#include "controller/site/counter_relay.h"
 #include "controller/site/dispatch.h"
 
 namespace perch::controller {
@@ -52,6 +53,24 @@ void Queries::ask(const Request& request, const Node& node, const Customer& cust
                      request.abandoned, std::move(reply)};
 }
 
+void Queries::ask_for_counters(const Principal& caller, CustomerId customer, Reply reply) {
+  const uint64_t id = ++last_id_;
+  open_[id] = {"", customer, caller, cell_.now() + kTimeout, nullptr, std::move(reply), true};
+  ask_counting_gate(id, open_[id]);
+}
+
+void Queries::ask_counting_gate(uint64_t id, Open& query) {
+  const Customer* customer = cell_.find(query.customer);
+  const Link* gate = customer != nullptr ? counting_gate(*customer) : nullptr;
+  const Node* node = gate != nullptr ? cell_.fleet.running(gate->process) : nullptr;
+  if (node == nullptr || node->name() == query.node) return;
+  query.node = node->name();
+  proto::FromController message;
+  message.mutable_read_counters()->set_id(id);
+  message.mutable_read_counters()->set_customer(raw(query.customer));
+  send(cell_, node->stream, message);
+}
+
 std::optional<Response> Queries::check_room(const Principal& caller) const {
   size_t own = 0;
   size_t alike = 0;
@@ -72,7 +91,12 @@ void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
   const auto found = open_.find(answer.id());
   const Node* node = found == open_.end() ? nullptr : cell_.fleet.find(found->second.node);
   if (node == nullptr || node->stream != stream) return;
+  if (found->second.is_for_counters && !answer.has_counts()) return found->second.node.clear();
   const Open query = std::move(open_.extract(found).mapped());
+  if (query.is_for_counters) {
+    rate_limits_.charge(cell_.now(), query.caller, answer.counts().size());
+    return query.reply({.body = answer.counts()});
+  }
   if (answer.has_error() && has_moved_from(*node, query.customer))
     return query.reply(refused("the customer has just moved; try again"));
   rate_limits_.charge(cell_.now(), query.caller, answer.json().size());
@@ -87,7 +111,8 @@ bool Queries::has_moved_from(const Node& node, CustomerId id) const {
 
 void Queries::tick() {
   std::vector<uint64_t> ended;
-  for (const auto& [id, query] : open_) {
+  for (auto& [id, query] : open_) {
+    if (query.is_for_counters) ask_counting_gate(id, query);
     if (query.deadline <= cell_.now() || (query.abandoned && *query.abandoned)) ended.push_back(id);
   }
   for (const uint64_t id : ended) cancel(id);
@@ -99,7 +124,8 @@ void Queries::cancel(uint64_t id) {
   message.mutable_cancel()->set_query(id);
   message.mutable_cancel()->set_customer(raw(query.customer));
   if (const Node* node = cell_.fleet.find(query.node)) send(cell_, node->stream, message);
-  query.reply(refused(query.node + " did not answer; try again"));
+  query.reply(
+      refused((query.node.empty() ? "the customer's gate" : query.node) + " did not answer; try again"));
 }
 
 }  // namespace perch::controller

@@ -1,7 +1,7 @@
 #pragma once
 
-// Passes `perch show` to a customer's owner, or a capture to its gate, and its answer back. A query that has
-// timed out, or whose client has hung up, is cancelled at the node.
+// Passes `perch show` to a customer's owner, or a question about captures or counters to its gate, and its
+// answer back. A query that has timed out, or whose client has hung up, is cancelled at the node.
 
 #include "controller/api/rate_limits.h"
 #include "controller/site/cell.h"
@@ -17,6 +17,10 @@ class Queries {
            std::string arguments_json, Reply reply);
   void ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
            std::string arguments_json, Reply reply);
+
+  // The reply's body is a serialized proto::Counts. While the gate moves, the question follows it.
+  void ask_for_counters(const Principal& caller, CustomerId customer, Reply reply);
+
   void on_answer(runtime::StreamId stream, const proto::Answer& answer);
   void tick();
 
@@ -28,10 +32,12 @@ class Queries {
     Time deadline{};
     std::shared_ptr<const std::atomic<bool>> abandoned;
     Reply reply;
+    bool is_for_counters = false;  // then `node` is empty while no gate can answer
   };
 
   [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
   [[nodiscard]] bool has_moved_from(const Node& node, CustomerId id) const;
+  void ask_counting_gate(uint64_t id, Open& query);
   void cancel(uint64_t id);
 
   Cell& cell_;

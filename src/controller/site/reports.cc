@@ -1,6 +1,7 @@
 #include "controller/site/reports.h"
 
 #include "config/size.h"
+#include "controller/site/counter_relay.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
 #include "ownership/promotion_proof.h"
@@ -244,6 +245,23 @@ void count_divergences(Cell& cell, Node& host, const proto::Report& report) {
                               added > 1 ? fmt::format(" (and {} more there)", added - 1) : "")});
 }
 
+// A node that still holds a deleted customer may need the others' word in order to take leave of the peers.
+void answer_dropped(Cell& cell, const Node& node, const proto::Report& report) {
+  if (report.dropped().empty() || !cell.deletes_strays || cell.era.is_gathering ||
+      cell.fleet.warming(cell.now()))
+    return;
+  std::vector<uint32_t> deleted(report.dropped().begin(), report.dropped().end());
+  std::erase_if(deleted, [&](uint32_t id) { return cell.customers.contains(CustomerId{id}); });
+  if (deleted.empty()) return;
+  for (const auto& entry : cell.fleet.nodes()) {
+    const std::set<CustomerId>& held = entry.second.strays;
+    if (!held.empty()) std::erase_if(deleted, [&](uint32_t id) { return held.contains(CustomerId{id}); });
+  }
+  proto::FromController message;
+  message.mutable_forget()->mutable_customers()->Assign(deleted.begin(), deleted.end());
+  send(cell, node.stream, message);
+}
+
 }  // namespace
 
 void count_bytes(Cell& cell, Link& link) {
@@ -262,10 +280,14 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   node.reserves.assign(report.reserves().begin(), report.reserves().end());
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {
-    for (const Gate& gate : report.gates()) intake.take(gate);
+    for (const Gate& gate : report.gates()) {
+      intake.take(gate);
+      if (const Customer* customer = cell.find(CustomerId{gate.customer()})) relay_counters(cell, *customer);
+    }
   } else {
     for (const Replica& replica : report.replicas()) intake.take(replica);
   }
+  answer_dropped(cell, node, report);
 }
 
 }  // namespace perch::controller

@@ -1,0 +1,72 @@
+#pragma once
+
+// What a gate has counted on each of a customer's circuits. Hosts cannot count exactly: a frame that one left
+// unanswered is sent to another, and only the gate knows whose answer it used.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "config/site.h"
+#include "proto/control.pb.h"
+#include "wire/frame.h"
+
+namespace perch::io {
+
+class CircuitCounters {
+ public:
+  // A circuit keeps its counts for as long as it keeps its VNI. One that is new, or has a new name, has a
+  // discontinuity at `unix_ms`.
+  void configure(const config::Router& config, uint64_t unix_ms);
+
+  // `circuit` is a Circuit::index.
+  void count_received(size_t circuit, size_t bytes) { traffic_[circuit].received.add(1, bytes); }
+  void count_sent(size_t circuit, size_t bytes) { traffic_[circuit].sent.add(1, bytes); }
+  void count_forwarded() { ++forwarded_; }
+  void count_drop(std::optional<size_t> circuit, wire::Verdict reason);
+  void prefetch(size_t circuit) const { __builtin_prefetch(&traffic_[circuit], 1); }
+
+  // A frame that was counted is about to be counted again. The figures that are read do not fall meanwhile.
+  void discount_received(size_t circuit, size_t bytes);
+
+  void clear(uint64_t unix_ms);
+
+  // Adds what earlier gates counted, and takes over their times of discontinuity.
+  void add(const proto::Counts& earlier);
+  void write(proto::Counts& counts) const;
+
+ private:
+  struct Traffic {
+    uint64_t packets = 0;
+    uint64_t bytes = 0;  // of Ethernet frames
+
+    void add(uint64_t more_packets, uint64_t more_bytes) {
+      packets += more_packets;
+      bytes += more_bytes;
+    }
+  };
+
+  struct alignas(32) BothWays {
+    Traffic received;
+    Traffic sent;
+  };
+
+  using DropCounts = absl::flat_hash_map<uint32_t, uint64_t>;
+
+  // What a forwarded packet does not touch.
+  struct Details {
+    Vni vni{};
+    std::string name;
+    uint64_t discontinuity_ms = 0;
+    Traffic least_received;
+    DropCounts drops;
+  };
+
+  [[nodiscard]] Traffic received(size_t circuit) const;
+
+  std::vector<BothWays> traffic_;
+  uint64_t forwarded_ = 0;
+  std::vector<Details> details_;   // in step with traffic_
+  DropCounts drops_;               // of all circuits, past ones too
+  uint64_t discontinuity_ms_ = 0;  // of those drops, and of forwarded_
+};
+
+}  // namespace perch::io

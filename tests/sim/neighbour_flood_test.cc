@@ -1,0 +1,97 @@
+// A host on a customer's LAN floods the sandbox, with the address of the customer's router for its source.
+
+#include "seats_fixture.h"
+#include "tcp/segment.h"
+#include "wire/bfd.h"
+#include "wire/frame_queue.h"
+#include "wire/vxlan.h"
+
+namespace perch::sim {
+namespace {
+
+constexpr uint32_t kControlPps = 500;
+constexpr int kFloodPerMs = 10;
+
+class NeighbourFlood : public SeatsTest, public testing::WithParamInterface<std::string> {
+ protected:
+  NeighbourFlood() : SeatsTest({.name = "c", .sessions = {3, 3}, .bfd = 1, .hold_s = 3}) {}
+
+  void SetUp() override {
+    start_customers();
+    Json config = lab_config();
+    config["limits"]["control_pps"] = kControlPps;
+    apply(config);
+    Machine& gate = holder_of("gate");
+    gate.set_tap(std::bind_front(&NeighbourFlood::imitate_router, this));
+    timeline.run_for(3s);
+    gate.set_tap({});
+    ASSERT_FALSE(datagram_.empty());
+  }
+
+  // To every I/O node, so that a new gate meets the flood before it has heard from the owner.
+  void flood() {
+    for (const Machine* node : site.io_nodes()) {
+      for (int i = 0; i < kFloodPerMs; ++i)
+        underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort},
+                      {{node->address(), kOutsidePort}, datagram_});
+    }
+    timeline.after(1ms, [this] { flood(); });
+  }
+
+ private:
+  void imitate_router(const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::outside || sent) return;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto packet = wire::parse_ip(ethernet);
+      if (packet && wire::parse_bfd(*packet)) forge({{vni}, ethernet.source, ethernet.destination}, *packet);
+    });
+  }
+
+  void forge(const wire::Hop& hop, const wire::IpPacket& real) {
+    wire::FrameQueue forged;
+    if (GetParam() == "bgp") {
+      // Valid, so that it would reach the sandbox's own policer too.
+      Buffer syn{0, 7, 0, 179, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 0x02, 0xff, 0xff, 0, 0, 0, 0};
+      const wire::IpHeader header{real.source, real.destination, wire::Protocol::tcp, 255};
+      Writer(MutableBytes(syn).subspan(16)).u16(wire::transport_checksum(header, syn));
+      std::ranges::copy(syn, wire::add_ip_frame(forged, hop, header, syn.size()).begin());
+    } else {
+      wire::add_bfd_frame(
+          forged, hop, real.source, real.destination,
+          {.multiplier = 3, .my_discriminator = 7, .your_discriminator = GetParam() == "bfd" ? 7U : 0U});
+    }
+    forged.drain([&](const wire::Frame& frame) {
+      datagram_.resize(wire::kVxlanHeaderBytes);
+      Writer out(datagram_);
+      wire::write_vxlan(out, frame.port.vni);
+      append(datagram_, frame.bytes);
+    });
+  }
+
+  Buffer datagram_;
+};
+
+TEST_P(NeighbourFlood, ResetsNoSessionThroughMovesAndFailovers) {
+  flood();
+  timeline.run_for(5s);
+  ASSERT_EQ(resets(), 0U);
+  for (const auto& [seat, nodes] : {std::pair("gate", site.io_nodes()), std::pair("owner", site.hosts())}) {
+    const std::string target = spare(nodes).name();
+    call("POST", customer + "/move", {{"to", target}});
+    timeline.run_for(4s);
+    ASSERT_EQ(get(customer)[seat], target);
+  }
+  for (const char* seat : {"gate", "owner"}) {
+    holder_of(seat).power_off();
+    timeline.run_for(5s);
+  }
+  EXPECT_EQ(resets(), 0U);
+  EXPECT_EQ(sessions_down(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(At, NeighbourFlood, testing::Values("bgp", "bfd", "new_bfd_session"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace perch::sim
