@@ -25,6 +25,7 @@ class Window : public testing::Test {
     const CustomerId id{static_cast<uint32_t>(customers.size() + 1)};
     Customer& customer = customers.emplace_back(Incarnation{1}, id, fabric, nullptr);
     customer.attachment = Attachment(router);
+    customer.counters.configure(router, 0);
     customer.state = Customer::State::assigned;
     customer.steering = ownership::Steering::Kind::open;
     customer.data = customer.control = {host.get(), Epoch{2}};
