@@ -15,7 +15,7 @@ Other BGP segments, other BFD packets, and unicast ARP and ND each get a quarter
 
 One forged BFD packet in state Down, with no discriminator of ours, also ended a session, as RFC 5880 (6.8.6) has it. A session that is up now ignores a packet that has neither side's discriminator.
 
-**Test.** `tests/node/ping_flood_test.cc`: `PassesACircuitsControlFramesThroughAFloodFromItsNeighboursAddress`; `tests/sim/neighbour_flood_test.cc`, with 20 times the limit through moves and crashes of gate and owner.
+**Test.** `tests/node/ping_flood_test.cc`: `PassesACircuitsControlFramesThroughAFloodFromItsNeighboursAddress`; `tests/sim/neighbour_flood_test.cc`, with 20 times the limit through moves and crashes of gate and owner; `tests/interop/test_neighbour_flood.py`, with BIRD.
 
 **Cost.** Four bytes a session in the list. A router that restarts BFD with a new discriminator is noticed by the detection time, and not by its first packet.
 A flood can still delay a session that is not up yet. Broadcast ARP and ND keep their own 5,000 a second, which is more than a very low `control_pps` leaves.

@@ -43,7 +43,15 @@ with no fault at all. The tap was wrong: a broadcast is one frame, whether it le
 ## Cost
 
 A forwarded packet costs the gate one more search for a circuit and five additions, in a flat array of 32 bytes a circuit; the host
-loses four additions. In a loop of only these steps, on a busy machine, that was 16 ns a packet with one customer of 28 circuits.
+loses four additions. These steps were timed in a loop, with and without counting, three times each on a busy machine: two million
+packets, skewed over customers of 28 circuits. The table has the nanoseconds added to a packet. A whole gate was not measured.
+
+| customers at the gate | 1 | 300 | 5,000 |
+| --- | --- | --- | --- |
+| first version, which read the index from the incoming circuit | 16-17 | 27-30 | 166-186 |
+| with the index worked out from the circuit's place, which saves a cache miss | 16-17 | 16-19 | 69-106 |
+
+Most of the rest should be the search, which a parked frame could avoid by carrying its circuit's index.
 
 A packet that is forwarded by the slow path, or without being parked, adds a record of 19 or 23 bytes. A query takes a second round trip.
 

@@ -43,6 +43,13 @@ class Attachment {
     return found == nullptr ? nullptr : &circuits_[static_cast<size_t>(found - vnis_.data())];
   }
 
+  // Circuit::index, without the cache miss of reading the circuit.
+  [[nodiscard]] std::optional<size_t> index_of(Vni vni) const {
+    const Circuit* circuit = find_circuit(vni);
+    if (circuit == nullptr) return std::nullopt;
+    return circuit == &core_ ? 0 : static_cast<size_t>(circuit - circuits_.data()) + 1;
+  }
+
   // For a frame that a switch has sent on one of its circuits.
   [[nodiscard]] Result<Plane, Drop> admit(const Circuit& circuit, const wire::Frame& frame) const;
 

@@ -65,8 +65,8 @@ struct Customer {
 
   // For a frame that no host will be sent again.
   void count_received(const wire::Frame& frame) {
-    if (const Circuit* circuit = attachment.find_circuit(frame.port.vni))
-      counters.count_received(circuit->index, frame.bytes.size());
+    if (const auto index = attachment.index_of(frame.port.vni))
+      counters.count_received(*index, frame.bytes.size());
   }
 
   CustomerId id;
