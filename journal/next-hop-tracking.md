@@ -18,7 +18,7 @@ The table keeps the set of dead next hops. A change starts one walk, which reads
 ## When a next hop is dead
 
 It is asked every 10 s: three times directly, a second apart, and then by broadcast. It is dead after three unanswered broadcasts, and is then asked every 4 s. Any answer revives it.
-When BFD with a router times out, one unanswered broadcast is enough for each address of its MAC.
+When BFD with a router times out, one unanswered broadcast is enough for each address of its MAC, if [somebody else has been heard since](bug-cut-off-sandbox-withdraws-static-routes.md).
 While BFD is up, its address is alive. The first version lacked that rule, and withdrew a static route 10 s after a router with working BFD began to drop ARP.
 
 To take the existing state `silent` for death would have been wrong in two ways.

@@ -301,14 +301,22 @@ void Neighbours::mark_alive(Time now, Neighbour& neighbour) {
   neighbour.missed = 0;
 }
 
+// BFD also fails when the sandbox itself is cut off, so the frames from before the failure prove nothing. A
+// core router is asked first: its answer lets the one request to the neighbour count.
 void Neighbours::verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address) {
   const Neighbour* router = find(on, address);
   if (router == nullptr || !router->resolved) return;
   for (Neighbour& neighbour : tables_[on.index]) {
     if (neighbour.mac != router->mac || neighbour.is_dead()) continue;
-    neighbour.unanswered = neighbour.missed = kTries;
-    schedule(neighbour, now);
+    neighbour.unanswered = kTries;
+    neighbour.missed = kTries - 1;
+    schedule(neighbour, now + kTick);
   }
+  last_frame_at_ = std::min(last_frame_at_, now - kTries * kRetry);
+  std::vector<Neighbour>& on_core = tables_[interfaces_->core().index];
+  const auto core_router = std::ranges::find_if(
+      on_core, [](const Neighbour& each) { return each.configured && each.unanswered == 0; });
+  if (core_router != on_core.end()) schedule(*core_router, now);
 }
 
 std::optional<std::vector<routing::DeadNextHop>> Neighbours::take_dead_next_hops() {

@@ -66,7 +66,7 @@ class Neighbours {
   // Takes a neighbour for silent until it answers, and asks for it at once.
   void doubt(Time now, const Interface& on, const IpAddress& address);
 
-  // BFD says that the neighbour is gone. Asks for it at once, and takes it for dead if that has no answer.
+  // BFD says that the neighbour is gone. Asks for it once, and takes it for dead if only others answer.
   void verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address);
 
   // BFD shows that packets pass both ways, so the neighbour is alive though it may ignore our requests.

@@ -122,6 +122,18 @@ TEST_P(DeadNextHop, IsNotSuspectedWhileTheSandboxItselfIsCutOff) {
   }
 }
 
+TEST_P(DeadNextHop, IsNotSuspectedWhenBfdFailsBecauseTheSandboxIsCutOff) {
+  const std::string peer = is_ipv4() ? "192.168.1.2" : "2001:db8:1::2";
+  start({{prefix(office()), {ip(peer)}}});
+  for (const int tenths_cut_off : {11, 15, 20, 50}) {
+    for (int tenth = 0; tenth < 200; ++tenth) {
+      vpn().loss = tenth < tenths_cut_off ? 1 : 0;
+      vpn().run_for(100ms);
+      ASSERT_THAT(next_hops_at(vpn().west), ElementsAre(peer)) << tenth << " of " << tenths_cut_off;
+    }
+  }
+}
+
 // The branch's IPv4 session has BFD, and its IPv6 address has the same MAC.
 TEST_P(DeadNextHop, IsFoundSoonAfterBfdWithItsRouterFails) {
   start({{prefix(office()), {ip(is_ipv4() ? "192.168.1.2" : "2001:db8:1::2"), ip(hop(2))}}});
