@@ -44,3 +44,4 @@ A fragment shows no ports, so it would leave by another socket than the rest of 
 Probes draw one of the 16 ports for each round. Otherwise a dead member of a bonded link would lose a share of the flows unseen. That is argued, and not tested.
 
 `tests/interop/test_outer_headers.py` checks the rest between Linux hosts, after a move of both owner and gate.
+`drain-150`, cut down to fit four cores (120,000 packets/s, 210 customers), lost and reordered nothing. It and `full-site` have yet to be run at full size.

@@ -5,7 +5,6 @@
 namespace perch::io {
 namespace {
 
-// No source address ends in this digit; see probe_mac().
 constexpr MacAddress kUnknownMac{{kFloodProbeMacPrefix >> 8, kFloodProbeMacPrefix & 0xff, 0, 0, 0, 0x0f}};
 
 constexpr size_t kMostReplies = 1024;  // in one report
@@ -17,12 +16,6 @@ bool is_for_stations(const wire::EthernetFrame& frame) {
 }
 
 }  // namespace
-
-MacAddress flood_probe_mac(std::string_view node, Ipv4Address its_switch) {
-  MacAddress mac = probe_mac(node, its_switch);
-  store_be(mac.octets.data(), kFloodProbeMacPrefix);
-  return mac;
-}
 
 // The router keeps the later of two reply addresses in its cache, so the broadcast address goes first.
 void FloodProbes::send(const proto::FloodProbes& order) {

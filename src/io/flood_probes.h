@@ -12,10 +12,14 @@
 
 namespace perch::io {
 
-// The first two bytes of the addresses that flood probes use. Not those of path probes.
+// The first two bytes of the unknown address to which routers reply.
 inline constexpr uint16_t kFloodProbeMacPrefix = 0x0e51;
 
-MacAddress flood_probe_mac(std::string_view node, Ipv4Address its_switch);
+// The probes themselves come from one more of the node's addresses toward that switch.
+inline constexpr uint8_t kFloodProbeAddress = kProbeAddresses + 1;
+inline MacAddress flood_probe_mac(std::string_view node, Ipv4Address its_switch) {
+  return numbered_probe_mac(probe_mac(node, its_switch), kFloodProbeAddress);
+}
 
 class FloodProbes {
  public:

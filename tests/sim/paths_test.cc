@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/path_probe.h"
+#include "io/flood_probes.h"
 #include "site_fixture.h"
 #include "wire/vxlan.h"
 
@@ -39,7 +39,8 @@ class Paths : public SiteTest {
         [its_switch = edge(), ignores = std::move(ignores)](Ipv4Address from, const Datagram& datagram) {
           bool is_ignored = false;
           const auto on_frame = [&](Vni vni, Bytes frame) {
-            is_ignored = load_be<uint16_t>(frame.data() + 6) == io::kProbeMacPrefix && ignores(from, vni);
+            is_ignored = load_be<uint16_t>(frame.data() + 6) == io::kProbeMacPrefix &&
+                         (frame[11] & 0xf) != io::kFloodProbeAddress && ignores(from, vni);
           };
           return datagram.peer.address == its_switch && wire::for_each_frame(datagram.bytes, on_frame) &&
                  is_ignored;
