@@ -177,7 +177,10 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
 void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   probes_.on_closed(stream, reason);
   for (auto& [name, node] : cell.fleet.nodes()) {
-    if (node.stream == stream) cell.fleet.disconnect(node);
+    if (node.stream != stream) continue;
+    cell.fleet.disconnect(node);
+    // A reader that waited for this node is answered before the next tick, and a drain may have rested on it.
+    if (!cell.fleet.warming(cell.now()) && !cell.ledger.is_resigning()) drains.tick();
   }
   tick_at_ = std::min(tick_at_, cell.now() + kAdmitGap);
 }

@@ -80,6 +80,7 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
   if (stream != leader_) return std::nullopt;
   if (silent_ticks_ >= kTicksUntilRefresh * patience_) patience_ = std::min(2 * patience_, kMostPatience);
   silent_ticks_ = 0;
+  if (parsed.has_report_request()) lead_sent_at_ns_ = parsed.report_request().sent_at_ns();
   if (parsed.has_assign()) update_outage(network_.now(), *parsed.mutable_assign());
   return parsed;
 }

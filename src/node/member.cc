@@ -108,6 +108,7 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_lead()) on_lead(now, order->lead());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   if (order->has_trials()) on_trials(order->trials());
+  report_wanted_ |= order->has_report_request();
   on_order(now, *order);
 }
 

@@ -53,6 +53,10 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
       for (const proto::Process& peer : *peers) trials_.push_back(ownership::from_proto(peer));
     }
   }
+  if (order->has_report_request() && link_.can_send()) {
+    ++stage_.report_requests;
+    report(link_.take_new_leader());
+  }
   if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());
   if (order->has_query()) {
     proto::FromNode answer;

@@ -1,7 +1,6 @@
 #include "controller/api/front_desk.h"
 
 #include "config/text.h"
-#include "controller/api/routes.h"
 #include "controller/store/election.h"
 
 namespace perch::controller {
@@ -110,11 +109,13 @@ bool attend(const Route& route, const Call& call, Reply& reply) {
 }  // namespace
 
 FrontDesk::~FrontDesk() {
-  for (const Visit& visit : waiting_) visit.reply(refused("the leader is changing; try again"));
+  for (const auto* visits : {&waiting_, &readers_}) {
+    for (const Visit& visit : *visits) visit.reply(refused("the leader is changing; try again"));
+  }
 }
 
 void FrontDesk::handle(Request request, Reply reply) {
-  if (waiting_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
+  if (waiting_.size() + readers_.size() >= kMaxWaiting || leader_.cell.ledger.congested()) {
     return reply(refused("the leader has too much waiting; try again"));
   }
   if (surely_leads(leader_.cell)) return admit(std::move(request), std::move(reply));
@@ -138,7 +139,9 @@ void FrontDesk::admit(Request request, Reply reply) {
     return reply(*std::move(refusal));
   request.caller = *caller;
   parse_body(request);
-  Visit visit{std::move(request), std::move(reply), leader_.cell.now()};
+  Match match = find_route(request);
+  Visit visit{std::move(request), std::move(reply), leader_.cell.now(), std::move(match)};
+  if (!has_newer_reports(visit)) return readers_.push_back(std::move(visit));
   if (!serve(visit)) seat(std::move(visit));
 }
 
@@ -151,13 +154,49 @@ void FrontDesk::seat(Visit visit) {
   waiting_.push_back(std::move(visit));
 }
 
-bool FrontDesk::serve_again(Visit& visit) {
+bool FrontDesk::serve_again(Visit& visit, SharedAnswers* shared) {
   const auto caller = leader_.tokens.authenticate(visit.request.token);
   if (!caller) turn_away(leader_, visit.request, unauthenticated(caller.error().message), visit.reply);
-  return !caller || serve(visit);
+  return !caller || serve(visit, shared);
+}
+
+bool FrontDesk::has_newer_reports(const Visit& visit) {
+  const auto& [route, names] = visit.match;
+  if (route == nullptr || route->reports == Reports::none) return true;
+  // A refusal does not wait, as its delay would tell whether the customer exists.
+  if (!leader_.tokens.allows(visit.request.caller, route->access, names.empty() ? "" : names[0])) return true;
+  if (route->reports == Reports::of_site) return barrier_.poll_site(visit.arrived_at);
+  const Customer* customer = leader_.cell.find(names[0]);
+  return customer == nullptr || barrier_.poll_members(*customer, visit.arrived_at);
+}
+
+void FrontDesk::release_readers() {
+  SharedAnswers shared;
+  bool is_site_awaited = false;  // by an earlier reader, and so by all later ones
+  for (auto next = readers_.begin(); next != readers_.end();) {
+    const bool reads_site = next->match.route->reports == Reports::of_site;
+    if ((reads_site && is_site_awaited) || !has_newer_reports(*next)) {
+      is_site_awaited |= reads_site;
+      ++next;
+      continue;
+    }
+    Visit visit = std::move(*next);
+    next = readers_.erase(next);
+    const LongStep step(leader_.cell.ledger);
+    if (!serve_again(visit, &shared)) seat(std::move(visit));
+  }
 }
 
 Time FrontDesk::poll() {
+  const size_t readers = readers_.size();
+  release_readers();
+  const Time retry_at = retry_waiting();
+  // A drain that was released has left work for the planner.
+  if (readers_.size() != readers) return leader_.cell.now();
+  return readers_.empty() ? retry_at : std::min(retry_at, barrier_.retry_at());
+}
+
+Time FrontDesk::retry_waiting() {
   const Time now = leader_.cell.now();
   const bool news = std::exchange(events_seen_, leader_.cell.events.last()) != leader_.cell.events.last();
   const bool due = now >= retry_at_;
@@ -171,7 +210,7 @@ Time FrontDesk::poll() {
   return waiting_.empty() ? kNever : retry_at_;
 }
 
-bool FrontDesk::serve(Visit& visit) {
+bool FrontDesk::serve(Visit& visit, SharedAnswers* shared) {
   const Request& request = visit.request;
   const Time now = leader_.cell.now();
   if (leader_.tokens.awaits_controllers()) return false;
@@ -183,15 +222,21 @@ bool FrontDesk::serve(Visit& visit) {
   // Until the nodes have reported, every view would be of a dead site. Config does not depend on them.
   if (leader_.cell.fleet.warming(now) && !request.parsed && request.path != "/v1/ticket") return false;
 
-  auto [route, names] = find_route(request);
+  const auto& [route, names] = visit.match;
   if (!route) {
     visit.reply(not_found(fmt::format("there is no {} {}", request.method, config::abridged(request.path))));
     return true;
   }
-  const Call call{leader_, request, std::move(names), now - visit.arrived_at};
+  const Call call{leader_, request, names, now - visit.arrived_at};
   if (!is_allowed(call, route->access, visit.reply)) return true;
   if (!request.parsed && request.body.size() > kMaxSmallBodyBytes) {
     visit.reply(invalid({"", "the body is too long"}));
+    return true;
+  }
+  if (shared != nullptr && route->reports == Reports::of_site && request.method == "GET") {
+    const auto [answer, is_first] = shared->try_emplace({request.path, request.query});
+    if (is_first) answer->second = route->handler(call).value();
+    answer_and_audit(call, route->needs, answer->second, std::move(visit.reply));
     return true;
   }
   if (!route->relay) return attend(*route, call, visit.reply);

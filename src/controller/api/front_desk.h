@@ -4,7 +4,8 @@
 
 #include <deque>
 
-#include "controller/leader.h"
+#include "controller/api/routes.h"
+#include "controller/site/report_barrier.h"
 
 namespace perch::controller {
 
@@ -23,14 +24,24 @@ class FrontDesk {
     Request request;
     Reply reply;
     Time arrived_at{};
+    Match match;
   };
 
+  // Readers that are released together and ask the same share one answer. By path and query.
+  using SharedAnswers = std::map<std::pair<std::string, decltype(Request::query)>, Response>;
+
   void admit(Request request, Reply reply);
-  [[nodiscard]] bool serve(Visit& visit);
+  [[nodiscard]] bool serve(Visit& visit, SharedAnswers* shared = nullptr);
   void seat(Visit visit);
-  [[nodiscard]] bool serve_again(Visit& visit);  // unless its token has been revoked meanwhile
+  // Unless its token has been revoked meanwhile.
+  [[nodiscard]] bool serve_again(Visit& visit, SharedAnswers* shared = nullptr);
+  [[nodiscard]] bool has_newer_reports(const Visit& visit);
+  void release_readers();
+  Time retry_waiting();
 
   Leader& leader_;
+  ReportBarrier barrier_{leader_.cell};
+  std::deque<Visit> readers_;  // that wait for the barrier, the oldest first
   std::deque<Visit> waiting_;
   Time retry_at_{};
   uint64_t events_seen_ = 0;

@@ -14,6 +14,9 @@ enum class Needs : uint8_t {
   commit,      // the same, for a request that may have written
 };
 
+// Whose reports must be newer than the request, for an answer that may say "protected", "healthy" or "done".
+enum class Reports : uint8_t { none, of_customer, of_site };
+
 struct Route {
   std::string_view method;
   std::string_view pattern;
@@ -21,6 +24,7 @@ struct Route {
   Needs needs;
   // The least role that may ask. A customer's token passes only where the first * is its own customer.
   Access access = method == "GET" ? Access::operations : Access::admin;
+  Reports reports = Reports::none;
   // In place of a handler, for a request that a node answers.
   void (*relay)(const Call&, Reply) = nullptr;
 };

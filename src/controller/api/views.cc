@@ -102,7 +102,7 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
       .state = state_of(customer, cell.fleet),
       .is_protected = is_protected(customer, cell.fleet, cell.now()),
       .is_protected_as_site_allows = is_protected_as_site_allows(customer, cell.fleet, cell.now()),
-      .shadow_in_step = has_shadow_in_step(customer, cell.fleet),
+      .shadow_in_step = has_fresh_shadow(customer, cell.fleet, cell.now()),
       .epoch = customer.active,
       .gate = name_of(company.gate),
       .owner = name_of(company.owner),

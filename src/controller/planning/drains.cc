@@ -363,7 +363,22 @@ DrainProgress Drains::progress(const Node& node) const {
   const bool awaits_tick = terms_of(node) != DrainMark::none && terms_of(node) != found->second.judged_by;
   if (progress.state == State::done && (awaits_tick || found->second.sessions.is_waiting(cell_)))
     progress.state = State::draining;
+  if (const Node* late = progress.state == State::done ? late_successor(found->second, node) : nullptr) {
+    progress.state = State::draining;
+    progress.blocked.push_back({"", "there is no fresh report from " + late->name()});
+  }
   return progress;
+}
+
+// A node that has a former customer of `drained`, and whose reports are too old to show that it is protected.
+const Node* Drains::late_successor(const Drain& drain, const Node& drained) const {
+  if (!drained.up || drained.mark() == DrainMark::allow_unprotected) return nullptr;
+  for (const auto& [name, node] : std::as_const(cell_.fleet).nodes()) {
+    if (!node.up || node.has_fresh_report(cell_.now())) continue;
+    if (std::ranges::any_of(node.customers, [&](CustomerId id) { return drain.had_shadow.contains(id); }))
+      return &node;
+  }
+  return nullptr;
 }
 
 DrainProgress Drains::progress_of_moves(const Node& node) const {

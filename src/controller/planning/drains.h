@@ -58,6 +58,7 @@ class Drains {
   void on_marked(const Node& node);
   void recall_bereft_of_shadow(Drain& drain, const Node& node);
   void add_former_customers(DrainProgress& outcome, const Node& node) const;
+  [[nodiscard]] const Node* late_successor(const Drain& drain, const Node& drained) const;
   void note_waits(Drain& drain, const Node& node);
   [[nodiscard]] Duration waited(const Node& node, CustomerId id) const;
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;

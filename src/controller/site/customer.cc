@@ -15,12 +15,6 @@ constexpr int64_t kBytesPerRoute = 100;
 // Makes idle customers count for something, so that they spread too.
 constexpr int64_t kBaseLoad = 100;
 
-bool has_fresh_shadow(const Customer& customer, const Fleet& fleet, Time now) {
-  return has_shadow_in_step(customer, fleet) && std::ranges::all_of(kSeats, [&](Seat seat) {
-           return fleet.has_fresh_report(*customer.seated(seat), now);
-         });
-}
-
 bool has_fresh_standby(const Customer& customer, const Fleet& fleet, Time now) {
   return has_ready_standby(customer, fleet) && fleet.has_fresh_report(*customer.running()->standby, now);
 }
@@ -196,6 +190,12 @@ bool has_shadow_in_step(const Customer& customer, const Fleet& fleet) {
          at_gate->has_ready_shadow() && Epoch{at_gate->epoch()} == customer.active &&
          !at_gate->awaits_expiry() && fleet.up(owner) && fleet.up(*shadow) && fleet.up(gate) &&
          !fleet.cut(gate, *shadow) && !fleet.cut(owner, *shadow) && !share_a_host(owner, *shadow);
+}
+
+bool has_fresh_shadow(const Customer& customer, const Fleet& fleet, Time now) {
+  return has_shadow_in_step(customer, fleet) && std::ranges::all_of(kSeats, [&](Seat seat) {
+           return fleet.has_fresh_report(*customer.seated(seat), now);
+         });
 }
 
 bool has_ready_standby(const Customer& customer, const Fleet& fleet) {

@@ -223,6 +223,9 @@ bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, T
 // heard: each knows something that the others do not.
 bool has_shadow_in_step(const Customer& customer, const Fleet& fleet);
 
+// The same, by fresh reports.
+bool has_fresh_shadow(const Customer& customer, const Fleet& fleet, Time now);
+
 // A solo is a node of its own, but dies with its host.
 bool share_a_host(const Process& a, const Process& b);
 

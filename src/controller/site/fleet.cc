@@ -39,6 +39,8 @@ void note_written_off(Node& node, const Node& witness) {
 
 bool Node::has_rack() const { return !record.rack.empty() && record.rack != ownership::host_of(name()); }
 
+bool Node::has_fresh_report(Time now) const { return up && now - reported_after < kFreshFor; }
+
 Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnation> fenced, Time now)
     : fenced_(std::move(fenced)), listening_since_(now) {
   for (const auto& [name, record] : records)
@@ -70,7 +72,7 @@ bool Fleet::up(const Process& process) const {
 }
 
 bool Fleet::has_fresh_report(const Process& process, Time now) const {
-  return up(process) && now - running(process)->reported_after < kFreshFor;
+  return up(process) && running(process)->has_fresh_report(now);
 }
 
 bool Fleet::gone(const Process& process) const {

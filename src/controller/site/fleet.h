@@ -57,14 +57,15 @@ struct Node {
   Time up_since{};
   Time audible_since{};  // the same, in listening time
   Time arrived_at = Time::min();
-  Time reported_after = Time::min();     // its latest report was written no earlier
-  Time figures_after = Time::min();      // the same, of the latest that had every customer's figures
-  int64_t report_sent_at_ns = 0;         // by its own clock
-  Process succeeded;                     // the one before, at the same address
-  std::set<std::string> written_off_by;  // the machines that hold its present process for gone
-  bool is_written_off = false;           // on evidence that no one stolen host key can make up
-  Time lagged_at = Time::min();          // a shadow on it; see shadow_lag.h
-  std::map<std::string, Time> outran;    // the hosts on which the shadows of its owners have lagged, and when
+  Time reported_after = Time::min();       // its latest report was written no earlier
+  Time figures_after = Time::min();        // the same, of the latest that had every customer's figures
+  Time report_requested_at = Time::min();  // see report_barrier.h
+  int64_t report_sent_at_ns = 0;           // by its own clock
+  Process succeeded;                       // the one before, at the same address
+  std::set<std::string> written_off_by;    // the machines that hold its present process for gone
+  bool is_written_off = false;             // on evidence that no one stolen host key can make up
+  Time lagged_at = Time::min();            // a shadow on it; see shadow_lag.h
+  std::map<std::string, Time> outran;  // the hosts on which the shadows of its owners have lagged, and when
   std::vector<Incarnation> hears;
   std::vector<Incarnation> unmet;       // of those, the ones that have yet to answer it
   std::vector<Incarnation> unmeasured;  // and the ones whose links have no grade yet
@@ -96,6 +97,7 @@ struct Node {
   }
   // `perch init` gives a node without one its own name for a rack.
   [[nodiscard]] bool has_rack() const;
+  [[nodiscard]] bool has_fresh_report(Time now) const;  // see Fleet::has_fresh_report()
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }
   [[nodiscard]] bool in_service() const { return up && !draining() && !is_solo(); }
