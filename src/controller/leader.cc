@@ -107,8 +107,10 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());
   const uint64_t incarnation = hello.process().incarnation();
-  if (node && raw(node->process().incarnation) == incarnation)
+  if (node && raw(node->process().incarnation) == incarnation) {
     lead.mutable_pace()->set_read_up_to_ns(node->report_sent_at_ns);
+    if (!cell.fleet.warming(cell.now())) lead.set_memory_share_bytes(node->memory_share.value_or(0));
+  }
   // The nodes' rounds begin at different ticks.
   lead.mutable_pace()->set_round(
       static_cast<uint32_t>((ticks_ + incarnation % kTicksPerSweep) / kTicksPerSweep));

@@ -15,6 +15,7 @@
 #include "daemon/etcd/etcd_store.h"
 #include "daemon/etcd/external.h"
 #include "daemon/etcd/supervisor.h"
+#include "daemon/memory_pools.h"
 #include "daemon/metrics_server.h"
 #include "daemon/power_hook.h"
 #include "daemon/revocation_watch.h"
@@ -80,10 +81,6 @@ void secure(const NodeConfig& config, EventLoop& loop) {
 // Never zero, which is nobody.
 Incarnation draw_incarnation() { return Incarnation{runtime::random_bits() | 1}; }
 
-uint64_t machine_memory_bytes() {
-  return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-}
-
 std::vector<Endpoint> controllers_at(const NodeConfig& config, uint16_t port) {
   std::vector<Endpoint> endpoints;
   for (const controller::Peer& peer : config.controllers) endpoints.push_back({peer.address, port});
@@ -98,16 +95,34 @@ int64_t certificate_ends_at(const NodeConfig& config) {
   return config.credentials ? config.credentials->expiry().time_since_epoch().count() : 0;
 }
 
-// One running kernel, and one network within it. Nodes on the loopback only play at being machines.
-uint64_t machine_of(const NodeConfig& config) {
+// Equal for the processes of one running kernel; zero if it is not known.
+uint64_t kernel_id() {
   std::string boot_id;
-  struct stat network {};
-  if (config.address.value >> 24 == 127 || !(std::ifstream(kBootIdFile) >> boot_id) ||
-      stat("/proc/self/ns/net", &network) != 0)
-    return 0;
-  uint64_t hash = network.st_ino;
+  std::ifstream(kBootIdFile) >> boot_id;
+  uint64_t hash = 0;
   for (const uint8_t byte : bytes_of(boot_id)) hash = mix(hash) + byte;
   return hash;
+}
+
+// One running kernel, and one network within it. Nodes on the loopback only play at being machines.
+uint64_t machine_of(const NodeConfig& config) {
+  const uint64_t kernel = kernel_id();
+  struct stat network {};
+  if (config.address.value >> 24 == 127 || kernel == 0 || stat("/proc/self/ns/net", &network) != 0) return 0;
+  return mix(kernel + network.st_ino);
+}
+
+void limit_memory(const NodeConfig& config, node::Settings& settings) {
+  const uint64_t kernel = kernel_id();
+  const std::vector<MemoryPool> pools = find_memory_pools(kernel);
+  const uint64_t allowed = std::ranges::min(pools, {}, &MemoryPool::bytes).bytes;
+  const uint64_t configured = uint64_t{config.memory_mb} << 20;
+  if (configured > allowed)
+    spdlog::warn("event=memory_lowered memory_mb={} cause=\"the machine or the cgroup allows no more\"",
+                 allowed >> 20);
+  settings.is_memory_configured = configured != 0;
+  settings.memory_bytes = configured != 0 ? std::min(configured, allowed) : allowed;
+  if (kernel != 0) settings.memory_pools = pools;
 }
 
 node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
@@ -118,7 +133,6 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .formats = spoken_formats(config),
           .bundle_bytes = config.bundle_bytes,
           .linger = config.linger_us * 1us,
-          .memory_bytes = config.memory_mb == 0 ? machine_memory_bytes() : uint64_t{config.memory_mb} << 20,
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
           .introducer = config.credentials,
           .certificate_ends_at = certificate_ends_at(config),
@@ -150,6 +164,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
 
 Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   node::Settings settings = settings_for(config, incarnation);
+  limit_memory(config, settings);
   settings.resident_bytes = runtime::resident_bytes;
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();

@@ -137,6 +137,8 @@ void Host::on_order(Time now, const proto::FromController& order) {
 
 void Host::follow_lead(const proto::Lead& lead) {
   recovery_.set_rate(lead.recovery_updates_per_s());
+  if (lead.memory_share_bytes() != 0)
+    surroundings_.room.set_limit(std::min(lead.memory_share_bytes(), settings().memory_bytes));
   if (!lead.has_solos() || !settings().run_solos) return;
   std::set<CustomerId> customers;
   for (const uint32_t customer : lead.solos().customers()) customers.insert(CustomerId{customer});
@@ -313,7 +315,7 @@ void Host::measure(Metrics& metrics) {
   metrics.add(node::kPacketsDropped, path_.stale_frames(), "reason", "stale_epoch");
   metrics.add(node::kPacketsDropped, path_.malformed(), "reason", "malformed_bundle");
   metrics.add({"memory_limit_bytes", "The most that the process may have resident."},
-              settings().memory_bytes);
+              surroundings_.room.limit());
 }
 
 void Host::report(Time now, proto::Report& report, bool all) {

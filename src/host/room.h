@@ -11,6 +11,10 @@ class Room {
   explicit Room(const node::Settings& settings)
       : memory_bytes_(settings.memory_bytes), resident_bytes_(settings.resident_bytes) {}
 
+  // The leader divides a machine's memory between its hosts.
+  void set_limit(uint64_t bytes) { memory_bytes_ = bytes; }
+  [[nodiscard]] uint64_t limit() const { return memory_bytes_; }
+
   bool is_full(Time now) { return exceeds(now, kFullPercent); }
 
   // A feed's index adds up to two thirds to its table, and after a crash every table is fed at once.

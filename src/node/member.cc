@@ -10,13 +10,6 @@ constexpr Duration kReportGap = 2ms;
 using ownership::kReportInterval;
 constexpr Duration kFiguresInterval = 1s;
 
-// A host's resident memory is about 43 MB more than 1.1 times what its sandboxes count. The controller plans
-// by their count, and keeps back 24 MB for what is in transit.
-uint64_t room_for_sandboxes(uint64_t memory_bytes) {
-  constexpr uint64_t kProgramBytes = 20 << 20;
-  return (memory_bytes - std::min(memory_bytes / 2, kProgramBytes)) / 11 * 10;
-}
-
 proto::Hello hello_of(const Settings& settings, proto::Role role) {
   proto::Hello hello;
   to_proto(settings.self, *hello.mutable_process());
@@ -24,6 +17,12 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   hello.set_rack(settings.rack);
   hello.set_machine(settings.machine);
   hello.set_memory_bytes(room_for_sandboxes(settings.memory_bytes));
+  for (const MemoryPool& pool : settings.memory_pools) {
+    proto::HostMemory::Pool& entry = *hello.mutable_memory()->add_pools();
+    entry.set_id(pool.id);
+    entry.set_bytes(pool.bytes);
+  }
+  if (settings.is_memory_configured) hello.mutable_memory()->set_configured_bytes(settings.memory_bytes);
   hello.set_oldest_format(raw(settings.formats.oldest));
   hello.set_newest_format(raw(settings.formats.newest));
   hello.set_certificate_ends_at(settings.certificate_ends_at);

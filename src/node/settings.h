@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/format.h"
+#include "base/host_memory.h"
 #include "base/time.h"
 #include "ownership/term.h"
 #include "security/identity.h"
@@ -30,6 +31,10 @@ struct Settings {
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
+
+  // Hosts only; see controller/site/memory_shares.h.
+  std::vector<MemoryPool> memory_pools;
+  bool is_memory_configured = false;
 
   // Hosts only; see controller/planning/quarantine.h.
   std::optional<Crash> previous_crash;

@@ -1,5 +1,6 @@
 #include "controller/site/fleet.h"
 
+#include "controller/site/memory_shares.h"
 #include "ownership/solo.h"
 #include "ownership/timing.h"
 
@@ -59,6 +60,7 @@ Node& Fleet::add(const std::string& name) { return *(by_name_[name] = &nodes_[na
 void Fleet::remove(const std::string& name) {
   by_name_.erase(name);
   nodes_.erase(name);
+  divide_memory(*this);
 }
 
 const Node* Fleet::running(const Process& process) const {
@@ -302,6 +304,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   }
   node.machine = hello.machine();
   node.build = build_in(hello);
+  if (!node.is_solo()) node.memory = hello.memory();
+  divide_memory(*this);
   node.stream = stream;
   node.switches_sent = 0;
   node.has_its_trials = false;

@@ -87,6 +87,9 @@ struct Node {
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
 
+  proto::HostMemory memory;              // by its latest hello to this leader
+  std::optional<uint64_t> memory_share;  // see memory_shares.h
+
   [[nodiscard]] bool has_reserve_of(CustomerId id) const {
     return std::ranges::binary_search(reserves, raw(id));
   }
