@@ -44,11 +44,8 @@ TEST_F(NewerReports, KeepADrainFromBeingDoneJustAfterItsSuccessorsCrash) {
 TEST_F(NewerReports, KeepADrainFromBeingDoneWhileItsSuccessorsReportsAreOld) {
   post("drain", {"host-0"});
   ASSERT_TRUE(drain_becomes("done", {"host-0"}));
-  const Ipv4Address controller = machine(leader()).address();
-  for (Duration delay = 100ms; delay <= 1s; delay += 100ms) {
-    underlay.set_delay(machine("host-1").address(), controller, delay);
-    run_for(1s);
-  }
+  stage.deaf_to_leader = {"host-1"};
+  run_for(1s);
   const Json drain = node("host-0")["drain"];
   EXPECT_EQ(drain["state"], "draining");
   EXPECT_THAT(drain.dump(), testing::HasSubstr("no fresh report from host-1"));

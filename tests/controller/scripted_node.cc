@@ -36,6 +36,7 @@ ScriptedNode::ScriptedNode(proto::Hello hello, const std::vector<Endpoint>& cont
 // ---- Orders
 
 void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
+  if (stage_.deaf_to_leader.contains(self_.node)) return;
   const auto order = link_.owns(stream) ? link_.on_message(stream, message) : std::nullopt;
   if (!order) return;
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
@@ -55,6 +56,7 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   }
   if (order->has_report_request() && link_.can_send()) {
     ++stage_.report_requests;
+    report_at_ = machine_.now();
     report(link_.take_new_leader());
   }
   if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());

@@ -34,9 +34,10 @@ struct Stage {
 
   std::map<Incarnation, ScriptedNode*> nodes;
   std::map<CustomerId, Running> running;
-  std::set<std::string> hung_targets;  // hosts that never take over
-  std::set<std::string> stuck_copies;  // hosts whose copies never finish
-  std::set<std::string> slow_copies;   // hosts whose copies come at 10 kB/s
+  std::set<std::string> hung_targets;    // hosts that never take over
+  std::set<std::string> deaf_to_leader;  // nodes that go on reporting
+  std::set<std::string> stuck_copies;    // hosts whose copies never finish
+  std::set<std::string> slow_copies;     // hosts whose copies come at 10 kB/s
   std::set<std::string>
       other_release;  // hosts whose copies of other hosts' customers diverge, and the reverse
   std::set<std::string> slow_followers;  // hosts that say they are in step, and leave their owners alone

@@ -147,6 +147,8 @@ bool is_served(const Customer& customer, const Fleet& fleet) {
   const Process& gate = customer.running()->gate;
   const Replica* replica = customer.replica(*owner);
   const proto::GateReport* at_gate = customer.gate_report(gate);
+  // An unheard owner's last report may be from before its term started.
+  if (replica && Epoch{replica->epoch()} < customer.active && !fleet.up(*owner)) replica = nullptr;
   // One of the two may be out of our hearing, as long as the other vouches for it.
   const bool owner_serves = (replica ? replica->state() == Replica::STATE_SERVING : !fleet.up(*owner)) ||
                             lacks_leader(customer, *owner, fleet);
