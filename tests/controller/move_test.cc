@@ -194,10 +194,13 @@ TEST(Move, IsFinishedByTheNextLeaderWithoutASecondCopy) {
 TEST(Move, ThatTheNextLeaderFinishesIsTimedByThatLeader) {
   TestSite site;
   site.provision("acme", 1, kFullTable);
-  site.move("acme-0", spare_host(site, "acme-0"));
+  const std::string target = spare_host(site, "acme-0");
+  site.stage.hung_targets = {target};  // or this leader might finish it
+  site.move("acme-0", target);
   ASSERT_TRUE(reaches_phase(site, "handover"));
-  const Time died_at = site.timeline.now();
   site.power_off(site.leader());
+  const Time died_at = site.timeline.now();
+  site.stage.hung_targets.clear();
   ASSERT_TRUE(move_ends(site, "acme-0"));
   const Json events = site.get("/v1/events")["events"];
   const auto moved = std::ranges::find_if(events, [](const Json& event) { return event["kind"] == "moved"; });
