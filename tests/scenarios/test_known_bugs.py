@@ -6,7 +6,7 @@ import pytest
 
 from lab_program import FILES, Lab, play
 
-pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
+pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real time, or overload the machine
 
 
 def shows(bug, symptom, file, *options):

@@ -9,7 +9,7 @@ import pytest
 
 from lab_program import FILES, ROOT, Lab, play
 
-pytestmark = pytest.mark.alone  # they are judged in real time, or overload the machine
+pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real time, or overload the machine
 
 
 @pytest.mark.parametrize("name", ["overload-is-not-healthy", "flood-at-slow-gates"])

@@ -41,10 +41,12 @@ def test_one_crash_or_pause_resets_no_session(tmp_path):
     assert outcomes(held(tmp_path, "crashes")) == ["done"] * 5
 
 
+@pytest.mark.twinned
 def test_a_slow_shadow_holds_up_routing_for_two_seconds_at_most(tmp_path):
     held(tmp_path, "slow-shadow")
 
 
+@pytest.mark.twinned
 def test_a_crash_among_slow_hosts_restarts_only_unprotected_customers(tmp_path):
     held(tmp_path, "slow-hosts-graceful")
 
@@ -53,6 +55,7 @@ def test_drains_outlive_controllers_that_return_on_bad_disks(tmp_path):
     assert outcomes(held(tmp_path, "leaders")) == ["done"] * 4
 
 
+@pytest.mark.twinned
 def test_a_drain_and_config_go_on_under_a_slow_leader(tmp_path):
     held(tmp_path, "slow-controllers")
 
@@ -86,6 +89,7 @@ def test_a_host_with_little_room_feeds_its_tables_without_an_index(tmp_path):
     assert outcomes(held(tmp_path, "feeds-on-a-full-host")) == ["done"]
 
 
+@pytest.mark.twinned
 def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
     report = play(tmp_path, FILES / "stalls.yaml", "--logs", tmp_path / "logs")
     assert report["violations"] == []
@@ -94,6 +98,7 @@ def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
     assert 0 < promotions <= report["steps"][0]["customers_touched"]
 
 
+@pytest.mark.twinned
 def test_hosts_that_stall_together_for_seconds_reset_no_session(tmp_path):
     assert play(tmp_path, ROOT / "scenarios/hosts-stall-together.yaml")["violations"] == []
 
@@ -140,6 +145,7 @@ def test_floods_harm_nobody_else(tmp_path):
     assert held(tmp_path, "floods")["flood_sent"] > 40_000
 
 
+@pytest.mark.twinned
 def test_slow_nodes_and_a_firewall_that_rejects(tmp_path):
     report = held(tmp_path, "slow-and-rejected")
     assert outcomes(report) == ["done"] * 4
