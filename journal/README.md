@@ -42,11 +42,14 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
+| [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
+| [next-hop-tracking](next-hop-tracking.md) | When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder. |
 | [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
+| [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 
 ## Packets and the machine
 
@@ -55,8 +58,10 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |
 | [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
+| [counting-at-the-gate](counting-at-the-gate.md) | The gate keeps the counters of `perch show circuits`, and the leader relays them to the next gate. If a gate's counts are lost, they start again under a new time of discontinuity. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
+| [outer-headers](outer-headers.md) | Tunnels copy the traffic class outward and congestion marks inward, and plain VXLAN uses 16 source ports, which costs a gate a sixth to a third of its rate. |
 | [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
 | [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
@@ -70,11 +75,13 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
+| [answers-from-newer-reports](answers-from-newer-reports.md) | A reader of "protected" or "safe" waits for reports that are newer than its question. |
 | [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
 | [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
 | [following-load](following-load.md) | A node that stays too busy loses its busier customers, all but the busiest. |
 | [leadership](leadership.md) | Every write rewrites the leader key. On any doubt the leader forgets all and stands again. |
 | [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
+| [one-way-to-recover](one-way-to-recover.md) | After a majority of the disks is lost, `perchd export` turns any one disk into an ordinary backup. It reads etcd's files itself, and changes nothing. |
 | [patching-a-busy-site](patching-a-busy-site.md) | Placement spreads sessions too, a handover gets longer where hops are slow, and a copy leaves a shadow that crawls. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
@@ -84,6 +91,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
+| [a-short-manual](a-short-manual.md) | `docs/` holds only what an operator needs. Runs are in the journal, developers' detail is beside the code, and the lists of entries and bugs are generated. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
 | [config-as-text](config-as-text.md) | libyaml's events go into a tree of our own, for speed and for a line with each mistake. |
@@ -103,6 +111,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [first-token](first-token.md) | The token of `perch init` opens a new site. Its revocation is noted beside the file that names it, and a site with no working admin token mints one. |
+| [known-pes](known-pes.md) | Tunnels are accepted from the next hops of imported routes, kept in one flat hash table. |
 | [mutual-tls](mutual-tls.md) | Streams use mutual TLS, a step of the handshake at a time. Clients make their own tokens. |
 | [revocation](revocation.md) | Certificates are revoked by a signed list in a file, which also ends the connections that are already open. |
 | [sealing-bundles](sealing-bundles.md) | Bundles get a GMAC tag under a key for each pair of processes, and are not encrypted. |
@@ -111,6 +121,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-shaper-that-dropped-bfd](a-shaper-that-dropped-bfd.md) | A reset under a full table's feed most likely came of the test's own shaper, which BFD now passes. |
 | [a-verdict-that-can-fail](a-verdict-that-can-fail.md) | One unexcused packet fails a run, a protected customer must ride out the loss of a node, and Perch reports a copy that diverged. |
 | [auditing-from-outside](auditing-from-outside.md) | A checker that shares no code judges a capture and the clients' records. |
 | [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |
@@ -120,6 +131,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
+| [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
@@ -145,7 +157,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 
 | ids | bug | state |
 | --- | --- | --- |
-| A13 | [A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | open |
+| A13 | [A restore can give a customer back a label or a route target that the lost writes had passed on, if the I/O nodes have restarted too](bug-restored-label-that-was-passed-on.md) | fixed |
 | A43 | [`perch check` said that nothing collided when strangers in two sites had one route target](bug-check-passes-strangers.md) | fixed |
 | A44 | [A route target that one site held was given to a stranger in another](bug-held-target-in-another-site.md) | fixed |
 | A53 | [A pool that a trial would bring back was given to another site](bug-pool-on-trial-goes-to-another-site.md) | fixed |
@@ -153,13 +165,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
 | A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
 | A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
+| C3 | [An owner's stolen key could send packets under another customer's label](bug-owner-sends-any-label.md) | fixed |
+| F15 | [Whoever reached a sandbox's core address could send into its VPN](bug-tunnels-from-anybody.md) | fixed |
 | G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
 | H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
 | H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
 | K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
 | K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
-| M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | open |
+| M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
@@ -181,6 +195,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
 | A54 | [A sole survivor that had run alone made a working majority erase its disks](bug-lone-survivor-erases-a-quorum.md) | fixed |
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
+| F11 | [After a join that was given up, a change was acknowledged on one disk of three](bug-ghost-voter.md) | fixed |
+| F12 | [An etcd of the wrong version made its controller erase a good disk](bug-wrong-etcd-erases-a-disk.md) | fixed |
+| F13 | [A new leader did not check that what it loaded was as new as its election](bug-stale-load.md) | fixed |
+| F38e, F37e | [etcd was not compacted while its members kept restarting, and an external one was not checked](bug-etcd-never-compacted.md) | fixed |
 | G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
 | G9 | [A stale file revived a deleted customer once 100 changes had passed](bug-stale-file.md) | fixed |
 | K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
@@ -202,7 +220,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
 | Z45 | [A `perch confirm` with no number was called safe to repeat, and confirmed somebody else's trial](bug-repeated-confirm.md) | fixed |
-| Z47 | [A leftover force-recovery file can erase a controller's newer etcd data within the hour](bug-fresh-mark-that-is-not-meant.md) | open |
+| Z47 | [A leftover force-recovery file can erase a controller's newer etcd data within the hour](bug-fresh-mark-that-is-not-meant.md) | fixed |
 | Z48 | [A leader that was frozen through a sole-survivor step could write once over its successor](bug-leader-of-a-lost-history-writes.md) | fixed |
 | Z49 | [A disk whose forced start was cut short resumed as a cluster of one](bug-forced-start-cut-short.md) | fixed |
 | Z55 | [The status advised a `perch confirm` that could confirm somebody else's trial](bug-advice-to-confirm-any-trial.md) | fixed |
@@ -212,15 +230,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ids | bug | state |
 | --- | --- | --- |
 | A11 | [A revoked token that the controllers' files still name came back if its revocation was lost](bug-revoked-token-in-the-node-file.md) | fixed |
-| A14 | [A revoked token that the controllers' files still name comes back if no disk and no running node knows of that](bug-revoked-token-with-nothing-left-running.md) | open |
+| A14 | [A revoked token that the controllers' files still name comes back if no disk and no running node knows of that](bug-revoked-token-with-nothing-left-running.md) | fixed |
 | A15 | [With no key, a machine at a dead controller's address cost the site its leader](bug-impostor-at-a-controllers-address.md) | fixed |
 | A16 | [Members of etcd went on talking to a revoked key that answered at a member's address](bug-revoked-key-that-is-dialled.md) | fixed |
 | A17, A18 | [A host's key could report as another host's ended process, and ping as a running one](bug-host-that-takes-anothers-name.md) | fixed |
 | A19, A20, A21 | [A host's key could take most of any node's memory, streams or processor with little effort](bug-one-key-takes-a-whole-node.md) | fixed |
 | A22 | [A customer's token could read the name of another customer](bug-customer-told-of-another.md) | fixed |
 | A24 | [A host's key could speak as a process whose link was on trial, and have it taken for gone](bug-impostor-of-a-process-on-trial.md) | fixed |
-| C2 | [A shadow's stolen key can claim a promotion while its gate cannot deny it](bug-shadow-claims-a-promotion.md) | open |
-| C3 | [An owner's stolen key can send packets under another customer's label](bug-owner-sends-any-label.md) | open |
+| C2 | [A shadow's stolen key could claim a promotion while its gate could not deny it](bug-shadow-claims-a-promotion.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
 | E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
@@ -258,6 +275,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C4 | [A partition that forms in steps can lose a promotion vote, and then neither side serves](bug-partition-swallows-a-pledge.md) | limit |
 | C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
+| F21 | [Probes made a booting router give up its address](bug-probes-look-like-a-conflict.md) | fixed |
 | G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
@@ -321,9 +339,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B49 | [A circuit that was added to a running customer was never announced](bug-new-circuit-is-not-announced.md) | fixed |
 | B50 | [A BGP session went on sending frames over a circuit's lowered MTU, and stalled](bug-session-ignores-a-lower-mtu.md) | fixed |
 | B51 | [Beside customers with many switches, a customer's later circuits never heard of its new gate](bug-late-circuits-are-not-announced.md) | fixed |
-| B52 | [If a gate's new customers need some 400,000 copies to announce each circuit once, the last circuits can miss every announcement](bug-announcements-run-out.md) | open |
-| B55 | [After a gate's crash, the last circuits of a large customer can be dark for most of a second](bug-paced-announcements-come-late.md) | open |
-| B60 | [A flood from a neighbour's own address at the port of BGP or BFD resets that circuit's sessions](bug-flood-from-a-neighbours-address.md) | open |
+| B52 | [If a gate's new customers needed some 400,000 copies to announce each circuit once, the last circuits could miss every announcement](bug-announcements-run-out.md) | fixed |
+| B55 | [After a gate's crash, the last of its customers' circuits stays dark 5 ms longer for each 1,000 switch ports that moved](bug-paced-announcements-come-late.md) | open |
+| B60 | [A flood from a neighbour's own address at the port of BGP or BFD reset that circuit's sessions](bug-flood-from-a-neighbours-address.md) | fixed |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
@@ -337,6 +355,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
 | F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
 | F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
+| F22 | [A route kept a next hop that had stopped answering](bug-dead-next-hop.md) | fixed |
+| F22b | [Static routes were withdrawn as a short partition healed](bug-cut-off-sandbox-withdraws-static-routes.md) | fixed |
+| F23 | [VPN routes that Perch could not use reset sessions, invented prefixes and beat usable ones](bug-unusable-vpn-routes.md) | fixed |
+| F24 | [A MAC that moved to a circuit's other switch was dark for up to a minute](bug-moved-mac.md) | fixed |
+| F25 | [A rebooted router's stale route beat its backup after BFD had failed](bug-stale-route-outlives-bfd.md) | fixed |
+| F26 | [`remove_private_as` hid the neighbour's own AS](bug-private-as-hides-a-loop.md) | fixed |
+| F27 | [Over equal-cost paths, ICMP errors missed the machine whose packet they quoted](bug-icmp-errors-miss-their-flow.md) | fixed |
+| F29 | [A neighbour in the site's own AS was accepted, and discarded every route](bug-neighbour-in-our-as.md) | fixed |
+| F31b | [One lucky answer let a standby take over from a gate whose switch faltered for every node](bug-lucky-standby-vouches.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
@@ -371,7 +398,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R40 | [A router with a minimum hold time refused every replacement for 80 s](bug-minimum-hold-time-refuses-a-replacement.md) | fixed |
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | limit |
-| R43 | [After an earlier crash, a partition of over 30 s from every reflector withdraws live VPN routes for seconds as it heals](bug-short-offer-outlasts-its-recovery.md) | open |
+| R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](bug-short-offer-outlasts-its-recovery.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -406,8 +433,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | fixed |
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
-| B44 | [`perch show circuits` lacks the packets that a stand-in has handled](bug-stand-in-is-not-counted.md) | open |
+| B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
+| F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
+| F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
+| F34 | [Builds that could not work together looked alike, and the site looked healthy](bug-builds-identify-alike.md) | fixed |
+| F35b | [A peer's last error had no time and outlived its cause, and its BFD had no state](bug-stale-last-error.md) | fixed |
+| F36 | [A site was called healthy with no host, or with none of its customers protected](bug-healthy-with-nobody-protected.md) | fixed |
+| F37 | [Nodes without a rack were taken to fail apart, and nothing said so](bug-no-rack-is-taken-for-its-own.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H22 | [A sound link to a restarted I/O node was called lossy for good](bug-gone-counts-as-loss.md) | fixed |
@@ -449,9 +482,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
-| Z27 | [A customer can be shown as protected for up to 0.9 s after its owner has gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | open |
+| Z27 | [A customer was shown as protected for up to 0.9 s after its owner had gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
-| Z34 | [An I/O node that is missing from a switch's flood list passes the test of paths](bug-node-missing-from-a-flood-list.md) | open |
+| Z34 | [An I/O node that is missing from a switch's flood list passed the test of paths](bug-node-missing-from-a-flood-list.md) | fixed |
 | Z46 | [A drain was done the moment that the lost standby restarted](bug-drain-done-as-standby-returns.md) | fixed |
 | Z50 | [A site whose core gateways were all dead was called healthy](bug-healthy-without-gateways.md) | fixed |
 | Z51 | [Owner and shadow on two hosts of one machine were called protected](bug-both-copies-on-one-machine.md) | fixed |
@@ -465,7 +498,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z74 | [The drain of a silent host that ran a quarantined customer did not say why it waited](bug-drain-of-a-silent-solo-host.md) | fixed |
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
-| Z92 | [Just after an undrain, a dry run can refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | open |
+| Z92 | [Just after an undrain, a dry run could refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | fixed |
 
 ### A drain or patch does not finish, or disturbs a customer
 
@@ -518,11 +551,11 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A59 | [A sole survivor counted a replaced machine toward its majority](bug-survivor-counts-a-replaced-machine.md) | fixed |
 | A60 | [A controller that had missed a second replacement never asked at the new address](bug-second-replacement-is-missed.md) | fixed |
 | A62 | [After a restore, customers that had been partners were held back or made anew](bug-former-partners-are-held-back.md) | fixed |
-| A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | open |
+| A63 | [Running customers that exchanged route targets in lost writes stay on the lost config until an operator acts](bug-exchanged-targets-wait.md) | fixed |
 | A66 | [A sole survivor never found a controller whose recorded address had passed to another](bug-recorded-address-passes-on.md) | fixed |
 | A70 | [A sole survivor's disk was of no use at another address](bug-survivor-in-another-machine.md) | fixed |
 | A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
-| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | open |
+| A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | fixed |
 | A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
 | G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
 | G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
@@ -553,6 +586,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
 | B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
+| F37c | [Each host on a machine claimed all of its memory, whatever its cgroup allowed](bug-each-host-claims-the-machines-memory.md) | fixed |
+| F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |
+| F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |

@@ -1,5 +1,7 @@
 # A test's shaper dropped its router's BFD
 
+Topic: testing. A reset under a full table's feed most likely came of the test's own shaper, which BFD now passes.
+
 **Problem.** `test_it_goes_from_bird_to_frr_while_both_sandboxes_move_every_second` once had a session reset. BIRD logged an unknown BFD session 1.4 s into the feed, and both I/O nodes had lost
 their probes to it. Either a move had broken promise 3, or the test's own 2 Mbit/s shaper had dropped BFD. The sandbox gives BIRD 900 ms, as the test's multiplier of 10 counts only the other way.
 

@@ -1,6 +1,6 @@
 # An apply cost its customers times the recent deletions
 
-Bug F38c. Fixed.
+Bug F38c. Fixed. Effect: overload.
 
 **Found by** a review, which created and deleted 2,000 customers again and again.
 

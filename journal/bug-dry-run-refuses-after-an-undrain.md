@@ -1,6 +1,6 @@
 # Just after an undrain, a dry run could refuse a drain that would finish
 
-Bug Z92. Fixed.
+Bug Z92. Fixed. Effect: status.
 
 **Found by** a developer.
 

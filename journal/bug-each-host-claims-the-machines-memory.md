@@ -1,6 +1,6 @@
 # Each host on a machine claimed all of its memory, whatever its cgroup allowed
 
-Bug F37c. Fixed.
+Bug F37c. Fixed. Effect: overload.
 
 **Found by** a review of the defaults.
 

@@ -1,6 +1,6 @@
 # A site was called healthy with no host, or with none of its customers protected
 
-Bug F36. Fixed.
+Bug F36. Fixed. Effect: status.
 
 **Found by** a review, on the web page.
 

@@ -1,6 +1,6 @@
 # Over equal-cost paths, ICMP errors missed the machine whose packet they quoted
 
-Bug F27. Fixed.
+Bug F27. Fixed. Effect: routing.
 
 **Found by** a review.
 

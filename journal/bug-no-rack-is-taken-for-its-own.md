@@ -1,6 +1,6 @@
 # Nodes without a rack were taken to fail apart, and nothing said so
 
-Bug F37. Fixed.
+Bug F37. Fixed. Effect: status.
 
 **Found by** a review of the defaults.
 

@@ -1,6 +1,6 @@
 # An owner's stolen key could send packets under another customer's label
 
-Bug C3. Fixed.
+Bug C3. Fixed. Effect: isolation.
 
 **Found by** a review.
 

@@ -1,6 +1,6 @@
 # A customer was shown as protected for up to 0.9 s after its owner had gone on alone
 
-Bug Z27. Fixed.
+Bug Z27. Fixed. Effect: status.
 
 **Found by** a developer, with the project's own tests and scenarios.
 

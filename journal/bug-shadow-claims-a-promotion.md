@@ -1,6 +1,6 @@
 # A shadow's stolen key could claim a promotion while its gate could not deny it
 
-Bug C2. Fixed.
+Bug C2. Fixed. Effect: security.
 
 **Found by** a review.
 

@@ -1,6 +1,6 @@
 # Whoever reached a sandbox's core address could send into its VPN
 
-Bug F15. Fixed.
+Bug F15. Fixed. Effect: isolation.
 
 **Found by** a review.
 

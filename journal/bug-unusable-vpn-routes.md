@@ -1,6 +1,6 @@
 # VPN routes that Perch could not use reset sessions, invented prefixes and beat usable ones
 
-Bug F23. Fixed.
+Bug F23. Fixed. Effect: routing.
 
 **Found by** a review, with BIRD and GoBGP as reflectors.
 

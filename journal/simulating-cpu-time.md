@@ -1,5 +1,7 @@
 # Simulating CPU time
 
+Topic: testing. The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests.
+
 **Problem.** Overload was judged by the wall clock: a test stopped processes for 96% of the time, or put 37 on one core, and its verdict
 depended on the machine. CI failed twice for that, and no failure could be replayed. The simulator's nodes took no time, so it never met overload.
 
