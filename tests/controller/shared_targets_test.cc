@@ -490,6 +490,10 @@ class PassedOnTarget : public HoldsAfterARestore {
 
   void expect_the_stored_config_with_no_restart_or_leak() {
     EXPECT_TRUE(settles());
+    replace_leader();
+    run_for(140s);
+    EXPECT_TRUE(settles());
+    EXPECT_EQ(customer("bank")["state"], "serving");
     EXPECT_EQ(stage.cold_starts, 0);
     EXPECT_THAT(leaks(), IsEmpty());
   }
@@ -541,6 +545,32 @@ TEST_F(PassedOnTarget, LeaksNoRouteThoughTheIoNodesHaveRestarted) {
   EXPECT_THAT(leaks(), IsEmpty());
 }
 
+TEST_F(PassedOnTarget, LeaksNoRouteThoughTheStrangerChangesAgain) {
+  store({member("stranger")});
+  restore(backup);
+  run_for(5s);
+  ASSERT_EQ(apply({member("stranger", {}, "64500:999")}).status, 200);
+  expect_the_stored_config_with_no_restart_or_leak();
+}
+
+TEST_F(PassedOnTarget, LeaksNoRouteAfterAChangeOrADeletionAndItsRollback) {
+  store({member("stranger")});
+  set_etcd_back_to(disk);
+  const Json restored = get("/v1/history")["revision"];
+  store({member("bank", {}, kOther)});
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", restored}}).status, 200);
+  expect_the_stored_config_with_no_restart_or_leak();
+  remove("bank");
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", restored}}).status, 200);
+  EXPECT_TRUE(settles());
+  EXPECT_THAT(leaks(), IsEmpty());
+}
+
+TEST_F(PassedOnTarget, IsReturnedAtOnceIfNobodyElseHasHadIt) {
+  restore(backup);
+  EXPECT_TRUE(settles());
+}
+
 // In the lost writes, bank and stranger have each taken the other's.
 class ExchangedTargets : public PassedOnTarget {
  protected:
@@ -554,8 +584,41 @@ class ExchangedTargets : public PassedOnTarget {
 };
 
 TEST_F(ExchangedTargets, GoBackByThemselves) {
+  const Json id = customer("bank")["id"];
   set_etcd_back_to(disk);
   expect_the_stored_config_with_no_restart_or_leak();
+  EXPECT_EQ(customer("bank")["id"], id);
+}
+
+TEST_F(ExchangedTargets, GoBackThoughAFirewallRejectsTheHostsForAWhile) {
+  set_etcd_back_to(disk);
+  const auto between_them = [&](auto change) {
+    for (const std::string& controller : names("controller")) {
+      for (const std::string& host : names("host")) {
+        const Ipv4Address one = machine(controller).address();
+        const Ipv4Address other = machine(host).address();
+        (underlay.*change)(one, other, sim::Underlay::Cut::rejects);
+        (underlay.*change)(other, one, sim::Underlay::Cut::rejects);
+      }
+    }
+  };
+  between_them(&sim::Underlay::cut);
+  run_for(140s);
+  EXPECT_THAT(get("/v1/status").dump(), testing::Not(HasSubstr("perch fence host")));
+  between_them(&sim::Underlay::mend);
+  run_for(10s);
+  expect_the_stored_config_with_no_restart_or_leak();
+}
+
+TEST_F(ExchangedTargets, NeedNoFenceForAShadowThatStaysOff) {
+  const std::string off = customer("bank")["shadow"];
+  for (const std::string& name : names("host")) power_off(name);
+  set_etcd_back_to(disk);
+  for (const std::string& name : names("host")) {
+    if (name != off) start(name);
+  }
+  EXPECT_TRUE(settles(140s));
+  EXPECT_THAT(leaks(), IsEmpty());
 }
 
 TEST_F(ExchangedTargets, KeepNoCustomerDown) {

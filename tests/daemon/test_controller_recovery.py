@@ -45,6 +45,12 @@ def test_a_disk_from_before_a_recovery_puts_no_good_one_out(site):
     assert other.member_id() == member
     eventually(lambda: "of another cluster" in dark.standing()["reason"])
 
+    kill(dark)
+    dark.swap_disk("empty")
+    start(dark)
+    site.await_whole()
+    assert site.customers() == ["bakery"]
+
 
 def test_changes_take_effect_after_a_restore_to_empty_disks(site):
     site.serve_customer()

@@ -142,7 +142,7 @@ def test_no_gate_moves_to_a_node_that_its_broadcasts_do_not_reach(world):
         (other,) = set(site.names("io")) - {site.customer("acme")["gate"]}
         host.run(f"bridge fdb del 00:00:00:00:00:00 dev {host.device} dst {site.addresses[other]}")
         assert host.reaches(host.ours["ipv4"])
-        eventually(lambda: bool(problems(site, "not_in_flood_list")), 10)
+        eventually(lambda: bool(problems(site, "not_in_flood_list")), 3)
         site.perch(f"move acme --to {other}", check=False)
         time.sleep(2)  # the old gate passes frames on for a while
         host.run(f"ip neighbour flush dev {host.device}")

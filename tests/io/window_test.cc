@@ -198,7 +198,12 @@ TEST_F(Window, AFloodLeavesRoomForAHandover) {
 }
 
 TEST_F(Window, FramesThatAreNotParkedCountAgainstTheLink) {
-  offer(add_customer(1000), 1000);
+  Customer& customer = add_customer(1000);
+  ParkingLot lot;
+  while (customer.parked.park(network.time, lot, packet.frame())) continue;  // until it is turned away
+  while (customer.parked.is_in_use()) customer.parked.sweep(lot);
+  offer(customer, 1000);
+  EXPECT_FALSE(customer.parked.is_in_use());
   EXPECT_TRUE(host->is_congested());
 }
 

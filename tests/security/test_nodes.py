@@ -120,7 +120,8 @@ def test_an_owner_cannot_use_another_customers_label_on_the_backbone(target):
 
     before = refused()
     with target.victim_never_sees(POISON):
-        owner.send_with_its_key(record(FRAME, owner.id, owner.epoch, CORE_VNI, ethernet(gateway, owner.mac, packet)))
+        for mac in (victim["mac"], gateway):
+            owner.send_with_its_key(record(FRAME, owner.id, owner.epoch, CORE_VNI, ethernet(mac, owner.mac, packet)))
         eventually(lambda: tap.saw(POISON), within_s=10)
     eventually(lambda: refused() > before, within_s=10)
 

@@ -234,6 +234,21 @@ TEST_F(LostWrites, ASandboxGoesBackAtOnceToARouteTargetThatAStrangerHasHad) {
   timeline.run_for(2s);
   lose_writes(/*says_so=*/true);
   EXPECT_TRUE(becomes("status", "/customers/in_effect", 3)) << call("GET", "status");
+
+  // Its standby and its shadow still take over.
+  const Json before = call("GET", customer);
+  for (Machine* machine : site.all()) {
+    if (before["gate"] == machine->name()) machine->power_off();
+  }
+  EXPECT_TRUE(becomes(customer, "/gate", before["standby"]));
+  for (Machine* machine : site.all()) {
+    if (before["gate"] == machine->name()) machine->start();
+    if (before["owner"] == machine->name()) machine->power_off();
+  }
+  EXPECT_TRUE(becomes(customer, "/owner", before["shadow"]));
+  timeline.run_for(90s);
+  EXPECT_EQ(call("GET", customer)["state"], "serving");
+  EXPECT_TRUE(becomes("status", "/customers/in_effect", 3)) << call("GET", "status");
   EXPECT_TRUE(becomes(customer, "/protected", true)) << call("GET", "status");
 }
 

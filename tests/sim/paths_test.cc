@@ -34,25 +34,27 @@ class Paths : public SiteTest {
   std::string events() { return call("GET", "events").dump(); }
 
   // The routers behind the customers' switch ignore the probes for which `ignores` returns true.
-  void ignore_probes(std::function<bool(Ipv4Address from, Vni)> ignores) {
-    underlay.set_filter(
-        [its_switch = edge(), ignores = std::move(ignores)](Ipv4Address from, const Datagram& datagram) {
-          bool is_ignored = false;
-          const auto on_frame = [&](Vni vni, Bytes frame) {
-            is_ignored = load_be<uint16_t>(frame.data() + 6) == io::kProbeMacPrefix &&
-                         (frame[11] & 0xf) != io::kFloodProbeAddress && ignores(from, vni);
-          };
-          return datagram.peer.address == its_switch && wire::for_each_frame(datagram.bytes, on_frame) &&
-                 is_ignored;
-        });
+  void ignore_probes(std::function<bool(Ipv4Address from, Vni)> ignores, bool flood_probes_too = true) {
+    underlay.set_filter([its_switch = edge(), flood_probes_too, ignores = std::move(ignores)](
+                            Ipv4Address from, const Datagram& datagram) {
+      bool is_ignored = false;
+      const auto on_frame = [&](Vni vni, Bytes frame) {
+        is_ignored = load_be<uint16_t>(frame.data() + 6) == io::kProbeMacPrefix &&
+                     (flood_probes_too || (frame[11] & 0xf) != io::kFloodProbeAddress) && ignores(from, vni);
+      };
+      return datagram.peer.address == its_switch && wire::for_each_frame(datagram.bytes, on_frame) &&
+             is_ignored;
+    });
   }
 
   std::set<Vni> probed_vnis() {
     std::set<Vni> vnis;
-    ignore_probes([&](Ipv4Address /*from*/, Vni vni) {
-      vnis.insert(vni);
-      return false;
-    });
+    ignore_probes(
+        [&](Ipv4Address /*from*/, Vni vni) {
+          vnis.insert(vni);
+          return false;
+        },
+        /*flood_probes_too=*/false);
     timeline.run_for(1s);
     underlay.set_filter({});
     return vnis;
