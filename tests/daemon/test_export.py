@@ -202,3 +202,35 @@ def test_a_backup_whose_records_are_damaged_is_refused(site):
     file.write_text(json.dumps(backup))
     result = run_as(site.keys / "admin.yaml", "restore", file, "--replace")
     assert result.returncode == 2 and "backup.records: is damaged" in result.stderr
+
+
+@alone
+@pytest.mark.parametrize("confirmed", [False, True])
+def test_a_restore_to_an_empty_site_lasts_only_if_it_is_confirmed(site, confirmed):
+    site.add_customers("bakery")
+    site.add_customers("dairy")
+    site.perch("backup", site.folder / "backup")
+    site.start_on_empty_disks()
+    site.await_leader()
+    site.perch("restore", site.folder / "backup", "--confirm-within", "3600" if confirmed else "1")
+    if not confirmed:
+        eventually(lambda: site.customers() == [])
+    for revision in "1", "2":
+        assert "has not been confirmed" in run_as(site.keys / "admin.yaml", "rollback", revision).stderr
+    if confirmed:
+        site.perch("confirm")
+        site.perch("rollback", "1")
+        assert site.customers() == ["bakery"]
+
+
+@alone
+@pytest.mark.known_bug("F12d", "the edit has outlasted the rollback")
+def test_a_rollback_past_the_restore_of_an_edited_backup_gives_that_revision_or_is_refused(site):
+    site.add_customers("untouched")
+    revision = site.perch("apply", "-f", "-", "--json", text=CUSTOMER.replace("CIRCUIT", "original"))["revision"]
+    backup = site.folder / "backup"
+    site.perch("backup", backup)
+    backup.write_text(backup.read_text().replace('"original"', '"edited"'))
+    site.restore_to_empty_disks(backup)
+    is_refused = run_as(site.keys / "admin.yaml", "rollback", str(revision)).returncode != 0
+    assert is_refused or "original" in site.perch("get", "customer", "bakery"), "the edit has outlasted the rollback"

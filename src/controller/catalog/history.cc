@@ -110,16 +110,7 @@ void History::copy_to(Stored& stored) const {
 
 void History::restore(Stored earlier, Revision based_on) {
   if (earlier.revisions.empty() || earlier.revisions.rbegin()->first > based_on) return;
-  // The restore now follows the revision whose config it brought, and so has changed nothing. With its own
-  // undo, a rollback past it would delete every customer.
-  RevisionRecord& restored = revisions_.rbegin()->second;
-  restored = {.revision = restored.revision,
-              .signature = restored.signature,
-              .unchanged = restored.created.size(),
-              .trial = restored.trial};
-  cell_.ledger.put(keys::revision(restored.revision), restored);
-  erase_undo(restored.revision);
-  store_undo(restored.revision, encode_undo({}));
+  if (!open_trial()) join_restore_to_backup();
 
   bool can_undo_later = true;
   for (auto each = earlier.revisions.rbegin(); each != earlier.revisions.rend(); ++each) {
@@ -135,6 +126,31 @@ void History::restore(Stored earlier, Revision based_on) {
   for (auto& [revision, names] : earlier.deleted)
     remember_deletions({.revision = revision, .deleted = std::move(names)});
   trim();
+}
+
+// The restore now follows the revision whose config it brought, and so has changed nothing. With its own
+// undo, a rollback past it would delete every customer.
+void History::join_restore_to_backup() {
+  RevisionRecord& restored = revisions_.rbegin()->second;
+  restored = {.revision = restored.revision,
+              .signature = restored.signature,
+              .unchanged = restored.created.size(),
+              .trial = restored.trial};
+  cell_.ledger.put(keys::revision(restored.revision), restored);
+  erase_undo(restored.revision);
+  store_undo(restored.revision, encode_undo({}));
+}
+
+// Only such a restore creates the site after a revision that has not deleted it.
+bool History::precedes_unconfirmed_restore(Revision revision) const {
+  const auto is_gap = [](const auto& earlier, const auto& later) {
+    return earlier.second.site != "deleted" && later.second.site == "created";
+  };
+  return std::adjacent_find(revisions_.lower_bound(revision), revisions_.end(), is_gap) != revisions_.end();
+}
+
+bool History::can_undo(Revision revision) const {
+  return undos_.contains(revision) && !precedes_unconfirmed_restore(revision);
 }
 
 void History::trim() {
@@ -198,6 +214,8 @@ Revision History::deletions_since() const {
 Result<UndoRecord> History::undo_to(Revision revision) const {
   const Revision latest = revisions_.empty() ? Revision{} : revisions_.rbegin()->first;
   if (revision > latest) return fail("there is no revision {}; the latest is {}", raw(revision), raw(latest));
+  if (precedes_unconfirmed_restore(revision))
+    return fail("revision {} is of a backup whose restore has not been confirmed", raw(revision));
   UndoRecord all;
   const auto first = revisions_.upper_bound(revision);
   const auto not_kept =
@@ -257,6 +275,9 @@ void History::end_trial(Trial verdict) {
   RevisionRecord& record = revisions_.rbegin()->second;
   record.trial = verdict;
   cell_.ledger.put(keys::revision(record.revision), record);
+  if (verdict == Trial::confirmed && revisions_.size() > 1 &&
+      precedes_unconfirmed_restore(std::next(revisions_.rbegin())->first))
+    join_restore_to_backup();
 }
 
 void History::note_obstacle(std::string obstacle, Duration rest) {

@@ -34,12 +34,12 @@ class History {
   void copy_to(Stored& stored) const;
 
   // Puts a backup's history, which ends at `based_on`, before the revision that has restored it to a blank
-  // site.
+  // site. If that awaits confirmation, no rollback goes past it until it is confirmed.
   void restore(Stored earlier, Revision based_on);
 
   [[nodiscard]] const std::map<Revision, RevisionRecord>& revisions() const { return revisions_; }
   [[nodiscard]] const RevisionRecord* find(Revision revision) const;
-  [[nodiscard]] bool can_undo(Revision revision) const { return undos_.contains(revision); }
+  [[nodiscard]] bool can_undo(Revision revision) const;
 
   // The revision that an earlier try of the same request made.
   [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
@@ -69,6 +69,8 @@ class History {
  private:
   void store_undo(Revision revision, std::string undo);
   void erase_undo(Revision revision);
+  void join_restore_to_backup();
+  [[nodiscard]] bool precedes_unconfirmed_restore(Revision revision) const;
   void trim();
   void remember_deletions(RevisionRecord record);
 
