@@ -12,6 +12,8 @@ And all that a gate sent to one switch was a single UDP flow, bound to one membe
 Both tunnels copy the whole traffic class outward, and apply RFC 6040's table inward (`wire/ecn.h`). At a gate only a packet that changes is copied. The filter of flooded duplicates ignores the field, since one copy may be marked and the other not.
 
 Sandboxes used to keep the class inside on purpose, so that no customer could outrank another in the backbone. That also denied voice its class, and only the provider's edge knows what each customer has bought. So the limit now belongs there.
+The first version copied CS6 and CS7 too, so that one customer's flood could have filled the very queue that had just been given to everybody's BGP and BFD. Those two now stay inside.
+A gate tells a sandbox's own packets by their TTL of 255, which no forwarded packet has.
 
 | for bundles; argued | |
 | --- | --- |

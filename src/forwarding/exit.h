@@ -80,11 +80,12 @@ inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interface
   constexpr uint8_t kLabelTtl = 255;
   if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), written);
   Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + written));
+  const uint8_t outer_class = wire::transit_class(traffic_class);
   // The label has room only for the IP precedence, which a gateway to a plain MPLS backbone goes by.
-  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl, static_cast<uint8_t>(traffic_class >> 5)};
+  const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl, static_cast<uint8_t>(outer_class >> 5)};
   Writer headers(room.extend(wire::kMplsInUdpBytes));
   wire::write_mpls_in_udp(
-      headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, traffic_class}, size);
+      headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, outer_class}, size);
   return room.extend(written);
 }
 

@@ -11,10 +11,16 @@ namespace perch::io {
 // The start of the frame will do. ARP has no class of its own, and every session depends on it.
 inline uint8_t outer_traffic_class(Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
-  if (!ethernet || ethernet->payload.size() < sizeof(uint16_t)) return 0;
-  if (ethernet->type == wire::EtherType::ipv4 || ethernet->type == wire::EtherType::ipv6)
-    return wire::traffic_class_of(ethernet->payload);
-  return ethernet->type == wire::EtherType::arp ? wire::kNetworkControl : 0;
+  constexpr size_t kIpv4TtlAt = 8;
+  constexpr size_t kIpv6HopLimitAt = 7;
+  if (!ethernet || ethernet->payload.size() <= kIpv4TtlAt) return 0;
+  const bool is_ipv4 = ethernet->type == wire::EtherType::ipv4;
+  if (!is_ipv4 && ethernet->type != wire::EtherType::ipv6)
+    return ethernet->type == wire::EtherType::arp ? wire::kNetworkControl : 0;
+  // Only the sandbox's own packets can have the highest TTL (RFC 5082).
+  const bool is_local = ethernet->payload[is_ipv4 ? kIpv4TtlAt : kIpv6HopLimitAt] == UINT8_MAX;
+  const uint8_t inner = wire::traffic_class_of(ethernet->payload);
+  return is_local ? inner : wire::transit_class(inner);
 }
 
 // For Datagram::flow_port (RFC 7348, 5). A fragment does not show its flow, so it gets zero, and no packet of

@@ -13,6 +13,12 @@ enum class Ecn : uint8_t { not_ect, ect_1, ect_0, ce };
 constexpr Ecn ecn_of(uint8_t traffic_class) { return static_cast<Ecn>(traffic_class & 3); }
 constexpr uint8_t with_ecn(uint8_t traffic_class, Ecn ecn) { return (traffic_class & 0xfc) | raw(ecn); }
 
+// The outer traffic class of a customer's packet. Network control (CS6 and above) is not the customer's to
+// claim: a flood in that class would starve every other customer's BGP and BFD.
+constexpr uint8_t transit_class(uint8_t inner) {
+  return inner < kNetworkControl ? inner : with_ecn(0, ecn_of(inner));
+}
+
 // The traffic class with which the inner packet goes on (RFC 6040, 4.2). Nothing if it must be dropped, as
 // its sender would not understand a mark.
 constexpr std::optional<uint8_t> decapsulated_class(uint8_t outer, uint8_t inner) {

@@ -108,6 +108,21 @@ def test_vxlan_has_the_class_and_the_ecn_field_of_its_packet(vpn, family):
             assert receive_with_class(receiver) == (payload, traffic_class)
 
 
+@pytest.mark.parametrize("family", FAMILIES)
+@pytest.mark.parametrize("place", ["near", "far"])
+def test_a_customer_cannot_put_a_tunnel_in_the_class_of_network_control(vpn, family, place):
+    host = getattr(vpn, place)
+    beside = host.machine if place == "near" else vpn.backbone.reflector.machine
+    with tap(beside) as packets, listen(host, family) as receiver, vpn.sender.udp(family) as out:
+        for traffic_class in (NETWORK_CONTROL | ECT_0, 56 << 2 | ECT_0):
+            payload = f"of class {traffic_class}".encode()
+            out.setsockopt(*SET_CLASS[family], traffic_class)
+            out.sendto(payload, receiver.getsockname())
+            packet = next_packet(packets, lambda each: each.endswith(payload))
+            assert packet[1] == ECT_0 and (place == "near" or packet[INNER_IP_AT + 1] == ECT_0)
+            assert receive_with_class(receiver) == (payload, traffic_class)
+
+
 def assert_marks_pass_inward(vpn, family, host, marker, match):
     """RFC 6040, 4.2, with the machine `marker` setting the outer ECN field of the packets that `match`."""
     expected = {"ce": [CE, CE, CE], "ect1": [NOT_ECT, ECT_1, ECT_1, CE], "ect0": [NOT_ECT, ECT_1, ECT_0, CE]}

@@ -14,7 +14,7 @@ from lab_program import BIN, Lab
 pytestmark = pytest.mark.alone
 
 SITE = """
-fleet: {controllers: 1, io_nodes: 1, hosts: 3}
+fleet: {controllers: 1, io_nodes: 2, hosts: 3}
 customers: [{group: c, count: 3, routes: 100, sessions: 3, start_on: [host-0]}]
 load: {pps: 500}
 run_s: 600
@@ -67,7 +67,7 @@ def test_an_interrupted_run_fails_and_cleans_up(tmp_path):
 def test_a_lab_that_is_killed_leaves_nothing(tmp_path):
     with begin(tmp_path, "run") as lab:
         lab.wait_for("converged")
-        assert len(lab.daemons()) == 7  # with etcd and its proxy
+        assert len(lab.daemons()) == 8  # with etcd and its proxy
         lab.process.kill()
         lab.finish()
         deadline = time.monotonic() + 30
