@@ -191,7 +191,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (*plane == Plane::control) {
     if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
-    if (!is_multicast(frame)) reachability_.note_unicast(now, frame.port.via);
+    if (!is_multicast(frame)) reachability_.note_unicast(now, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
   }

@@ -25,6 +25,8 @@ bool tunnels_a_fragment(const wire::Transport& transport) {
 [[gnu::flatten]] uint8_t outer_flow_port(Vni vni, Bytes frame) {
   using enum wire::Protocol;
   const auto ethernet = wire::parse_ethernet(frame);
+  // ARP must fail where data does, as its replies show that a next hop and its switch work.
+  if (ethernet && ethernet->type == wire::EtherType::arp) return Datagram::flow_port_for(mix(raw(vni)));
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   const auto transport = packet ? wire::find_transport(*packet) : std::nullopt;
   if (!transport || transport->fragment || tunnels_a_fragment(*transport)) return 0;

@@ -81,9 +81,13 @@ void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Fra
       now, {.its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer});
 }
 
-void Reachability::note_unicast(Time now, Ipv4Address its_switch) {
+void Reachability::note_unicast(Time now, const wire::Frame& frame) {
+  const Ipv4Address its_switch = frame.port.via;
   const auto found = paths_.find(its_switch);
-  if (found == paths_.end() || found->second.has_ever_answered()) return;
+  // A new sandbox can have its reply before the leader has named the switch.
+  if (found != paths_.end() && found->second.has_ever_answered()) return;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || !sender_of_reply(*ethernet)) return;
   has_news_ |= carries_traffic_until_.insert_or_assign(its_switch, now + kLongestUnicastGap).second;
 }
 

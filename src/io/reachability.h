@@ -36,9 +36,9 @@ class Reachability {
   GatewayWatch& gateways() { return gateways_; }
   FloodProbes& flood_probes() { return flood_probes_; }
 
-  // A station has sent to a sandbox's MAC address, so its switch works even if no router there answers
-  // probes.
-  void note_unicast(Time now, Ipv4Address its_switch);
+  // For a control frame to a sandbox's MAC address. An ARP or neighbour discovery reply shows that its switch
+  // works both ways, even if no router there answers probes.
+  void note_unicast(Time now, const wire::Frame& frame);
 
   // For an ARP or neighbour discovery frame on a customer's circuit.
   void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);

@@ -1,6 +1,7 @@
 """Switches that are set up wrongly: the status must name each, and be healthy again once it is mended."""
 
 import json
+import socket
 from contextlib import closing
 
 import pytest
@@ -11,6 +12,7 @@ from world import eventually
 
 UNKNOWN, BROADCAST = "00:00:00:00:00:00", "ff:ff:ff:ff:ff:ff"
 SANDBOX_MAC = "02:aa:00:00:00:01"
+BFD_PORT = 3784
 
 
 def status(site):
@@ -52,6 +54,27 @@ def test_a_switch_that_has_never_answered_is_named(world):
             backbone.start()
             message = await_problem(site, "switch_silent")["message"]
             assert f"switch {host.machine.address}" in message and "floods to every I/O node" in message
+        await_health(site)
+
+
+@pytest.mark.parametrize("dropped", ["udp dport 4789", "udp dport 4789 udp sport != 4789"], ids=["all", "flow_ports"])
+def test_a_switch_that_gets_no_packets_is_named_although_its_router_is_heard(world, dropped):
+    with closing(Backbone(world, Bird)) as backbone:
+        site, acme = backbone.site, backbone.add_customer("acme")
+        acme.config["identity"]["mac"] = SANDBOX_MAC
+        link = acme.add_router(65001)
+        link.router.run(f"ip neighbour replace {link.ours['ipv4']} lladdr {SANDBOX_MAC} dev vx{link.vni}")
+        link.router.run("nft -f -", stdin=f"""table ip firewall {{ chain input {{ type filter hook input priority 0;
+            {dropped} drop; }}; }}""")
+        backbone.start(wait=False)
+        with link.router.machine.socket(socket.AF_INET, socket.SOCK_DGRAM) as bfd:
+            def is_named():
+                bfd.sendto(bytes(24), (link.ours["ipv4"], BFD_PORT))
+                [circuit] = [row for row in site.json("show circuits acme")["circuits"] if row["vni"] == link.vni]
+                kinds = [problem["kind"] for problem in status(site)["problems"]]
+                return circuit["received_packets"] >= 20 and "switch_silent" in kinds
+            eventually(is_named, 30)
+        link.router.run("nft delete table ip firewall")
         await_health(site)
 
 
