@@ -26,8 +26,10 @@ class Twin : public testing::Test {
   ~Twin() override { spdlog::set_default_logger(outer_logger_); }
 
   // Each broken promise, and each limit of the file that is missed, is a failure of its own.
-  static lab::Report play_and_judge(const std::string& file, Hardware hardware = {}) {
-    const Result<lab::Scenario> scenario = lab::load_scenario(file);
+  static lab::Report play_and_judge(const std::string& file, Hardware hardware = {},
+                                    std::optional<uint64_t> seed = {}) {
+    Result<lab::Scenario> scenario = lab::load_scenario(file);
+    if (scenario && seed) scenario->seed = *seed;
     const Result<lab::Report> report =
         scenario ? play(*scenario, hardware, /*interrupt_after=*/90s) : scenario.error();
     if (!report) throw std::runtime_error(report.error().message);
@@ -69,6 +71,11 @@ TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElse) {
   const lab::Report report = play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2});
   EXPECT_GT(report.at("flood_sent"), 12'000'000);
   EXPECT_FALSE(logged("event=overloaded socket=outside").empty());
+}
+
+TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElseWithAnotherSeed) {
+  const KnownBug bug("Z22b", "groups.light.loss_percent is 0[.]");
+  play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3);
 }
 
 // On so slow a core, nodes wait for longer than their peers would without busy notices.
