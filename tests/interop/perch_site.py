@@ -8,6 +8,8 @@ from world import eventually
 
 
 class Site:
+    folder, _prefix = "site", ""
+
     def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site"):
         """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
         self.world, self.folder = world, folder
