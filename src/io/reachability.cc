@@ -186,7 +186,10 @@ void Reachability::report(proto::Report& report) {
     entry.set_carries_traffic(!path.has_ever_answered() && carries_traffic_until_.contains(address));
     // The leader moves customers to a clean path, so that must have been seen to lose nothing.
     const node::Grade best = found.is_spotless ? node::Grade::clean : node::Grade::doubtful;
-    entry.set_grade(static_cast<proto::Grade>(std::max(found.grade, best)));
+    // A grade outlives the loss, so one customer's loss counts as intermittent until it has lasted.
+    const node::Grade worst =
+        found.sole_loser && !found.is_loss_lasting ? node::Grade::flapping : node::Grade::lossy;
+    entry.set_grade(static_cast<proto::Grade>(std::clamp(found.grade, best, worst)));
     if (found.sole_witness) describe(*found.sole_witness, *entry.mutable_sole_witness());
     if (found.sole_loser) describe(*found.sole_loser, *entry.mutable_sole_loser());
     for (const ProbeTarget& witness : path.witnesses()) describe(witness, *entry.add_heard());

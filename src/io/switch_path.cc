@@ -29,6 +29,10 @@ constexpr Duration kLossMatters = 15s;
 // Where a switch loses most of what all nodes send it, one of them goes `down` now and then by chance.
 constexpr Duration kBeyondChance = 300ms;
 
+// One customer's losses are most likely those of its own circuit, which another node misses by luck for a
+// while.
+constexpr Duration kLastingLoss = 5s;
+
 // A router that answers sooner needs no more time than the retries give it.
 constexpr Duration kNearRoundTrip = 40ms;
 
@@ -242,6 +246,11 @@ void SwitchPath::review_grade(Time now) {
       graded(Grade::clean, lossy.empty() ? 0 : kAnswersThatClear).empty() ? Grade::doubtful : Grade::clean;
   if (grade != Grade::clean && !lossy.empty()) grade = Grade::lossy;
   found_.sole_loser = grade == Grade::lossy ? lossy.sole() : std::nullopt;
+  if (found_.grade != Grade::lossy) lossy_since_ = now;
+  const auto still_loses = [&](const ProbedRouter& router) {
+    return router.loss.grade() == Grade::lossy && router.has_lost_since(lossy_since_ + kLastingLoss);
+  };
+  found_.is_loss_lasting = grade == Grade::lossy && std::ranges::any_of(routers_, still_loses);
   found_.grade = std::max(grade, flaps_.grade(now));
 }
 

@@ -63,6 +63,7 @@ class SwitchPath {
 
     node::Grade grade = node::Grade::clean;
     std::optional<ProbeTarget> sole_loser;  // as `sole_witness`, for the grade `lossy`
+    bool is_loss_lasting = false;           // probes were still lost seconds after the grade became `lossy`
     bool is_failing = false;                // replies are overdue, and not through this node's own backlog
 
     // Some router has lost nothing at all, and no loss can have gone unseen, for as long as another node's
@@ -166,6 +167,7 @@ class SwitchPath {
   int rounds_measured_ = 0;
   Time probe_at_{};
   Time quick_since_{};  // it has been probed at the shorter interval
+  Time lossy_since_{};
   Time answered_at_{};
   Time retried_at_{};
   Time hold_down_until_{};

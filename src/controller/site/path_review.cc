@@ -11,10 +11,6 @@ using Path = proto::SwitchPath;
 constexpr uint64_t kTicksPerChoiceOfRouters = 40;
 constexpr uint64_t kTicksPerKeeping = 10;
 
-// One customer's losses are most likely those of its own circuit, which another node misses by luck for a
-// while.
-constexpr uint64_t kTicksBeyondChance = 10 * PathReview::kTicksToConfirm;
-
 bool is_io(const Node& node) { return node.record.role == Role::io; }
 
 Path::State state_of(const Node& node, Ipv4Address address) {
@@ -148,11 +144,11 @@ void PathReview::insert(SwitchSet& set, Ipv4Address address) const {
 }
 
 // Notes that the fault is seen now, and returns whether it has lasted.
-bool PathReview::confirm(Fault fault, uint64_t ticks) {
+bool PathReview::confirm(Fault fault) {
   const auto before = seen_before_.find(fault);
   const uint64_t since = before == seen_before_.end() ? ticks_ : before->second;
   seen_since_.emplace(std::move(fault), since);
-  const bool has_lasted = ticks_ - since >= ticks;
+  const bool has_lasted = ticks_ - since >= kTicksToConfirm;
   awaits_confirmation_ |= !has_lasted;
   return has_lasted;
 }
@@ -187,8 +183,8 @@ void PathReview::review_quality(Node& node) {
     if (!node.up || path.grade() < proto::GRADE_FLAPPING || !best_grades_.contains(address)) continue;
     const bool was_poor = node.paths.poor.addresses().contains(address);
     if (best_grades_.at(address) > (was_poor ? proto::GRADE_DOUBTFUL : proto::GRADE_CLEAN)) continue;
-    if (!confirm({node.name(), address, true}, path.has_sole_loser() ? kTicksBeyondChance : kTicksToConfirm))
-      continue;
+    if (!was_poor && path.has_sole_loser() && path.grade() != proto::GRADE_LOSSY) continue;
+    if (!confirm({node.name(), address, true})) continue;
     path.has_sole_loser() ? poor.insert_for(address, Vni{path.sole_loser().vni()}) : insert(poor, address);
     if (was_poor) continue;
     cell_.log(

@@ -38,7 +38,7 @@ class PathReview {
   void survey();
   void note_reached(Ipv4Address address, const proto::SwitchPath& path);
   void insert(SwitchSet& set, Ipv4Address address) const;
-  bool confirm(Fault fault, uint64_t ticks = kTicksToConfirm);
+  bool confirm(Fault fault);
   void review_node(Node& node);
   void review_quality(Node& node);
   void review_links();
