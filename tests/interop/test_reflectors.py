@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 from backbone import ASN, TARGET, Backbone
 from cells import as_reflector
-from routers import Bird, Gobgp, Openbgpd, Route
+from routers import Bird, Frr, Gobgp, Openbgpd, Route
 from world import REAL_ROOT, eventually
 
 A, B, C, A6 = "10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16", "2001:db8:1::/48"
@@ -93,6 +93,23 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     backbone.expect_prefixes(red_far.router, A, B, A6)
     assert blue_far.router.prefixes() == {A}
     assert backbone.customers[3].peer()["counters"]["updates_received"] == before
+
+
+REFUSES_WHOLE_ROUTES = pytest.mark.known_bug("F15b", "the old target's routes are lost")
+
+
+@pytest.mark.parametrize("reflector", [Bird, pytest.param(Frr, marks=REFUSES_WHOLE_ROUTES),
+                                       pytest.param(Gobgp, marks=REFUSES_WHOLE_ROUTES)], ids=lambda daemon: daemon.name)
+def test_an_export_target_that_the_reflector_does_not_know_costs_no_route(world, reflector):
+    with closing(Backbone(world, Bird, reflector=reflector)) as backbone:
+        near, far = add_site(backbone, "near", A), add_site(backbone, "far")
+        backbone.start()
+        backbone.expect_prefixes(far.router, A)
+        backbone.customers[0].config["vpn"]["export_targets"].append("64500:2")
+        backbone.apply()
+        near.router.announce(Route(B))
+        eventually(lambda: far.router.prefixes() != {A})
+        assert far.router.prefixes() == {A, B}, "the old target's routes are lost"
 
 
 @pytest.mark.known_bug("R31", "updates_received")
