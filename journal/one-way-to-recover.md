@@ -45,7 +45,8 @@ changing nothing. Left as "created every customer", it would have made a rollbac
   takes changes again. That is the price of never overriding a silent disk. Forwarding goes on meanwhile.
 - Drain marks, fences, a patch's claim and the totals are not in a backup. Drain again what should stay drained. A revision that awaited
   confirmation becomes final, and the export says so.
-- The copy of the revocation list in a `data_dir` goes with it. The one beside `node.yaml` remains.
+- The copy of the revocation list in a `data_dir` went with it. The one beside `node.yaml`
+  [was not enough](bug-revoked-controller-in-a-recovery.md).
 - Other controllers' disks from before a sole survivor of the last release are no longer told apart. Empty such a disk before it returns.
 
 The tests are in `tests/daemon/test_export.py` and `tests/daemon/test_controller_recovery.py`.

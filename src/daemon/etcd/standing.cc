@@ -34,7 +34,20 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.value("forcing", false)) record.outdated = true;
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log)
+void to_json(nlohmann::json& json, const Standing& standing) {
+  json = {{"name", standing.name},       {"state", standing.state},
+          {"reason", standing.reason},   {"record", standing.record},
+          {"has_log", standing.has_log}, {"revocation_list", standing.revocation_list}};
+}
+
+void from_json(const nlohmann::json& json, Standing& standing) {
+  json.at("name").get_to(standing.name);
+  json.at("state").get_to(standing.state);
+  json.at("reason").get_to(standing.reason);
+  json.at("record").get_to(standing.record);
+  json.at("has_log").get_to(standing.has_log);
+  standing.revocation_list = json.value("revocation_list", "");
+}
 
 namespace {
 

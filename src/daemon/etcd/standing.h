@@ -44,6 +44,7 @@ struct Standing {
   std::string reason;  // why it waits, or what else is wrong
   Record record;
   bool has_log = false;
+  std::string revocation_list;  // PEM, or empty. It is signed, so it does not matter who passes it on
 };
 
 std::string to_string(State state);

@@ -70,6 +70,7 @@ Supervisor::Supervisor(const NodeConfig& config, std::filesystem::path program, 
 Standing Supervisor::standing() const {
   const std::scoped_lock lock(mutex_);
   Standing standing = published_;
+  if (config_.credentials) standing.revocation_list = config_.credentials->revocations().latest_pem();
   if (standing.state == State::voting && monotonic_now() > answered_at_ + kAnswerLasts) {
     standing.state = State::stalled;
     standing.reason = "its etcd member hangs, or is out of touch with a quorum";
@@ -124,6 +125,8 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   const auto heard = hear_others();
   if (!heard) return heard.error();
   const std::vector<Standing>& others = *heard;
+  // One answer may revoke the sender of another, who must not be counted. The next round has new handshakes.
+  if (trust_.learn_revocations(others)) return fail("another controller has a newer revocation list");
   for (const Standing& other : others) record_.outdated |= remembers_more(other, config_.name, record_);
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   std::optional<Client> quorum = others_.find_quorum(others);

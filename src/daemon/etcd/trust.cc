@@ -31,6 +31,14 @@ std::set<std::string> Trust::certificates() const {
   return certificates;
 }
 
+bool Trust::learn_revocations(const std::vector<Standing>& others) {
+  if (!config_.credentials) return false;
+  const size_t before = config_.credentials->revocations().count();
+  // A list that is empty, or not the authority's, is refused.
+  for (const Standing& other : others) (void)config_.credentials->revoke(other.revocation_list);
+  return config_.credentials->revocations().count() > before;
+}
+
 size_t Trust::revoked() const {
   const std::scoped_lock lock(mutex_);
   return std::ranges::count_if(known_, [](const auto& entry) { return entry.second.standing.revoked(); });

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <set>
 
+#include "daemon/etcd/standing.h"
 #include "daemon/node_config.h"
 
 namespace perch::daemon::etcd {
@@ -22,7 +23,10 @@ class Trust {
   void learn(const std::set<std::string>& certificates);
   [[nodiscard]] std::set<std::string> certificates() const;
 
-  // How many of them are revoked.
+  // Takes up their revocation lists. Returns whether those have revoked anything new.
+  bool learn_revocations(const std::vector<Standing>& others);
+
+  // How many of the certificates are revoked.
   [[nodiscard]] size_t revoked() const;
 
   // Whether the address has a certificate that is not revoked, or nobody's is. With `name`, only that
