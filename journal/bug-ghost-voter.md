@@ -38,9 +38,14 @@ Three relatives were found by reading, and fixed too:
 - Correcting a learner's URL, after a revocation, made a false voter with a real address. Such a learner is now retired.
 - A running learner that was evicted took the cleared flag for its promotion. It now joins afresh.
 
+That last fix first held only for a learner whose controller had seen it learn. On a loaded machine, in a first start of five, one
+was evicted 1 s after it was added. It said `voting` for good, and three running controllers had no leader. The check now holds from
+the join on.
+
 **Test.** `tests/daemon/test_etcd_membership.py`: `test_a_founder_acknowledges_nothing_alone_after_joins_that_were_given_up`,
 `test_nothing_is_acknowledged_once_the_other_members_have_been_removed_by_hand` and
-`test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_three`. The last two relatives have no test of their own.
+`test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_three`. The last relative has
+`test_a_learner_that_is_evicted_while_it_starts_joins_again`, and the one before it has no test of its own.
 
 **Cost.** A site of five that is upgraded while only three vote, and a voter is retired, refuses changes for about 5 s. One whose
 majority needs a running voter that the last release retired refuses them until another controller is back.

@@ -194,6 +194,31 @@ def test_a_founder_acknowledges_nothing_alone_after_joins_that_were_given_up(tmp
         site.await_leader()
 
 
+def test_a_learner_that_is_evicted_while_it_starts_joins_again(tmp_path):
+    """The founder is the only voter, so the retired member cannot be removed, which would end its etcd."""
+    with Site(3, tmp_path) as site:
+        founder, joiner, _ = site
+        with unable_to_join(*site[1:]):
+            start(*site)
+            eventually(lambda: founder.standing()["state"] == "voting")
+            kill(*site[1:])
+        start(joiner)
+        eventually(lambda: joiner.standing()["state"] not in ("down", "waiting"))
+        member = joiner.standing()["record"]["member"]
+        joiner.process.send_signal(signal.SIGSTOP)  # its etcd goes on
+
+        def started():
+            members = (founder.etcdctl("member", "list") or {}).get("members", [])
+            return next((each for each in members if each["ID"] == member and each.get("name")), None)
+
+        if eventually(started).get("isLearner"):  # on a loaded machine the promotion may have come first
+            eventually(lambda: founder.etcdctl("member", "update", f"{member:x}", f"--peer-urls=unix://retired-{member:x}:0"))
+            time.sleep(1)
+        joiner.process.send_signal(signal.SIGCONT)
+        eventually(lambda: f"https://{joiner.address}:7478" in str(founder.voters()))
+        site.await_leader()
+
+
 def test_nothing_is_acknowledged_once_the_other_members_have_been_removed_by_hand(site):
     site.await_leader()
     for controller in site[1:]:

@@ -287,8 +287,8 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   // power would bring the members back not knowing of the promotion.
   if (const auto status = member.status(); status && !status->islearner()) {
     if (record_.member == 0) return Ok{};
-    if (state_ == State::learning) {
-      // To etcd's status, a learner that has been retired looks promoted.
+    if (state_ == State::learning || is_learners_copy_) {
+      // To etcd's status, a learner that has been retired looks promoted, even before it was seen to learn.
       const auto members = list_members(member);
       if (!members) return Ok{};
       if (find_own(*members) == nullptr) return fail("this learner has been evicted");
