@@ -86,3 +86,7 @@ each set of attributes, not each prefix. The mark is stored with the next hop, s
 - If a mistake was there before the upgrade, it becomes an extranet. `perch check` still reports it.
 - A customer whose routes say `"*"`, by its config or for want of room, can be imported by a stranger who has the target
   and names it.
+
+The new fields make a stored customer 2% larger: undoing a change to 2,500 takes 208.9 kB, where it took 204.4. A full site then kept one
+revision fewer, which `test_a_revision_that_can_be_undone_can_be_returned_to` noticed. zstd's level 3 gave 207 kB for a third more time, so the
+history's budget rose from 8 MiB to 9 instead.

@@ -22,7 +22,7 @@ struct Changes {
 class History {
  public:
   static constexpr size_t kMaxRevisions = 100;
-  static constexpr size_t kMaxUndoBytes = 8 << 20;    // but the latest revision can always be undone
+  static constexpr size_t kMaxUndoBytes = 9 << 20;    // but the latest revision can always be undone
   static constexpr size_t kMaxDeletedNames = 20'000;  // beside those in the revisions that are kept
 
   History(Cell& cell, const Stored& stored);
