@@ -12,7 +12,7 @@ Bug B52. Fixed. Effect: routing.
 A faster pace brings back [B47](bug-many-announcements-stall-the-gate.md). Having the owner announce everything again needs a new signal, and repeats all the work.
 
 **Fix.** Each circuit's first broadcast goes before all later ones, of any customer, and is never dropped. Any frame that the owner sends renews the permit of those that wait.
-If that runs out, they stay, and the gate asks the sandbox for its own address until it answers. So each still leaves within 750 ms of the present owner's word (`io/broadcasts.h`).
+If that runs out, they stay, and the gate asks the sandbox for its own address until it answers. So each still leaves within 750 ms of the present owner's word (`io/datapath/broadcasts.h`).
 The kept places of [B51](bug-late-circuits-are-not-announced.md) are gone.
 
 **Test.** `tests/io/broadcasts_test.cc`: `EveryCircuitIsAnnouncedAmongHalfAMillionCopies`; `tests/sim/announcements_test.cc`: `ManyAnnouncements.*`, with 924,000 copies.

@@ -9,7 +9,7 @@ Bug B39. Open. Effect: routing.
 **Cause.** Waiting packets are no part of a sandbox's state, and the gate freed a frame once it had granted it to the owner. Only a handover passed them on ([I4](bug-move-loses-waiting-packets.md)).
 
 **Tried.** One failure is now mended. The gate keeps a copy of a granted frame, and the owner names its ticket when the packet leaves. At a promotion the gate sends the shadow the copies that are left
-(`io/granted_frames.h`). The tester's case then lost 2 packets in 21 promotions, which by their times had waited through two of them. In 480 stalls of 0.3 to 0.8 s in virtual time the loss fell from 6,092 packets to 1, and none came twice.
+(`io/datapath/granted_frames.h`). The tester's case then lost 2 packets in 21 promotions, which by their times had waited through two of them. In 480 stalls of 0.3 to 0.8 s in virtual time the loss fell from 6,092 packets to 1, and none came twice.
 
 What is left: a copy is good for one term. A handover takes the packets along without their tickets, so the gate could not tell when they leave, and would send some twice. To pass the tickets on needs a new format of the journal,
 and a new gate would need the copies too. With a move just before half of those stalls, the loss fell only from 4,755 to 980. Nor is there a copy of a frame that the gate had no room to park or to keep.

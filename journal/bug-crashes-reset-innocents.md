@@ -9,7 +9,7 @@ Bug M9. Limit. Effect: outage.
 **Cause.** The gate promoted the shadow within milliseconds, which was then given the same input and crashed too, before anything could be copied.
 
 **Tried.** A crashing host now [names the culprit to its gates](bug-blame-comes-late.md), and that customer's gate waits 3 s before it turns to a shadow
-in a shared process (`src/io/crash_watch.h`). The others fail over at once, and get new shadows meanwhile.
+in a shared process (`src/io/handover/crash_watch.h`). The others fail over at once, and get new shadows meanwhile.
 
 A hang is found only after 0.5 to 0.75 s, when the gate would have promoted the shadow. So the host's deputy, a thread of its own, now tells the gates
 when one call for a customer has lasted from one of its looks to the next, 40 ms later. The wait then begins at once. The call may yet end, so this

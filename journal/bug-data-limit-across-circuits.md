@@ -8,7 +8,7 @@ Bug F9. Fixed. Effect: routing.
 
 **Cause.** The gate charged one bucket for all circuits, before any filter or policer.
 
-**Fix.** At the gate a circuit that has uRPF, an inbound ACL or a policer gets the whole limit to itself, and the others share one (`io/data_policer.h`). The sandbox enforces the limit itself, behind the filters, as before.
+**Fix.** At the gate a circuit that has uRPF, an inbound ACL or a policer gets the whole limit to itself, and the others share one (`io/datapath/data_policer.h`). The sandbox enforces the limit itself, behind the filters, as before.
 
 **Test.** `tests/interop/test_data_limit.py`, `test_a_flood_on_a_policed_circuit_leaves_the_other_offices_alone`; `tests/io/data_policer_test.cc`, `DataPolicing.*`.
 

@@ -8,7 +8,7 @@ Bug K11. Fixed. Effect: routing.
 
 **Cause.** Only each sandbox's own ARP, every 10 s, could find that a gateway had died.
 
-**Fix.** With two gateways or more, each I/O node probes them all every 100 ms (`io/gateway_watch.h`). When one has missed ten probes
+**Fix.** With two gateways or more, each I/O node probes them all every 100 ms (`io/underlay/gateway_watch.h`). When one has missed ten probes
 while another answers, which takes under 600 ms, the node tells the owners of its customers. That is a journalled input: the sandbox takes the gateway for
 silent, asks it by ARP, and uses it again when it answers. So a false alarm costs a round trip on another gateway.
 

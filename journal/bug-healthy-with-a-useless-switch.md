@@ -15,7 +15,7 @@ So was a probe whose reply goes to the sandbox's MAC, which needs 20 minutes to 
 **Fix.** A switch with a named router that has never answered is `switch_silent`, unless a gate has had an ARP or neighbour discovery reply to a sandbox through it in the last 150 s: then its routers merely ignore probes.
 The first version took any unicast control frame, and an independent test found the site healthy in two more ways. A router with a static ARP entry was heard through a switch that got nothing.
 And a firewall that passed only source port 4789 dropped all data, but not the sandbox's ARP, which now leaves from a flow's port too.
-Each node reports up to 32 stray frames a second, and the leader passes them on. A gate that hears of strays for 2.5 s, and gets nothing from that port itself, reports `switch_not_following` and prompts the sandbox to speak to the switch (`io/bypass_watch.h`).
+Each node reports up to 32 stray frames a second, and the leader passes them on. A gate that hears of strays for 2.5 s, and gets nothing from that port itself, reports `switch_not_following` and prompts the sandbox to speak to the switch (`io/underlay/bypass_watch.h`).
 
 **Test.** `tests/interop/test_switch_faults.py`. `tests/sim/flood_lists_test.cc` holds that a switch which floods everything is not accused.
 

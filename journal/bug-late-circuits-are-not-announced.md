@@ -10,7 +10,7 @@ After a drain or a crash, a quiet host on a late circuit was cut off for about 4
 **Cause.** [B47's fix](bug-many-announcements-stall-the-gate.md). Its turns went by frames, so this customer got 5 copies for each 1,000 of the others, and its later frames expired.
 The last repeat then began with the first circuits again, and the same frames expired once more.
 
-**Fix.** The customers that wait get equal shares of the copies. A circuit whose frame has expired keeps its place for the next one (`io/broadcasts.h`). The frame itself is still dropped, and each is fenced as before.
+**Fix.** The customers that wait get equal shares of the copies. A circuit whose frame has expired keeps its place for the next one (`io/datapath/broadcasts.h`). The frame itself is still dropped, and each is fenced as before.
 
 **Test.** `tests/io/broadcasts_test.cc`: `CustomersTakeTurnsByCopies`, `TheLastRepeatGoesFirstToTheCircuitsThatMissedTheOthers`.
 In one run each of the drain and the crash that showed it, the late host was not cut off.

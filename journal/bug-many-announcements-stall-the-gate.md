@@ -9,7 +9,7 @@ and a bystander with BFD at 3 x 100 ms lost its sessions in 2 runs of 2. One dra
 
 **Cause.** [B45's fix](bug-announcements-stall-the-gate.md) paces each customer by itself, and lets it send 2,048 copies at once. A failover starts all of a gate's customers together, and the gate makes every copy in the step that reads the frame.
 
-**Fix.** A gate makes the copies of broadcasts for circuits of over 4 switches at 200,000 a second, and about 1,000 at once (`io/broadcasts.h`). The rest wait, the customers take turns, and the repeat of a frame that still waits takes no second place.
+**Fix.** A gate makes the copies of broadcasts for circuits of over 4 switches at 200,000 a second, and about 1,000 at once (`io/datapath/broadcasts.h`). The rest wait, the customers take turns, and the repeat of a frame that still waits takes no second place.
 When its turn comes a frame is fenced again, by its sender, its epoch, its bundle's expiry and the circuit as it then is. So a gate that has left drops what it holds, and no handover waits.
 
 **Test.** `tests/sim/announcements_test.cc`, with 24 customers. Copying takes no virtual time, so it counts the copies, which were 36,000 in 20 ms. It also checks that every switch hears every address, and that a paused gate sends none that has expired.

@@ -57,12 +57,12 @@ We had guessed the first and the third. Nobody had thought of the second, which 
 The first design guessed, for each pair of equal frames, whether a switch had flooded one or a sender had sent two. The
 second decides that for each switch, beforehand.
 
-- **Every I/O node notes who floods** (`io/flooding_switches.h`). A unicast frame for a customer that this node has not spoken
+- **Every I/O node notes who floods** (`io/handover/flooding_switches.h`). A unicast frame for a customer that this node has not spoken
   for was flooded. We had rejected this for the few milliseconds of a move, but a node can listen all the time, even for
   customers that it does not hold. A sandbox asks each neighbour for its address every minute, so even an idle circuit shows it.
   A gate cannot see it, so it is told by the gate that it takes over from. Without that, a move back gave 100,081 duplicates.
 - **A switch that learns is not filtered at all.** It loses no identical frame, and its frames are no longer hashed.
-- **For one that floods, the filter counts** (`io/duplicate_filter.h`). Each way brings each frame once, so a frame passes as
+- **For one that floods, the filter counts** (`io/handover/duplicate_filter.h`). Each way brings each frame once, so a frame passes as
   often as the fullest way has brought it. Order, rounds and repeats do not matter, and the table is exact.
 - **The new gate starts only when it has read past the old gate's last frame.** It waits 20 ms, and then until its outside socket
   has been empty. Until it starts, no switch can have learned it, so it may drop all that it reads.

@@ -8,7 +8,7 @@ came back unread. On one large machine a host [just reached](shortcuts.md) 2 mil
 the kernel, seals and copying.
 
 **Chosen.** The gate *parks* the frame in its own memory, and sends the host only the *head*: the headers up to and
-including the TCP or UDP ports. The host sends back new headers. `src/io/parking.h` has the rules.
+including the TCP or UDP ports. The host sends back new headers. `src/io/datapath/parking.h` has the rules.
 
 | bytes between nodes for a packet, each way; arithmetic | whole | parked |
 | --- | --- | --- |

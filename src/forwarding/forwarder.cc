@@ -16,7 +16,7 @@ constexpr Rate kAnnouncementRate{1000, 1s};
 
 constexpr Duration kBacklogDrainsWithin = 1s;  // or the gate drops it
 
-// No gate keeps more copies for a customer (io/granted_frames.cc).
+// No gate keeps more copies for a customer (io/datapath/granted_frames.cc).
 constexpr uint64_t kMostRepeatedBytes = 1 << 20;
 constexpr uint64_t kMostRepeatedFrames = 8192;
 

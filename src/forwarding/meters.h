@@ -2,7 +2,7 @@
 
 // What the packet path changes. None of it is journalled, and nothing that is journalled may depend on it;
 // followers are sent it whole from time to time. The counts here are for the host's metrics: those of
-// `perch show circuits` are kept by the gate (io/circuit_counters.h).
+// `perch show circuits` are kept by the gate (io/datapath/circuit_counters.h).
 
 #include <vector>
 

@@ -117,7 +117,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   fsm_.on_wrote(batch);
 }
 
-// For the gate's policer; see io/known_sessions.h. The list is repeated, as a record may be lost.
+// For the gate's policer; see io/datapath/known_sessions.h. The list is repeated, as a record may be lost.
 void Replica::list_sessions(Time now) {
   const sandbox::Summary summary = sandbox()->summary();
   const std::pair<uint64_t, uint64_t> sessions{summary.established, sandbox()->counts().sessions_lost};

@@ -9,7 +9,7 @@
 // advanced. A customer with BFD may wait less long; see starvation_watch.h.
 //
 // A host's deputy also names the customer for whom one call does not end, which excuses nothing. Such a
-// notice has a record; see io/crash_watch.h.
+// notice has a record; see io/handover/crash_watch.h.
 
 #include <atomic>
 

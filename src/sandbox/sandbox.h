@@ -95,7 +95,7 @@ class Sandbox {
   // copy that goes on with end_hold() sends them.
   void pass_on_waiting_packets(Time now);
 
-  // See io/parking.h. This is no input, as waiting packets are no part of the state.
+  // See io/datapath/parking.h. This is no input, as waiting packets are no part of the state.
   void on_granted(wire::Original original);
 
   // The gate no longer hears that gateway of the core. Flows take the others until it answers us.

@@ -69,7 +69,7 @@ enum class RecordKind : uint8_t {
   last_words,      // host to gate, with no payload: it is crashing while it works for the customer
   silent_gateway,  // gate to owner, with no payload: the core's gateway at `port.via` has stopped answering
   stuck,           // host to gate, in a busy notice, with no payload: one call for the customer does not end
-  // Between I/O nodes, of the switch at `port.via`; see io/path_comparison.h.
+  // Between I/O nodes, of the switch at `port.via`; see io/underlay/path_comparison.h.
   path_question,
   path_answer,
   granted,   // gate to host: the Ticket of a frame that the host has kept, and that the gate will not reclaim

@@ -27,7 +27,7 @@ struct Frame {
   Bytes bytes;
 };
 
-// Counts one customer's parked frames at one gate; see io/parking.h.
+// Counts one customer's parked frames at one gate; see io/datapath/parking.h.
 enum class Ticket : uint32_t {};
 
 // A parked frame, as its host knows it.

@@ -1,6 +1,7 @@
 #pragma once
 
-// The records by which a host forwards a frame that stays at its gate. io/parking.h says how that works.
+// The records by which a host forwards a frame that stays at its gate. io/datapath/parking.h says how that
+// works.
 
 #include "base/ids.h"
 #include "base/reader.h"

@@ -1,4 +1,4 @@
-#include "io/broadcasts.h"
+#include "io/datapath/broadcasts.h"
 
 #include <algorithm>
 #include <array>

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "io/counter_transfer.h"
+#include "io/handover/counter_transfer.h"
 
 namespace perch::io {
 namespace {

@@ -1,4 +1,4 @@
-#include "io/classifier.h"
+#include "io/datapath/classifier.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "io/control_policer.h"
+#include "io/datapath/control_policer.h"
 
 #include <gtest/gtest.h>
 

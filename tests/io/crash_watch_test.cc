@@ -1,4 +1,4 @@
-#include "io/crash_watch.h"
+#include "io/handover/crash_watch.h"
 
 #include <gtest/gtest.h>
 

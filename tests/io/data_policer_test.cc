@@ -1,4 +1,4 @@
-#include "io/data_policer.h"
+#include "io/datapath/data_policer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "io/duplicate_filter.h"
+#include "io/handover/duplicate_filter.h"
 
 #include <gtest/gtest.h>
 

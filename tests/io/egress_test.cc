@@ -1,4 +1,4 @@
-#include "io/egress.h"
+#include "io/datapath/egress.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "io/gateway_watch.h"
+#include "io/underlay/gateway_watch.h"
 
 #include <set>
 

@@ -1,4 +1,4 @@
-#include "io/granted_frames.h"
+#include "io/datapath/granted_frames.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "io/parking.h"
+#include "io/datapath/parking.h"
 
 #include <gmock/gmock.h>
 

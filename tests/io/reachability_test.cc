@@ -1,4 +1,4 @@
-#include "io/reachability.h"
+#include "io/underlay/reachability.h"
 
 #include <set>
 

@@ -5,7 +5,7 @@
 
 #include "../forwarding/frames.h"
 #include "../node/wiretap.h"
-#include "io/dispatcher.h"
+#include "io/datapath/dispatcher.h"
 
 namespace perch::io {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/path_probe.h"
+#include "io/underlay/path_probe.h"
 #include "seats_fixture.h"
 #include "wire/vxlan.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/flood_probes.h"
+#include "io/underlay/flood_probes.h"
 #include "seats_fixture.h"
 #include "wire/vxlan.h"
 

@@ -315,7 +315,7 @@ class Repairer {
   // The gate needs no term to replace an owner by its shadow, and is quicker.
   [[nodiscard]] bool awaits_promotion(const Process& gate) const {
     const Process* shadow = customer_.standing_shadow();
-    // After a crash or a hang by this customer it takes its time; see io/crash_watch.h.
+    // After a crash or a hang by this customer it takes its time; see io/handover/crash_watch.h.
     const proto::GateReport* report = customer_.gate_report(gate);
     const bool holds_back = shadow && report &&
                             (report->is_stuck_on_owner() ||

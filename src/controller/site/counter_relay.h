@@ -1,6 +1,6 @@
 #pragma once
 
-// Passes a customer's counters from its former gates to its present one; see io/counter_transfer.h.
+// Passes a customer's counters from its former gates to its present one; see io/handover/counter_transfer.h.
 //
 // The leader stores none of them. A former gate reports its counts until it is told to forget them, so an
 // election only delays this.

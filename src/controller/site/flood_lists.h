@@ -3,9 +3,10 @@
 // Finds the I/O nodes that are missing from a switch's flood list. Such a node passes the test of its path,
 // since those replies are unicast, but as a gate it would never hear a router's ARP request.
 //
-// In each round, one node has a few routers send replies that their switches must flood (io/flood_probes.h).
-// Lists are kept by VNI, so the rounds go through every circuit with a known router. A circuit on which one
-// node hears the reply and another does not is tested in every round, until that node hears it too.
+// In each round, one node has a few routers send replies that their switches must flood
+// (io/underlay/flood_probes.h). Lists are kept by VNI, so the rounds go through every circuit with a known
+// router. A circuit on which one node hears the reply and another does not is tested in every round, until
+// that node hears it too.
 
 #include "controller/site/cell.h"
 

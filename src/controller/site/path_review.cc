@@ -41,7 +41,7 @@ void PathReview::on_report(Node& node, const proto::Report& report) {
   if (report.has_stray_frames()) strays_[node.name()] = report.stray_frames();
 }
 
-// Each gate picks out those of its own customers; see io/bypass_watch.h.
+// Each gate picks out those of its own customers; see io/underlay/bypass_watch.h.
 void PathReview::pass_on_strays() {
   if (strays_.empty()) return;
   proto::FromController message;

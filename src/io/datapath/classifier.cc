@@ -1,0 +1,88 @@
+#include "io/datapath/classifier.h"
+
+#include "wire/arp.h"
+#include "wire/ip_frame.h"
+#include "wire/vxlan.h"
+
+namespace perch::io {
+namespace {
+
+Ipv4Address address_of(const Customer& customer) { return customer.attachment.core().addresses.front().v4(); }
+
+// A number is hashed in a fraction of the time that six bytes take.
+uint64_t key_of(const MacAddress& mac) {
+  return uint64_t{load_be<uint16_t>(&mac.octets[4])} << 32 | load_be<uint32_t>(&mac.octets[0]);
+}
+
+// See runtime::Sender::Mark. None if the kernel would take the frame for one of the sandbox's own.
+runtime::Sender::Mark::Addresses addresses_to_spare(const Circuit& circuit, Bytes frame) {
+  const auto end_of = [](const IpAddress& address) {
+    return load_be<uint32_t>(address.bytes().last(4).data());
+  };
+  const auto ethernet = wire::parse_ethernet(frame);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet || (packet->destination.family == Family::ipv6 && packet->destination.bytes()[0] >= 0xfe))
+    return {};
+  runtime::Sender::Mark::Addresses own{};
+  for (size_t i = 0; i < std::min(own.size(), circuit.addresses.size()); ++i)
+    own[i] = end_of(circuit.addresses[i]);
+  return std::ranges::count(own, end_of(packet->destination)) == 0 ? own : decltype(own){};
+}
+
+}  // namespace
+
+void Classifier::add(Customer& customer) {
+  for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
+  by_mac_[key_of(customer.attachment.mac())] = &customer;
+  by_address_[address_of(customer)] = &customer;
+}
+
+void Classifier::remove(const Customer& customer) {
+  // A key may have passed to another customer meanwhile.
+  const auto erase = [&customer](auto& map, const auto& key, auto holder) {
+    const auto found = map.find(key);
+    if (found != map.end() && std::invoke(holder, found->second) == &customer) map.erase(found);
+  };
+  for (const Circuit& circuit : customer.attachment.circuits()) erase(by_vni_, circuit.vni, &Match::customer);
+  erase(by_mac_, key_of(customer.attachment.mac()), std::identity{});
+  erase(by_address_, address_of(customer), std::identity{});
+}
+
+[[gnu::flatten]] Classifier::Match Classifier::classify(const wire::Frame& frame) const {
+  if (const auto found = by_vni_.find(frame.port.vni); found != by_vni_.end()) return found->second;
+  Customer* customer = on_core(frame.bytes);
+  if (customer == nullptr || customer->attachment.core().vni != frame.port.vni) return {};
+  return {customer, &customer->attachment.core()};
+}
+
+// A customer chooses every byte of a frame on its own circuit, but not the VNI.
+std::optional<runtime::Sender> Classifier::sender_of(Bytes datagram) const {
+  std::optional<runtime::Sender> sender;
+  if (datagram.empty() || (datagram[0] & wire::kVxlanValidVni) == 0) return sender;
+  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes frame) {
+    const auto [customer, circuit] = classify({{vni}, frame});
+    const CustomerId id = customer != nullptr ? customer->id : CustomerId{};
+    const bool is_core = !by_address_.empty() && by_address_.begin()->second->attachment.core().vni == vni;
+    if (!is_core) {
+      sender = {id, {.is_vni = true, .value = raw(vni)}};
+      if (circuit != nullptr) sender->mark.own_addresses = addresses_to_spare(*circuit, frame);
+    } else if (const auto ethernet = wire::parse_ethernet(frame)) {
+      sender = {id, {.value = load_be<uint32_t>(&ethernet->destination.octets[2])}};
+    }
+  });
+  return sender;
+}
+
+Customer* Classifier::on_core(Bytes frame) const {
+  const auto find = [](const auto& map, const auto& key) {
+    const auto found = map.find(key);
+    return found == map.end() ? nullptr : found->second;
+  };
+  const auto ethernet = wire::parse_ethernet(frame);
+  if (!ethernet) return nullptr;
+  if (!ethernet->destination.is_multicast()) return find(by_mac_, key_of(ethernet->destination));
+  const auto arp = ethernet->type == wire::EtherType::arp ? wire::parse_arp(ethernet->payload) : std::nullopt;
+  return arp ? find(by_address_, arp->target) : nullptr;
+}
+
+}  // namespace perch::io

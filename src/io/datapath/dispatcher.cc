@@ -1,0 +1,400 @@
+#include "io/datapath/dispatcher.h"
+
+#include "ownership/timing.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+
+constexpr size_t kMaxHeldBytes = 256 << 20;
+constexpr size_t kMaxQueuedBytes = kMaxHeldBytes / 8 * 5;
+constexpr size_t kPlentyBytes = kMaxHeldBytes / 2;
+constexpr size_t kMaxHeldBytesEach = 32 << 20;
+constexpr size_t kMaxBytesBehindWindow = kMaxHeldBytesEach / 8 * 3;  // so that can_hold()
+constexpr size_t kModestBytes = 256 << 10;
+constexpr int kBlocksInRound = 32;
+constexpr Duration kLongestHold = 1s;
+constexpr Duration kSweepInterval = 1s;
+static_assert(kSweepInterval > ownership::kExpiry, "no answer that would be let out may find its frame gone");
+
+// As much, and for as long, as an owner would keep them.
+constexpr size_t kMaxDeferredBytes = 512 << 10;
+constexpr size_t kMaxDeferredBytesForOne = 128 << 10;
+constexpr Duration kLongestDeferral = 3s;
+
+// While the gate is overloaded.
+constexpr uint32_t kFramesInSpell = 32;
+constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
+constexpr uint64_t kLongestSurplus = uint64_t{kFramesInSpell} * kRoundsPerHeavyTurn;
+constexpr size_t kLightBytes = 64 << 10;
+constexpr Duration kShedAfter = 200ms;
+constexpr Duration kReleaseSlice = 50us;
+
+constexpr Duration kAllPools = 32ms;  // at one host
+static_assert(kAllPools < ownership::kEchoSlack, "a host that is so far behind must still count as heard");
+constexpr Cost kLeastWindow = 50 * kMicrosecond;
+constexpr Duration kWindowProbe = 5ms;  // heads or answers may be lost, so a full window lets one more by
+
+Cost unanswered_cost(const Customer& customer) {
+  return customer.parked.unanswered() * customer.attachment.acl_cost();
+}
+
+void watch_backlog(Time now, Customer& customer) {
+  customer.backlog_seen_at = now;
+  customer.backlog_seen_bytes = customer.backlog.bytes();
+}
+
+bool goes_to_owner(const Customer& customer) {
+  return customer.steering == Kind::open && customer.data.link == customer.control.link;
+}
+
+bool awaits_answer(Time now, const Customer& customer) {
+  return customer.parked.awaits_answer(now) && goes_to_owner(customer);
+}
+
+// These frames were counted when the last owner kept them, and will be again when the next one answers.
+Backlog discounted(Time now, Customer& customer, Backlog frames) {
+  Backlog same;
+  while (!frames.empty()) {
+    frames.pop().frames.drain([&](const wire::Frame& frame) {
+      if (const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni))
+        customer.counters.discount_received(circuit->index, frame.bytes.size());
+      same.push(now, frame);
+    });
+  }
+  return same;
+}
+
+template <typename Key>
+size_t count_of(const std::map<Key, size_t>& counts, Key key) {
+  const auto found = counts.find(key);
+  return found != counts.end() ? found->second : 0;
+}
+
+template <typename Key>
+void deduct(std::map<Key, size_t>& counts, Key key, size_t bytes) {
+  if ((counts[key] -= bytes) == 0) counts.erase(key);
+}
+
+}  // namespace
+
+// The owner's rule, so that neither a stream to a dead host nor a scan takes the room of the others.
+bool Dispatcher::Deferred::has_room(Vni from, wire::Port next_hop) const {
+  const size_t own = std::min(count_of(bytes_from, from), count_of(bytes_to, next_hop.vni));
+  return own + bytes < kMaxDeferredBytes && count_of(bytes_for_next_hop, next_hop) < kMaxDeferredBytesForOne;
+}
+
+void Dispatcher::Deferred::push(Packet packet) {
+  const size_t size = packet.frame.size();
+  bytes += size;
+  bytes_from[packet.port.vni] += size;
+  bytes_to[packet.next_hop.vni] += size;
+  bytes_for_next_hop[packet.next_hop] += size;
+  packets.push_back(std::move(packet));
+}
+
+void Dispatcher::Deferred::pop() {
+  const Packet& packet = packets.front();
+  const size_t size = packet.frame.size();
+  bytes -= size;
+  deduct(bytes_from, packet.port.vni, size);
+  deduct(bytes_to, packet.next_hop.vni, size);
+  deduct(bytes_for_next_hop, packet.next_hop, size);
+  packets.pop_front();
+}
+
+void Dispatcher::set_io_nodes(uint32_t count) {
+  const auto all = static_cast<Cost>(fabric_.stretched(kAllPools) / 1us) * kMicrosecond;
+  pool_ = std::min<Cost>(kLargestPool, all / std::max(count, 1u));
+}
+
+[[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering == Kind::closed) return drop(Drop::no_term);
+  const bool must_wait =
+      customer.steering == Kind::hold ||
+      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested() ||
+                                (load_.is_overloaded && has_had_its_share(customer))));
+  if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
+}
+
+bool Dispatcher::has_had_its_share(Customer& customer) const {
+  if (std::exchange(customer.spell, spell_) != spell_) customer.passed_in_spell = 0;
+  return ++customer.passed_in_spell > kFramesInSpell;
+}
+
+// False if the frame must wait after all.
+bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::data) {
+    if (awaits_window(now, customer)) return false;
+    if (park(now, customer, frame)) return true;
+    if (awaits_answer(now, customer)) return false;
+    // A frame that is not parked gets no answer, so only the link's window can count it.
+    if (customer.steering == Kind::open) customer.data.link->add_work(customer.attachment.acl_cost());
+  }
+  if (customer.steering == Kind::open) customer.count_received(frame);
+  send_whole(customer, plane, frame);
+  return true;
+}
+
+void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {
+  if (customer.steering == Kind::open) return send_whole(customer, Plane::control, frame);
+  steer(now, customer, Plane::control, frame);
+}
+
+void Dispatcher::send_whole(const Customer& customer, Plane plane, const wire::Frame& frame) {
+  const Customer::Target& target = plane == Plane::data ? customer.data : customer.control;
+  const auto kind = customer.steering == Kind::open ? wire::RecordKind::frame : wire::RecordKind::relayed;
+  const MutableBytes room =
+      fabric_.add(*target.link, {kind, customer.id, target.epoch, frame.port}, frame.bytes.size());
+  std::memcpy(room.data(), frame.bytes.data(), room.size());
+}
+
+bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
+  if (customer.steering != Kind::open || !customer.parked.is_welcome(now)) return false;
+  const bool whole = !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
+  if (!customer.parked.is_in_use()) [[unlikely]]
+    parking_.push_back(&customer);
+  const auto head = customer.parked.park(now, lot_, frame);
+  if (!head) return false;
+  if (unanswered_cost(customer) >= kLeastWindow) [[unlikely]]
+    draw_on_pool(customer);
+  const bool from_core = frame.port.vni == customer.attachment.core().vni;
+  const Bytes start = whole ? frame.bytes : frame.bytes.first(head_bytes(frame.bytes, from_core));
+  Writer out(fabric_.add(*customer.data.link,
+                         {wire::RecordKind::head, customer.id, customer.data.epoch, frame.port},
+                         wire::Head::kBytes + start.size()));
+  wire::write(out, *head);
+  out.bytes(start);
+  return true;
+}
+
+[[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
+  const size_t before = customer.backlog.bytes();
+  // Part of the room is kept for customers that use little of it, and the last part for handovers.
+  const bool is_handover = customer.steering == Kind::hold;
+  customer.offered = std::clamp(customer.offered, allowance(), allowance() + kLongestSurplus) + 1;
+  if (!load_.is_overloaded || before == 0 || is_handover) {
+    customer.is_shed = false;
+    watch_backlog(now, customer);
+  } else if (now - customer.backlog_seen_at > kShedAfter) {
+    customer.is_shed |= before > customer.backlog_seen_bytes;
+    watch_backlog(now, customer);
+  }
+  if (customer.is_shed && before >= kModestBytes) return drop(Drop::overload);
+  size_t limit = is_handover || held_bytes_ < kPlentyBytes ? kMaxHeldBytesEach : kModestBytes;
+  if (!is_handover && has_full_window(customer)) limit = std::min(limit, kMaxBytesBehindWindow);
+  if (before >= limit || held_bytes_ >= (is_handover ? kMaxHeldBytes : kMaxQueuedBytes))
+    return drop(Drop::hold_overflow);
+  if (before == 0) waiting_.push_back(&customer);
+  customer.backlog.push(now, frame);
+  held_bytes_ += customer.backlog.bytes() - before;
+}
+
+bool Dispatcher::can_hold(const Customer& customer) const {
+  return customer.backlog.bytes() < kMaxHeldBytesEach / 2 && held_bytes_ < kMaxHeldBytes / 4 * 3;
+}
+
+[[gnu::noinline]] void Dispatcher::grant(Customer& customer, node::Link& host, wire::Ticket ticket) {
+  send_grant(customer, host, ticket);
+  if (customer.steering == Kind::hold) customer.granted_in_hold.push_back(ticket);
+}
+
+void Dispatcher::repeat_grants(Customer& customer, node::Link& next_owner) {
+  for (const wire::Ticket ticket : std::exchange(customer.granted_in_hold, {}))
+    send_grant(customer, next_owner, ticket);
+}
+
+void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket) {
+  Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
+}
+
+[[gnu::noinline]] void Dispatcher::on_sequel(Time now, const Customer& customer, Epoch owner,
+                                             wire::Ticket ticket) {
+  granted_.on_sequel(now, customer.id, owner, ticket, customer.parked.find(ticket) != nullptr);
+}
+
+void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
+  Backlog frames = granted_.on_owner(now, customer.id, owner);
+  if (frames.empty()) return;
+  release_deferred(now);  // which came later
+  send_again(customer, discounted(now, customer, std::move(frames)));
+}
+
+[[gnu::noinline]] void Dispatcher::defer(Time now, Customer& customer, const wire::Frame& frame,
+                                         wire::Port next_hop) {
+  Deferred& deferred = deferred_[customer.id];
+  deferred.customer = &customer;
+  if (!deferred.has_room(frame.port.vni, next_hop) || held_bytes_ >= kPlentyBytes)
+    return drop(Drop::hold_overflow);
+  deferred.push({now, frame.port, next_hop, copy_of(frame.bytes)});
+  held_bytes_ += frame.bytes.size();
+}
+
+// Once there is no stand-in they join the backlog, which knows what to do in a hold or after this gate's
+// leaving.
+void Dispatcher::release_deferred(Time now) {
+  for (auto& [id, deferred] : deferred_) {
+    Customer* customer = deferred.customer;
+    const bool has_stand_in = customer->steering == Kind::open && !goes_to_owner(*customer);
+    Backlog frames;
+    for (; !deferred.packets.empty(); deferred.pop()) {
+      const auto& [since, port, next_hop, frame] = deferred.packets.front();
+      const bool is_overdue = now - since > kLongestDeferral;
+      if (has_stand_in && !is_overdue) break;
+      held_bytes_ -= frame.size();
+      is_overdue ? drop(Drop::hold_overflow) : frames.push(now, {port, frame});
+    }
+    send_again(*customer, std::move(frames));
+  }
+  std::erase_if(deferred_, [](const auto& entry) { return entry.second.packets.empty(); });
+}
+
+void Dispatcher::recall(Time now, Customer& customer, wire::Ticket from) {
+  if (customer.parked.find(from) == nullptr) return;  // an earlier refusal has seen to it
+  ++recalls_;
+  Backlog frames;
+  customer.parked.recall(now, lot_, from, [&](const wire::Frame& frame) { keep(now, frames, frame); });
+  send_again(customer, std::move(frames));
+}
+
+void Dispatcher::reclaim(Time now, Customer& customer) {
+  Backlog frames;
+  customer.parked.reclaim(now, lot_, kLongestHold, [&](const wire::Frame& frame) {
+    ++reclaimed_;
+    keep(now, frames, frame);
+  });
+  send_again(customer, std::move(frames));
+}
+
+void Dispatcher::keep(Time now, Backlog& frames, const wire::Frame& frame) {
+  held_bytes_ + frames.bytes() < kMaxHeldBytes ? frames.push(now, frame) : drop(Drop::hold_overflow);
+}
+
+// They go before the frames that came later and are waiting.
+void Dispatcher::send_again(Customer& customer, Backlog frames) {
+  if (customer.backlog.empty() && !frames.empty()) waiting_.push_back(&customer);
+  held_bytes_ += frames.bytes();
+  customer.backlog.put_before(std::move(frames));
+}
+
+Time Dispatcher::poll(Time now) {
+  load_ = network_.load();
+  if (!load_.is_behind) ++spell_;
+  count_pools();
+  release_deferred(now);
+  const Time release_at = release(now);
+  return std::min(release_at, sweep(now));
+}
+
+// The dynamic threshold of a shared-buffer switch: a customer may use as much as the pool has left.
+bool Dispatcher::has_full_window(const Customer& customer) const {
+  const Cost own = unanswered_cost(customer);
+  if (own < kLeastWindow) [[likely]]
+    return false;
+  const auto used = pools_used_.find(customer.data.link);
+  return used != pools_used_.end() && own + used->second >= pool_;
+}
+
+bool Dispatcher::awaits_window(Time now, const Customer& customer) const {
+  return has_full_window(customer) && customer.steering == Kind::open &&
+         customer.parked.has_head_younger_than(now, kWindowProbe);
+}
+
+// For a head that has just been sent.
+[[gnu::noinline]] void Dispatcher::draw_on_pool(Customer& customer) {
+  const bool is_first = !std::exchange(customer.draws_on_pool, true);
+  if (is_first) drawing_.push_back(&customer);
+  pools_used_[customer.data.link] += is_first ? unanswered_cost(customer) : customer.attachment.acl_cost();
+}
+
+// Gives back what has been answered.
+void Dispatcher::count_pools() {
+  pools_used_.clear();
+  std::erase_if(drawing_, [this](Customer* customer) {
+    const Cost own = unanswered_cost(*customer);
+    customer->draws_on_pool = own >= kLeastWindow;
+    if (customer->draws_on_pool) pools_used_[customer->data.link] += own;
+    return !customer->draws_on_pool;
+  });
+}
+
+uint64_t Dispatcher::allowance() const { return rounds_behind_ * kFramesInSpell; }
+
+// A long backlog alone proves nothing: a hold or a stall leaves one too, and with fewer turns it would grow.
+bool Dispatcher::is_heavy(const Customer& customer) const {
+  return customer.backlog.bytes() > kLightBytes && customer.offered > allowance();
+}
+
+Time Dispatcher::release(Time now) {
+  const Time until = load_.is_overloaded ? network_.now() + kReleaseSlice : kNever;
+  bool is_time_up = false;
+  const bool serves_heavy =
+      !load_.is_overloaded || !load_.is_behind || ++rounds_behind_ % kRoundsPerHeavyTurn == 0;
+  for (int blocks = 0; !waiting_.empty();) {
+    const int before = blocks;
+    // Those who were served go to the back, so that the next opening goes to someone else.
+    std::vector<Customer*> served;
+    std::erase_if(waiting_, [&](Customer* customer) {
+      if (is_time_up || (is_heavy(*customer) && !serves_heavy) || !release_block(now, *customer))
+        return false;
+      is_time_up = load_.is_overloaded && network_.now() >= until;
+      ++blocks;
+      if (!customer->backlog.empty()) served.push_back(customer);
+      return true;
+    });
+    waiting_.insert(waiting_.end(), served.begin(), served.end());
+    if (blocks == before) return now + kLongestHold;  // a bundle or a signal will come first
+    if (blocks >= kBlocksInRound || is_time_up) return now;
+  }
+  return kNever;
+}
+
+bool Dispatcher::release_block(Time now, Customer& customer) {
+  const bool useless =
+      now - customer.backlog.since() > kLongestHold || customer.state == Customer::State::dropped;
+  const bool has_way =
+      customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
+  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer) ||
+                   awaits_window(now, customer))) {
+    watch_backlog(now, customer);
+    return false;
+  }
+
+  Backlog::Block block = customer.backlog.pop();
+  held_bytes_ -= block.frames.bytes();
+  Backlog kept;
+  block.frames.drain([&](const wire::Frame& frame) {
+    if (useless) return drop(Drop::hold_overflow);
+    // Asked again, as the config may have changed meanwhile.
+    const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+    const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
+    if (!plane) return drop(plane.error());
+    if (!pass_on(now, customer, *plane, frame)) kept.push(block.since, frame);
+  });
+  held_bytes_ += kept.bytes();
+  customer.backlog.put_before(std::move(kept));
+  return true;
+}
+
+Time Dispatcher::sweep(Time now) {
+  if (now >= sweep_at_) {
+    sweep_at_ = now + kSweepInterval;
+    std::erase_if(parking_, [&](Customer* customer) {
+      customer->parked.sweep(lot_);
+      return !customer->parked.is_in_use();
+    });
+    lot_.trim();
+    granted_.sweep(now);
+  }
+  return parking_.empty() && granted_.empty() ? kNever : sweep_at_;
+}
+
+void Dispatcher::measure(Metrics& metrics) const {
+  metrics.add({"recalls_total", "Times that a host needed parked frames whole."}, recalls_);
+  metrics.add({"frames_reclaimed_total", "Frames that one host left unanswered, and that went to another."},
+              reclaimed_);
+  metrics.add({"held_bytes", "Of frames that wait for a handover or a busy host."}, held_bytes_);
+}
+
+}  // namespace perch::io

@@ -1,0 +1,49 @@
+#pragma once
+
+// Copies of the frames whose packets wait at an owner for a neighbour, for the shadow if that is promoted.
+//
+// Whatever comes of such a packet passes this gate as a sequel, which ends the copy, and nothing of the
+// owner's passes after a promotion. So no packet leaves twice. A handover takes the packets along by another
+// way, and so a copy is good for one term only.
+
+#include <map>
+
+#include "base/time.h"
+#include "io/datapath/backlog.h"
+
+namespace perch::io {
+
+class GrantedFrames {
+ public:
+  // `owner` is the epoch of the host that keeps the packet. There may be no room.
+  void keep(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket, const wire::Frame& frame);
+
+  // `is_early` if the sequel has overtaken the word that the packet is kept.
+  void on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket, bool is_early);
+
+  // The customer's frames go to an owner of that epoch. Returns those that it must be sent again.
+  [[nodiscard]] Backlog on_owner(Time now, CustomerId customer, Epoch owner);
+
+  void sweep(Time now);
+  [[nodiscard]] bool empty() const { return by_customer_.empty(); }
+
+ private:
+  struct Copy {
+    Time since;
+    wire::Port port;
+    Buffer frame;  // empty if the packet has left
+  };
+  struct Copies {
+    Epoch owner{};
+    std::map<wire::Ticket, Copy> by_ticket;
+    size_t bytes = 0;
+  };
+
+  void add(CustomerId customer, Epoch owner, wire::Ticket ticket, Copy copy);
+  void deduct(Copies& copies, const Copy& copy);
+
+  std::map<CustomerId, Copies> by_customer_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,336 @@
+#include "io/datapath/inbound.h"
+
+#include "wire/arp.h"
+#include "wire/bfd.h"
+#include "wire/ecn.h"
+#include "wire/icmp.h"
+#include "wire/nd.h"
+#include "wire/udp.h"
+#include "wire/vxlan.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+using State = ownership::GateFsm::State;
+
+constexpr uint16_t kBgpPort = 179;
+
+constexpr Duration kRelayMayResume = 3s;  // outlasts the quiet after which an old gate stops
+
+// The longest time between the arrivals of two copies of a frame that a switch has flooded to two nodes.
+constexpr Duration kLongestSkew = 20ms;
+
+// Of one core neighbour's, each of which is copied for every customer. VRRP routers send five at a time.
+constexpr Rate kAnnouncementRate{5, 2s};
+
+// By the group bit of its destination.
+bool is_multicast(const wire::Frame& frame) { return (frame.bytes[0] & 1) != 0; }
+
+bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
+  const Circuit* circuit = attachment.find_circuit(frame.port.vni);
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  return packet && circuit != nullptr && wire::parse_bfd(*packet) &&
+         std::ranges::count(circuit->addresses, packet->destination) != 0;
+}
+
+bool is_icmp(const wire::IpPacket& packet, const wire::IcmpMeaning& meaning) {
+  return packet.protocol == wire::icmp_protocol(packet.family()) && !packet.payload.empty() &&
+         packet.payload[0] == meaning.in(packet.family()).type;
+}
+
+bool is_bgp(const wire::IpPacket& packet) {
+  Reader ports(packet.payload);
+  const uint16_t source = ports.u16();
+  const uint16_t destination = ports.u16();
+  return packet.protocol == wire::Protocol::tcp && (source == kBgpPort || destination == kBgpPort);
+}
+
+// BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
+bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
+                          const wire::IpPacket& packet) {
+  if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
+  if (packet.protocol == wire::Protocol::udp) {
+    const auto udp = wire::parse_udp(packet.payload);
+    return udp && udp->destination_port == wire::kBfdPort &&
+           (circuit.is_core || attachment.is_peer(packet.source));
+  }
+  if (packet.protocol == wire::Protocol::tcp)
+    return circuit.is_core || (is_bgp(packet) && attachment.is_peer(packet.source));
+  return wire::is_nd(packet) || (circuit.is_core && (is_icmp(packet, wire::kExtendedEchoRequest) ||
+                                                     is_icmp(packet, wire::kExtendedEchoReply)));
+}
+
+// For a unicast frame that the control plane needs. It is ARP if it has no `packet`.
+std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessions, Vni circuit,
+                                                      const std::optional<wire::IpPacket>& packet) {
+  using enum ControlPolicer::Unproven;
+  if (!packet || wire::is_nd(*packet)) return arp_or_nd;
+  if (packet->protocol == wire::Protocol::udp && !sessions.has_bfd_packet(*packet)) return bfd;
+  if (is_bgp(*packet) && !sessions.has_segment(circuit, *packet)) return bgp;
+  return std::nullopt;
+}
+
+[[gnu::noinline]] bool admits_control(Time now, Customer& customer, const Circuit& circuit,
+                                      const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  ControlPolicer& policer = customer.control_policer;
+  const size_t size = frame.bytes.size();
+  if (packet && is_icmp(*packet, wire::kEchoRequest))
+    return policer.admit_ping(now, customer.attachment, circuit, size);
+  const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
+                                : ethernet && ethernet->type == wire::EtherType::arp;
+  if (is_needed && !is_multicast(frame)) {
+    if (const auto kind = unproven_kind(customer.sessions, circuit.vni, packet))
+      return policer.admit_unproven(now, customer.attachment, circuit, *kind, size);
+  }
+  return is_needed || is_multicast(frame)
+             ? policer.admit(now, customer.attachment, circuit, is_multicast(frame), size)
+             : policer.admit_other(now, customer.attachment, circuit, size);
+}
+
+}  // namespace
+
+void Inbound::on_datagram(Time now, const Datagram& datagram) {
+  size_t size = 0;
+  const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
+    classifier_.prefetch(vni);
+    arrivals_[size].frame = {{vni, datagram.peer.address}, bytes};
+    if (reachability_.take_reply(now, arrivals_[size].frame, datagram.bytes[0] == wire::kBundleMark))
+        [[unlikely]]
+      return;
+    if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, size))
+        [[unlikely]]
+      return drop(Drop::congestion);
+    if (++size == kGroup) admit_group(now, std::span(arrivals_).first(std::exchange(size, 0)));
+  });
+  admit_group(now, std::span(arrivals_).first(size));
+  if (!sound) drop(Drop::malformed);
+}
+
+// False if the packet cannot carry the outer header's mark.
+[[gnu::noinline]] bool Inbound::take_congestion_mark(uint8_t outer_class, size_t arrival) {
+  Bytes& frame = arrivals_[arrival].frame.bytes;
+  const auto ethernet = wire::parse_ethernet(frame);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet) return true;
+  const std::optional<uint8_t> inner_class = wire::decapsulated_class(outer_class, packet->traffic_class);
+  if (inner_class && inner_class != packet->traffic_class) {
+    Buffer& copy = marked_[arrival];
+    copy.assign(frame.begin(), frame.end());
+    wire::set_traffic_class(MutableBytes(copy).subspan(wire::kEthernetHeaderBytes), *inner_class);
+    frame = copy;
+  }
+  return inner_class.has_value();
+}
+
+[[gnu::flatten]] void Inbound::admit_group(Time now, std::span<Arrival> group) {
+  for (auto& [frame, match] : group) {
+    match = classifier_.classify(frame);
+    if (match.customer == nullptr) continue;
+    match.customer->prefetch();
+    prefetch_between(match.circuit, match.circuit + 1);
+  }
+  for (const auto& [frame, match] : group) {
+    if (match.customer != nullptr) match.customer->parked.prefetch_next();
+  }
+  for (const auto& [frame, match] : group) {
+    if (match.customer != nullptr) {
+      admit(now, *match.customer, *match.circuit, frame);
+    } else if (!spread_announcement(now, frame)) {
+      drop_stray(now, frame, Drop::not_our_customer);
+    }
+  }
+}
+
+// A gratuitous ARP on the core is for no customer in particular. If it comes from a neighbour that they all
+// have, all must hear of its move. False for any other frame.
+[[gnu::noinline]] bool Inbound::spread_announcement(Time now, const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || !ethernet->destination.is_multicast() || ethernet->type != wire::EtherType::arp)
+    return false;
+  const auto arp = wire::parse_arp(ethernet->payload);
+  if (!arp || arp->sender != arp->target || classifier_.by_address().empty()) return false;
+  const auto concerns = [&](const Attachment& attachment) {
+    return frame.port.vni == attachment.core().vni &&
+           attachment.core().find_switch(frame.port.via) != nullptr &&
+           attachment.is_core_neighbour(arp->sender);
+  };
+  // The site's config is the same for all, so one is asked before all are.
+  if (!concerns(classifier_.by_address().begin()->second->attachment) ||
+      !announcements_[arp->sender].take(now, kAnnouncementRate))
+    return false;
+  const wire::Frame unpadded{frame.port,
+                             frame.bytes.first(std::min(frame.bytes.size(), wire::kArpFrameBytes))};
+  for (const auto& [address, customer] : classifier_.by_address()) {
+    if (customer->is_gate() && concerns(customer->attachment))
+      admit(now, *customer, customer->attachment.core(), unpadded);
+  }
+  return true;
+}
+
+// For a frame that has come although this node has not spoken for its destination.
+[[gnu::noinline]] void Inbound::drop_stray(Time now, const wire::Frame& frame, Drop reason) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (ethernet && !ethernet->destination.is_multicast()) {
+    flooding_.note(now, frame.port, ethernet->destination);
+    if (!has_probe_destination(frame.bytes)) strays_.note(frame.port, ethernet->destination);
+  }
+  drop(reason);
+}
+
+void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+  if (customer.capture) [[unlikely]]
+    customer.capture->add(now, Capture::Direction::in, frame);
+  const auto plane = customer.attachment.admit(circuit, frame);
+  if (!plane) return drop(plane.error());
+  if (customer.bypass && !is_multicast(frame)) [[unlikely]]
+    end_bypass(customer, frame.port);
+  if (*plane == Plane::control) {
+    if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
+    if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
+    if (!is_multicast(frame)) reachability_.note_unicast(now, frame);
+  } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
+    return drop(Drop::data_limit);
+  }
+  ++customer.packets;
+  ++admitted_;
+  if (!customer.is_gate() && !is_multicast(frame)) [[unlikely]]
+    strays_.note(frame.port, customer.attachment.mac());
+  // A flooded copy reaches the gate by itself, and counts only there.
+  if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_multicast(frame))) {
+    const Drop reason = customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer;
+    return customer.gate.state() == State::idle ? drop_stray(now, frame, reason) : drop(reason);
+  }
+  if (customer.steering == Kind::relay) [[unlikely]]
+    on_straggler(now, customer, frame);
+  if (now < customer.relayed_until) [[unlikely]]
+    return admit_after_move(now, customer, *plane, frame);
+  dispatcher_.steer(now, customer, *plane, frame);
+}
+
+[[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, Plane plane,
+                                                 const wire::Frame& frame) {
+  if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame.port);
+  if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
+  const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
+  may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, plane, frame);
+}
+
+void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term) {
+  const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+  if (circuit == nullptr) return drop(Drop::wrong_circuit);
+  const auto plane = customer.attachment.admit(*circuit, frame);
+  if (!plane) return drop(plane.error());
+  customer.relayed_until = std::max(customer.relayed_until, now + kRelayMayResume);
+  if (!is_multicast(frame)) answer_straggler(now, customer, *circuit, frame.port, by);
+  // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
+  const bool is_for_earlier_turn =
+      term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);
+  if (is_for_earlier_turn && flooding_.floods(now, frame.port, customer.attachment.mac()))
+    return drop(Drop::not_our_customer);
+  if (is_duplicate(now, customer, frame, by.peer().endpoint.address)) return drop(Drop::not_our_customer);
+  if (customer.merge && *plane == Plane::data) customer.merge->on_relayed();
+  // The word that the old gate has left may have been lost, and will come again.
+  customer.steering == Kind::closed ? dispatcher_.hold(now, customer, frame)
+                                    : dispatcher_.steer(now, customer, *plane, frame);
+}
+
+// A frame that this node relayed may come back if the customer does, and is then no copy of itself.
+bool Inbound::is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way) {
+  const MacAddress mac = customer.attachment.mac();
+  if (is_multicast(frame) || !flooding_.floods(now, frame.port, mac)) return false;
+  // A session's BFD packets are all alike, so a new one would be taken for a copy if the switch learns after
+  // all. A copy does no harm.
+  if (is_bfd_for(customer.attachment, frame)) return false;
+  const bool is_copy =
+      duplicates_.is_duplicate(now, uint64_t{raw(customer.id)} << 32 | customer.turns, frame, way);
+  if (is_copy) flooding_.note(now, frame.port, mac);
+  return is_copy;
+}
+
+std::vector<wire::Port> Inbound::flooded_ports(Time now, const Customer& customer) const {
+  std::vector<wire::Port> ports;
+  if (flooding_.empty()) return ports;
+  const auto add = [&](const Circuit& circuit) {
+    for (const Endpoint& each : circuit.switches) {
+      const wire::Port port{circuit.vni, each.address};
+      if (flooding_.floods(now, port, customer.attachment.mac())) ports.push_back(port);
+    }
+  };
+  add(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), add);
+  return ports;
+}
+
+void Inbound::tell_of_flooding(Time now, const Customer& customer, node::Link& next_gate) {
+  for (const wire::Port port : flooded_ports(now, customer))
+    fabric_.add(next_gate, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+}
+
+void Inbound::on_flooding(Time now, const Customer& customer, wire::Port port) {
+  flooding_.note(now, port, customer.attachment.mac());
+}
+
+// The old gate forwarded what it read before its marker, and this node has a flooded copy of that, on the
+// wire or in its socket. Until this node opens it drops those, and loses nothing by that: no switch has
+// learned it yet. A node that cannot empty its socket opens after all, as an outage is worse than a
+// duplicate.
+std::optional<Time> Inbound::postpones_opening(Time now, const Customer& customer,
+                                               absl::FunctionRef<Time()> drained_at) const {
+  const bool is_inheriting = customer.gate.epoch() == Epoch{} && customer.inherited_term != Epoch{} &&
+                             now < customer.inherited_at + ownership::kLongestHandover;
+  if (!is_inheriting || flooded_ports(now, customer).empty()) return std::nullopt;
+  const Time arrived_by = customer.inherited_at + kLongestSkew;
+  if (now < arrived_by) return arrived_by;
+  return drained_at() < arrived_by ? std::optional(now) : std::nullopt;
+}
+
+void Inbound::on_opened(Time now, Customer& customer) {
+  customer.opened_at = now;
+  customer.straggling.clear();
+  // A customer's first gate has no forerunner.
+  if (ownership::term_of(customer.gate.epoch()) == ownership::kFirstEpoch) return;
+  // An old gate that cannot reach this one holds its copies, and may send them at any time until it stops.
+  const bool has_copies = !flooded_ports(now, customer).empty();
+  customer.relayed_until = now + kRelayMayResume + (has_copies ? ownership::kLongestRelay : Duration{});
+}
+
+void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {
+  if (customer.merge && ack.term == Epoch{}) customer.merge->on_answer();
+  if (!ack.handed_over || ack.term <= customer.inherited_term || customer.gate.epoch() != Epoch{}) return;
+  const auto old_gate = customer.gate.other_gate_of(ack.term);
+  if (!old_gate) return;
+  customer.inherited_term = ack.term;
+  customer.inherited_at = now;
+  if (customer.merge) return;
+  customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
+  merging_.push_back(&customer);
+}
+
+Time Inbound::poll(Time now) {
+  flooding_.sweep(now);
+  return merge(now);
+}
+
+Time Inbound::merge(Time now) {
+  Time next = kNever;
+  std::erase_if(merging_, [&](Customer* customer) {
+    Merge& merge = *customer->merge;
+    if (merge.is_over(now)) {
+      merge.direct().drain(
+          [&](const wire::Frame& frame) { dispatcher_.steer(now, *customer, Plane::data, frame); });
+      customer->merge.reset();
+      return true;
+    }
+    // A gate answers at once for a term that it does not run, and this one is no term at all.
+    if (merge.take_question()) fabric_.send(merge.old_gate(), customer->id, ownership::LeaveRequest{});
+    next = std::min(next, merge.ends_at());
+    return false;
+  });
+  return next;
+}
+
+}  // namespace perch::io

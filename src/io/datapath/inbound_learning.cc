@@ -1,0 +1,94 @@
+// The part of Inbound that sees to it that the switches learn a customer's new gate.
+//
+// A straggler is a unicast frame that a switch sends to the old gate. If the switch floods, the new gate says
+// so, and the old gate stops in its usual time. Otherwise the new gate prompts the sandbox to speak to that
+// switch. It says nothing itself, so that only an owner can draw a switch to a gate.
+
+#include "io/datapath/inbound.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+
+constexpr Duration kReminderGap = 200ms;   // and the first announcements have had their effect by then
+constexpr Duration kAnnouncingTakes = 3s;  // see forwarding/neighbours.cc
+constexpr Duration kQuiet = 2s;
+constexpr int kTimesUntilFlooding = 3;
+
+uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.via.value; }
+
+}  // namespace
+
+// At the old gate.
+[[gnu::noinline]] void Inbound::on_straggler(Time now, Customer& customer, const wire::Frame& frame) {
+  if (now < customer.left_at + kAnnouncingTakes ||
+      flooding_.floods(now, frame.port, customer.attachment.mac()))
+    return;
+  customer.gate.keep_relaying(now);
+  customer.unheeded_until = now + kQuiet;
+  if (now < customer.left_at + ownership::kLongestRelay || customer.unheeding_switch != Ipv4Address{}) return;
+  customer.unheeding_switch = frame.port.via;
+  unheeded_.push_back(customer.id);
+}
+
+// At the new gate.
+void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
+                               node::Link& by) {
+  if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
+      circuit.find_switch(port.via) == nullptr)
+    return;
+  Customer::Straggling& seen = customer.straggling[key_of(port)];
+  if (now < seen.reminded_at + kReminderGap) return;
+  seen.reminded_at = now;
+  customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
+  // The switch may have begun to flood only since the move, when neither gate takes a frame for a stray.
+  seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
+  if (seen.times_both_ways >= kTimesUntilFlooding) flooding_.note(now, port, customer.attachment.mac());
+  if (flooding_.floods(now, port, customer.attachment.mac()))
+    fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+  remind_switch(now, customer, circuit, port.via);
+}
+
+void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
+  for (const proto::StrayFrames::Frame& stray : strays.frames()) {
+    std::array<uint8_t, wire::kEthernetHeaderBytes> header{};
+    if (stray.destination().size() != sizeof(MacAddress)) continue;
+    std::ranges::copy(bytes_of(stray.destination()), header.begin());
+    const wire::Frame frame{{Vni{stray.vni()}, {stray.switch_address()}}, header};
+    const auto [customer, circuit] = classifier_.classify(frame);
+    if (customer == nullptr || customer->steering != Kind::open ||
+        now < customer->opened_at + kAnnouncingTakes || !customer->attachment.admit(*circuit, frame))
+      continue;
+    if (!customer->bypass) customer->bypass = std::make_unique<BypassWatch>();
+    if (customer->bypass->on_stray(now, frame.port)) remind_switch(now, *customer, *circuit, frame.port.via);
+    unheeded_.push_back(customer->id);
+  }
+}
+
+[[gnu::noinline]] void Inbound::end_bypass(Customer& customer, wire::Port port) {
+  if (customer.bypass->on_unicast(port)) unheeded_.push_back(customer.id);
+}
+
+void Inbound::note_direct(Customer& customer, wire::Port port) {
+  const auto found = customer.straggling.find(key_of(port));
+  if (found != customer.straggling.end()) found->second.came_directly = true;
+}
+
+void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at) {
+  const bool has_missed_it = answered_at < customer.opened_at + kAnnouncingTakes;
+  if (customer.steering != Kind::open || !has_missed_it) return;
+  const auto remind = [&](const Circuit& circuit) {
+    if (circuit.find_switch(its_switch) != nullptr) remind_switch(now, customer, circuit, its_switch);
+  };
+  remind(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), remind);
+}
+
+void Inbound::remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch) {
+  if (circuit.addresses.empty()) return;
+  const Buffer prompt = make_prompt(circuit.addresses.front(), reachability_.mac_toward(its_switch));
+  dispatcher_.send_prompt(now, customer, {{circuit.vni, its_switch}, prompt});
+}
+
+}  // namespace perch::io

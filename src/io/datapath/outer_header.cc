@@ -1,0 +1,40 @@
+#include "io/datapath/outer_header.h"
+
+#include "base/random.h"
+#include "wire/mpls.h"
+
+namespace perch::io {
+namespace {
+
+uint64_t fold(const IpAddress& address) {
+  return mix(load_be<uint64_t>(&address.octets[0])) + load_be<uint64_t>(&address.octets[8]);
+}
+
+bool tunnels_a_fragment(const wire::Transport& transport) {
+  const auto udp =
+      transport.protocol == wire::Protocol::udp ? wire::parse_udp(transport.bytes) : std::nullopt;
+  const auto mpls =
+      udp && udp->destination_port == wire::kMplsInUdpPort ? wire::parse_mpls(udp->payload) : std::nullopt;
+  const auto packet = mpls ? wire::parse_ip(mpls->payload) : std::nullopt;
+  const auto inner = packet ? wire::find_transport(*packet) : std::nullopt;
+  return inner && inner->fragment;
+}
+
+}  // namespace
+
+[[gnu::flatten]] uint8_t outer_flow_port(Vni vni, Bytes frame) {
+  using enum wire::Protocol;
+  const auto ethernet = wire::parse_ethernet(frame);
+  // ARP must fail where data does, as its replies show that a next hop and its switch work.
+  if (ethernet && ethernet->type == wire::EtherType::arp) return Datagram::flow_port_for(mix(raw(vni)));
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  const auto transport = packet ? wire::find_transport(*packet) : std::nullopt;
+  if (!transport || transport->fragment || tunnels_a_fragment(*transport)) return 0;
+  const bool has_ports =
+      transport->protocol == tcp || transport->protocol == udp || transport->protocol == sctp;
+  const uint64_t ports = has_ports ? Reader(transport->bytes).u32() : 0;
+  const uint64_t addresses = mix(fold(packet->source)) + fold(packet->destination);
+  return Datagram::flow_port_for(mix(addresses + (ports << 32 | raw(vni))));
+}
+
+}  // namespace perch::io

@@ -1,0 +1,55 @@
+#pragma once
+
+// Carries a customer's counters from gate to gate, beside the handover and without delaying it.
+//
+// A new gate counts from zero. A gate that has left reports its final counts, with the terms that they cover,
+// and the leader passes them on (controller/site/counter_relay.h). The new gate adds them if they reach up to
+// the last term that ran before its own, so nothing is added twice and no gap goes unnoticed. Until then, or
+// until the leader says that they are lost, its counters cannot be read.
+
+#include "io/datapath/circuit_counters.h"
+#include "ownership/signals.h"
+
+namespace perch::io {
+
+class CounterTransfer {
+ public:
+  explicit CounterTransfer(CircuitCounters& counters) : counters_(counters) {}
+
+  // The signals by which earlier terms are fenced also tell which of them ran.
+  void on_signal(const ownership::Signal& signal);
+
+  // `epoch` is the one that the gate lets out, if any. A gate that `holds_frames` is between two terms, of
+  // which the next may be its own too.
+  void follow_gate(Time now, Epoch epoch, bool holds_frames, uint64_t unix_ms);
+
+  void on_order(const proto::EarlierCounts& order);
+  void discard();
+
+  void report_state(proto::GateReport& report) const;
+  void report_counts(Time now, proto::GateReport& report) const;
+
+  [[nodiscard]] bool is_readable() const { return state_ == State::counting && !lacks_term_; }
+  [[nodiscard]] bool has_counts() const { return state_ != State::empty || !earlier_.empty(); }
+
+ private:
+  enum class State : uint8_t {
+    empty,
+    counting,
+    final,  // this node has ceased to be the gate
+  };
+
+  [[nodiscard]] proto::Counts final_counts() const;
+  [[nodiscard]] bool follows(const proto::Counts& counts) const;
+
+  CircuitCounters& counters_;
+  State state_ = State::empty;
+  Epoch first_term_{};  // of those that `counters_` cover
+  Epoch last_term_{};
+  std::optional<Epoch> lacks_term_;  // as in proto::Counts
+  Time began_at_{};
+  Epoch ran_{};                         // the latest term known to have run
+  std::vector<proto::Counts> earlier_;  // from earlier times as the gate, and not yet passed on
+};
+
+}  // namespace perch::io
