@@ -4,98 +4,15 @@
 
 #include <memory>
 
-#include "controller/site/divergences.h"
-#include "controller/site/failed_targets.h"
-#include "controller/site/fleet.h"
-#include "controller/site/shadow_lag.h"
+#include "controller/site/observed_state.h"
+#include "controller/site/planner_state.h"
 
 namespace perch::controller {
-
-// The places in a term that a move can change. For the standby, see planning/standby.h.
-enum class Seat : uint8_t { owner, shadow, gate };
-inline constexpr std::array kSeats{Seat::owner, Seat::shadow, Seat::gate};
-
-enum class Phase : uint8_t { queued, copying, handover };
-
-constexpr Role role_for(Seat seat) { return seat == Seat::gate ? Role::io : Role::host; }
-
-std::string_view to_string(Seat seat);
-std::string_view to_string(Phase phase);
-
-// Null for a shadow that is absent.
-const Process* holder(const Members& members, Seat seat);
-
-// A planned change of one seat. A gate has nothing to copy, and passes through that phase at once.
-struct Move {
-  std::string from;
-  Process to;
-  Phase phase = Phase::queued;
-  std::optional<Process> source;  // of the copy
-  Time since{};                   // in this phase
-  Time began_at{};
-  std::string_view cause;
-  bool is_overdue = false;  // its copy goes on, but has taken too long
-};
-
-// Where a seat is to go, because a drain has little room; see planning/errands.h.
-struct Errand {
-  Process from;
-  Process to;
-  bool is_due = false;  // until then the seat stays where it is
-};
-
-// What an Assign tells a node, so that it is sent only when that changes.
-struct Orders {
-  Revision revision{};
-  Epoch term{};
-  size_t earlier = 0;
-  Epoch serving{};
-  Incarnation copy_from{};
-  std::vector<Incarnation> learners;
-  Epoch relieve_epoch{};
-  bool keeps_pledge = false;
-  uint32_t short_hold_s = 0;
-  std::vector<Incarnation> unreached;
-
-  bool operator==(const Orders&) const = default;
-};
-
-// What has passed between us and one node's present process about this customer.
-struct Link {
-  Process process;
-  std::optional<proto::ReplicaReport> replica;
-  std::optional<proto::GateReport> gate;
-  Time progress_at{};          // of the replica
-  uint64_t bytes_counted = 0;  // of its copy, in the totals
-  std::optional<Orders> orders;
-  Time term_sent_at{};    // of `orders`, in listening time
-  bool released = false;  // so its reports describe something that it is throwing away
-  Epoch released_below{};
-};
-
-// One customer's part of one node's Usage.
-struct Charge {
-  Node* node = nullptr;
-  int64_t memory = 0;
-  bool arriving = false;
-  bool leaving = false;
-  bool shadow = false;
-  int64_t load = 0;
-  int64_t sessions = 0;
-  std::vector<std::string> partners;
-};
-
-// What the hosts have been told; see reserves.h.
-struct Reserve {
-  std::optional<Process> holder;
-  Epoch epoch{};
-  Time rests_until{};
-};
 
 inline constexpr int64_t kReflectors = 2;
 inline constexpr size_t kStrikesUntilQuarantine = 2;
 
-struct Customer {
+struct Customer : ObservedState, PlannerState {
   CustomerId id{};
 
   // As decided, which is a few milliseconds ahead of etcd.
@@ -112,48 +29,6 @@ struct Customer {
     Epoch started{};
   } committed;
   Time revised_at{};  // when `committed.revision` last changed, or this leader began
-
-  // As reported.
-  std::map<std::string, Link> links;
-  uint32_t short_hold_s = 0;        // as in proto::Assign, by its owner's latest report
-  Epoch active{};                   // the highest that a gate has let out
-  Revision revision_at_owner{};     // that serves at `active`
-  Revision revision_at_gate{};      // likewise
-  std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
-  std::optional<Time> down_since;   // the first fault from which it has not fully recovered
-  Time healthy_at = Time::min();    // no later than that fault; see outages.h
-  Time told_at = Time::min();       // the same for all its peers but `untold`, if it is later
-  std::vector<uint32_t> untold;
-
-  Time lacks_reflector_since = kNever;  // by its owners' reports
-  Time promoted_at = Time::min();
-  Epoch promotion_told{};  // in an event
-  std::string down_cause;
-  Time captured_until = Time::min();
-
-  std::optional<Time> failover_since;  // its shadow has consented to its standby
-  bool needs_pledge = false;           // of its owner, while its gate moves to the standby
-
-  // See planning/relief.h.
-  std::optional<Time> relief_since;    // its standby is to take over from the gate
-  std::vector<Incarnation> unreached;  // hosts that its gate is to ask whether they have a leader
-  std::optional<Seat> relieved;        // must change hands before any other can
-
-  std::map<std::string, Incarnation> given_to;  // each host's latest process that we have sent it to
-  std::map<Seat, Move> moves;
-  std::map<Seat, Errand> errands;
-  std::map<std::string, Time> shunned;           // hosts to which a copy failed, and until when
-  std::map<std::string, Time> cut_from_standby;  // hosts that it had to leave for that, and until when
-  std::string relieves;              // a node that is too busy, and which it has been asked to leave
-  std::string held_back;             // why it may have no term of this era yet; see catalog/vacated.h
-  std::string obstacle;              // to whatever should happen next
-  std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
-  Reserve reserve;
-  FailedTargets failed_targets;
-  bool had_slow_copy = false;  // which was given up for another, since its last move
-  Divergences divergences;
-  ShadowLag shadow_lag;
-  std::vector<Charge> charges;
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
   [[nodiscard]] const std::string& name() const { return config().name; }

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "controller/site/fleet.h"
+
+namespace perch::controller {
+
+// What an Assign tells a node, so that it is sent only when that changes.
+struct Orders {
+  Revision revision{};
+  Epoch term{};
+  size_t earlier = 0;
+  Epoch serving{};
+  Incarnation copy_from{};
+  std::vector<Incarnation> learners;
+  Epoch relieve_epoch{};
+  bool keeps_pledge = false;
+  uint32_t short_hold_s = 0;
+  std::vector<Incarnation> unreached;
+
+  bool operator==(const Orders&) const = default;
+};
+
+// What has passed between us and one node's present process about this customer.
+struct Link {
+  Process process;
+  std::optional<proto::ReplicaReport> replica;
+  std::optional<proto::GateReport> gate;
+  Time progress_at{};          // of the replica
+  uint64_t bytes_counted = 0;  // of its copy, in the totals
+  std::optional<Orders> orders;
+  Time term_sent_at{};    // of `orders`, in listening time
+  bool released = false;  // so its reports describe something that it is throwing away
+  Epoch released_below{};
+};
+
+// The part of a customer that follows from what its nodes report.
+struct ObservedState {
+  std::map<std::string, Link> links;
+  uint32_t short_hold_s = 0;        // as in proto::Assign, by its owner's latest report
+  Epoch active{};                   // the highest that a gate has let out
+  Revision revision_at_owner{};     // that serves at `active`
+  Revision revision_at_gate{};      // likewise
+  std::optional<Time> stuck_since;  // its latest term has not been running; each new term starts afresh
+  std::optional<Time> down_since;   // the first fault from which it has not fully recovered
+  Time healthy_at = Time::min();    // no later than that fault; see outages.h
+  Time told_at = Time::min();       // the same for all its peers but `untold`, if it is later
+  std::vector<uint32_t> untold;
+
+  Time lacks_reflector_since = kNever;  // by its owners' reports
+  Time promoted_at = Time::min();
+  Epoch promotion_told{};  // in an event
+  std::string down_cause;
+  Time captured_until = Time::min();
+};
+
+}  // namespace perch::controller

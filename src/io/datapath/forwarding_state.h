@@ -1,0 +1,75 @@
+#pragma once
+
+#include "io/datapath/attachment.h"
+#include "io/datapath/backlog.h"
+#include "io/datapath/circuit_counters.h"
+#include "io/datapath/control_policer.h"
+#include "io/datapath/data_policer.h"
+#include "io/datapath/known_sessions.h"
+#include "io/datapath/parking.h"
+#include "io/diagnostics/capture.h"
+#include "io/underlay/bypass_watch.h"
+#include "node/fabric.h"
+#include "ownership/gate_fsm.h"
+
+namespace perch::io {
+
+// The part of a customer that its frames touch. What every frame needs comes first.
+struct ForwardingState {
+  explicit ForwardingState(CustomerId customer) : id(customer) {}
+
+  // Where frames of one plane go, and under which epoch.
+  struct Target {
+    node::Link* link = nullptr;
+    Epoch epoch{};
+
+    bool operator==(const Target&) const = default;
+  };
+
+  enum class State : uint8_t {
+    dropped,
+    assigned,
+    released,  // relays until the switches have learned the next gate
+    deleted,   // lets the sandbox's last words out
+  };
+
+  // Starts to fetch what every frame needs.
+  void prefetch() const { prefetch_between(this, &attachment.core().addresses); }
+
+  [[nodiscard]] bool is_gate() const {
+    return steering == ownership::Steering::Kind::open || steering == ownership::Steering::Kind::hold;
+  }
+
+  // For a frame that no host will be sent again.
+  void count_received(const wire::Frame& frame) {
+    if (const auto index = attachment.index_of(frame.port.vni))
+      counters.count_received(*index, frame.bytes.size());
+  }
+
+  CustomerId id;
+  State state = State::dropped;
+  ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
+  bool relays_backlog = false;  // to `data`, although the steering is closed
+  bool draws_on_pool = false;   // see dispatcher.h
+  bool is_shed = false;         // likewise
+  Target data;
+  Target control;
+  Backlog backlog;
+  Parked parked;
+  uint64_t packets = 0;
+  uint32_t spell = 0;  // see dispatcher.h
+  uint32_t passed_in_spell = 0;
+  uint64_t offered = 0;    // to its backlog, on the scale of Dispatcher::allowance()
+  Time backlog_seen_at{};  // since then it has waited for nothing but the gate's time
+  size_t backlog_seen_bytes = 0;
+  Time relayed_until{};  // an earlier gate may be relaying
+  std::unique_ptr<Capture> capture;
+  std::unique_ptr<BypassWatch> bypass;  // while other nodes get its frames
+  CircuitCounters counters;
+  Attachment attachment;
+  DataPolicer data_policer;
+  ControlPolicer control_policer;
+  KnownSessions sessions;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "io/handover/merge.h"
+#include "wire/head.h"
+
+namespace perch::io {
+
+// The part of a customer that matters only around a change of its gate or owner.
+struct HandoverState {
+  // A port whose frames an old gate still relays; see inbound_learning.cc.
+  struct Straggling {
+    Time reminded_at{};
+    bool came_directly = false;  // since then
+    int times_both_ways = 0;     // in a row
+  };
+
+  std::vector<wire::Ticket> granted_in_hold;
+  std::unique_ptr<Merge> merge;
+  Epoch opened_in{};       // the term in which this node last became its gate
+  uint32_t turns = 0;      // how often it has begun to collect the customer's frames
+  Epoch inherited_term{};  // the latest that another gate has handed over to this node
+  Time inherited_at{};
+  Time opened_at{};
+  Time left_at{};
+  absl::flat_hash_map<uint64_t, Straggling> straggling;  // by VNI and switch
+  Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
+  Time unheeded_until{};
+};
+
+}  // namespace perch::io
