@@ -106,6 +106,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
 | [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
+| [upgrade-from-the-first-release](upgrade-from-the-first-release.md) | Controllers are restarted first, and then all other nodes together. Sessions restart gracefully, and forwarding stops for 1 to 3 s. |
 
 ## Security
 
@@ -131,6 +132,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
+| [review-of-changed-tests](review-of-changed-tests.md) | Every test, checker and scenario that lost lines after a1e777d was read by a reviewer who wrote none of them. Those that excused more got their faults and assertions back. |
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
@@ -143,6 +145,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
+| [outside-checks-of-format-5](outside-checks-of-format-5.md) | What an independent test of config, recovery, the upgrade and a whole patch found at ebf50a0. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
@@ -197,6 +200,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
 | F11 | [After a join that was given up, a change was acknowledged on one disk of three](bug-ghost-voter.md) | fixed |
 | F12 | [An etcd of the wrong version made its controller erase a good disk](bug-wrong-etcd-erases-a-disk.md) | fixed |
+| F12c | [A restore that was never confirmed was not rolled back](bug-unconfirmed-restore-stays.md) | fixed |
 | F13 | [A new leader did not check that what it loaded was as new as its election](bug-stale-load.md) | fixed |
 | F38e, F37e | [etcd was not compacted while its members kept restarting, and an external one was not checked](bug-etcd-never-compacted.md) | fixed |
 | G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
@@ -248,6 +252,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X2 | [A revoked controller still read and wrote etcd, and could lead](bug-revoked-controller.md) | fixed |
+| X2b | [A revoked controller became an etcd voter again after a recovery](bug-revoked-controller-in-a-recovery.md) | fixed |
 | X3, M3 | [With no token, requests for metrics starved a node, and false tokens were never limited](bug-scrape-flood.md) | fixed |
 | X4 | [With no token, 2 MB of requests made any node take 900 MB](bug-strangers-memory.md) | fixed |
 | X6, M2 | [The key of any host could take down any customer](bug-bystander-is-believed.md) | fixed |
@@ -355,6 +360,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
 | F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
 | F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
+| F15b | [A new export target costs a customer all its routes at an FRR or GoBGP reflector](bug-new-export-target-withdraws-all-routes.md) | open |
 | F22 | [A route kept a next hop that had stopped answering](bug-dead-next-hop.md) | fixed |
 | F22b | [Static routes were withdrawn as a short partition healed](bug-cut-off-sandbox-withdraws-static-routes.md) | fixed |
 | F23 | [VPN routes that Perch could not use reset sessions, invented prefixes and beat usable ones](bug-unusable-vpn-routes.md) | fixed |
@@ -435,6 +441,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
 | B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
+| F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | open |
 | F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
 | F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
 | F34 | [Builds that could not work together looked alike, and the site looked healthy](bug-builds-identify-alike.md) | fixed |
@@ -443,6 +450,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F37 | [Nodes without a rack were taken to fail apart, and nothing said so](bug-no-rack-is-taken-for-its-own.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
+| H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
 | H22 | [A sound link to a restarted I/O node was called lossy for good](bug-gone-counts-as-loss.md) | fixed |
 | H23 | [A path whose routers were all far away was never `up`](bug-far-routers.md) | fixed |
 | K6, N4 | [A drain moved customers onto a narrow or untested path, and said "safe to switch off"](bug-drain-onto-narrow-path.md) | fixed |
@@ -612,6 +620,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
 | Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
 | Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
+| Z22b | [As a flood begins at a very slow gate, other customers can still lose packets](bug-light-loss-as-flood-begins.md) | open |
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
 | Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
 
