@@ -47,5 +47,26 @@ the join on.
 `test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_three`. The last relative has
 `test_a_learner_that_is_evicted_while_it_starts_joins_again`, and the one before it has no test of its own.
 
+**Other ways for a running majority to stay without a leader.** After that first start, we went through the states of the list
+in which three of five controllers say that they vote. A placeholder needs three
+voters that are not retired, and a retired member made way only after a revocation. So nothing ever changed once the third was:
+
+| state | how it came about | now |
+| --- | --- | --- |
+| An evicted learner that took itself for a voter | It resumed while the others had no quorum, and so missed the check above. | It joins afresh. |
+| A true voter under the old URL | An eviction arrived just after its promotion. | It joins afresh. |
+| A learner that never asked for promotion | A new member lists itself as a voter until it has applied its own addition. | The list is read after a commit. |
+
+While the store is closed, a retired member stops if the sure voters have a quorum without it (`keeps_store_closed`). It gives up its log only
+after they have committed without it, and otherwise resumes. The rule that opens the store is unchanged. Two simpler ways fail on paper.
+The rule for revocations counts every abandoned join as a voter, so the member would never go. And a placeholder that counted on a
+retired voter could arrive after that voter had given up its log, leaving two votes for a quorum of three.
+
+The tests are `test_three_of_five_go_on_although_one_resumes_as_an_evicted_learner` and
+`test_three_of_five_go_on_although_one_was_evicted_just_after_its_promotion`. The third row comes from reading alone, and has none.
+
+One state remains. If the quorum needs a true voter whose controller never saw it listed as one, or counts such a voter that is down,
+the list cannot show that it is a majority. A retired member that runs then tries every 5 s to make way, and changes are refused until another controller is back.
+
 **Cost.** A site of five that is upgraded while only three vote, and a voter is retired, refuses changes for about 5 s. One whose
 majority needs a running voter that the last release retired refuses them until another controller is back.

@@ -1,8 +1,10 @@
 """Real controllers and real etcd members, killed and brought back on good, old and empty disks."""
 
 import contextlib
+import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -261,6 +263,83 @@ def test_voters_that_an_earlier_release_retired_like_learners_leave_a_quorum_of_
     eventually(lambda: "placeholder" in str(site[0].voters()))
     site.add_customers("bakery")
     assert_two_of_five_commit_nothing(site)
+
+
+def listed_members(controller):
+    return {member["ID"]: member for member in eventually(lambda: controller.etcdctl("member", "list"))["members"]}
+
+
+def remove_member(through, member):
+    eventually(lambda: through.etcdctl("member", "remove", f"{member:x}") or member not in listed_members(through))
+
+
+def add_learner(through, controller):
+    url = f"https://{controller.address}:7478"
+
+    def added():
+        through.etcdctl("member", "add", controller.name, "--learner", f"--peer-urls={url}")
+        return [member for member, entry in listed_members(through).items() if entry["peerURLs"] == [url]]
+
+    return eventually(added)[0]
+
+
+def evict(through, member):
+    """What a controller that waits to join does to a member that it has seen as a learner."""
+    eventually(lambda: through.etcdctl("member", "update", f"{member:x}", f"--peer-urls=unix://retired-{member:x}:0"))
+
+
+def leave_two_abandoned_joins(site):
+    """As if the last two of five had never got further than being added as learners."""
+    members = [controller.member_id() for controller in site[3:]]
+    kill(*site[3:])
+    for controller, member in zip(site[3:], members):
+        remove_member(site[0], member)
+        evict(site[0], add_learner(site[0], controller))
+
+
+def assert_third_joins_afresh_for_a_quorum_of_three(site, evicted):
+    eventually(lambda: site[2].standing().get("record", {}).get("member", evicted) != evicted)
+    site.await_whole(site[:3])
+    site.await_leader()
+    assert_two_of_five_commit_nothing(site)
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_three_of_five_go_on_although_one_was_evicted_just_after_its_promotion(site):
+    evicted = site[2].member_id()
+    evict(site[0], evicted)
+    leave_two_abandoned_joins(site)
+    assert_third_joins_afresh_for_a_quorum_of_three(site, evicted)
+
+
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_three_of_five_go_on_although_one_resumes_as_an_evicted_learner(site):
+    third = site[2]
+    command, voter = third.etcd_command(), third.member_id()
+    third.process.send_signal(signal.SIGSTOP)  # its member votes on, but no placeholder is added for it
+    leave_two_abandoned_joins(site)
+    kill(third)
+    remove_member(site[0], voter)
+
+    learner = add_learner(site[0], third)
+    eventually(lambda: learner in listed_members(site[1]))
+    cluster = ",".join(f"{third.name if member == learner else member}={entry['peerURLs'][0]}"
+                       for member, entry in listed_members(site[0]).items())
+    for port in (7478, 7479):
+        eventually(lambda: listener_at(third.address, port)).close()
+    shutil.rmtree(third.data / "etcd")
+    third.process = subprocess.Popen([*command, f"--initial-cluster={cluster}"], process_group=0)  # never promoted
+    eventually(lambda: listed_members(site[0])[learner].get("name"))
+    evict(site[0], learner)
+    site.write(third)
+    kill(*site)
+    record = third.data / "record.json"
+    record.write_text(json.dumps(json.loads(record.read_text()) | {"member": learner, "is_voter": False}))
+
+    start(third)
+    stays_out(third, "must answer")  # so it resumes before the others have a quorum
+    start(*site[:2])
+    assert_third_joins_afresh_for_a_quorum_of_three(site, learner)
 
 
 @pytest.mark.parametrize("site", [1], indirect=True)

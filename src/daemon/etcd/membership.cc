@@ -1,5 +1,6 @@
 #include "daemon/etcd/membership.h"
 
+#include <functional>
 #include <regex>
 
 namespace perch::daemon::etcd {
@@ -83,6 +84,19 @@ bool should_make_way(const Standing& self, const std::vector<Standing>& others,
     ++votes;
   }
   return votes >= max_quorum(members);
+}
+
+bool keeps_store_closed(const Standing& self, const std::vector<Standing>& others,
+                        std::vector<Member> members, size_t controllers) {
+  const auto own = std::ranges::find(members, self.record.member, &Member::id);
+  if (own == members.end() || min_quorum(members) > controllers / 2) return false;
+  const bool is_in_doubt = own->may_be_learner;
+  std::erase_if(members, std::not_fn(is_sure_voter));
+  if (!is_in_doubt) return should_make_way(self, others, members);
+  const auto votes = std::ranges::count_if(others, [&](const Standing& other) {
+    return other.state == State::voting && std::ranges::count(members, other.record.member, &Member::id) != 0;
+  });
+  return static_cast<size_t>(votes) >= min_quorum(members);
 }
 
 bool needs_placeholder(const Standing& self, const std::vector<Standing>& others,

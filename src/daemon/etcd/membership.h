@@ -46,6 +46,12 @@ size_t max_quorum(const std::vector<Member>& members);
 bool should_make_way(const Standing& self, const std::vector<Standing>& others,
                      const std::vector<Member>& members);
 
+// Whether the member `self` should stop and join afresh because it is retired while the quorum is too small
+// for the store to open. No placeholder is added on the strength of such a member. The members in doubt are
+// taken for learners: if that is wrong, the others are left without a quorum, and `self` resumes on its disk.
+bool keeps_store_closed(const Standing& self, const std::vector<Standing>& others,
+                        std::vector<Member> members, size_t controllers);
+
 // Whether a majority of the controllers vote in a new cluster whose quorum is still less than that: three
 // voters of five have a quorum of two. A placeholder, which is a voter that is retired from the start, raises
 // it.

@@ -234,6 +234,7 @@ std::string Supervisor::watch(const Server& server) {
   space_.note_restart();
   const size_t revoked_at_start = revoked_;
   const Time started_at = monotonic_now();
+  std::optional<Time> voting_since;
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (server.has_lost_proxy()) return "the proxy in front of etcd has ended";
     if (const auto status = server.etcd->wait()) {
@@ -256,10 +257,15 @@ std::string Supervisor::watch(const Server& server) {
     const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, *others);
     if (!step) return step.error().message;
     if (state_ != State::voting) continue;
+    if (!voting_since) voting_since = monotonic_now();
     if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
     if (const auto members = read_members(member)) {
       expel_revoked(member, *members);
       const size_t controllers = config_.controllers.size();
+      // Should the quorum need this member after all, others have time to join between its tries.
+      if (monotonic_now() > *voting_since + kJoinPatience &&
+          keeps_store_closed(standing(), *others, *members, controllers))
+        return "this member is retired, and will join afresh";
       if (monotonic_now() > started_at + kJoinPatience &&
           needs_placeholder(standing(), *others, *members, controllers))
         (void)add_placeholder(member, *members, controllers);
@@ -287,13 +293,16 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   // power would bring the members back not knowing of the promotion.
   if (const auto status = member.status(); status && !status->islearner()) {
     if (record_.member == 0) return Ok{};
-    if (state_ == State::learning || is_learners_copy_) {
-      // To etcd's status, a learner that has been retired looks promoted, even before it was seen to learn.
-      const auto members = list_members(member);
-      if (!members) return Ok{};
-      if (find_own(*members) == nullptr) return fail("this learner has been evicted");
-    }
-    if (!remove_retired(member, config_.controllers.size())) return Ok{};
+    const Result<> committed = remove_retired(member, config_.controllers.size());
+
+    // To etcd's status, a learner looks promoted once it is retired, and until it has applied its own
+    // addition. The list is up to date only after the commit.
+    const auto members = list_members(member);
+    if (!members) return Ok{};
+    const Member* own = find_own(*members);
+    if (own == nullptr && (is_learners_copy_ || state_ == State::learning))
+      return fail("this learner has been evicted");
+    if (!committed || (own != nullptr && own->is_learner)) return Ok{};
     is_learners_copy_ = false;
     unfinished_joins_ = 0;
     note_answer(monotonic_now());
