@@ -65,7 +65,14 @@ retired voter could arrive after that voter had given up its log, leaving two vo
 The tests are `test_three_of_five_go_on_although_one_resumes_as_an_evicted_learner` and
 `test_three_of_five_go_on_although_one_was_evicted_just_after_its_promotion`. The third row comes from reading alone, and has none.
 
-One state remains. If the quorum needs a true voter whose controller never saw it listed as one, or counts such a voter that is down,
+**Why sound learners were evicted.** With eight first starts of five on four busy cores, three stayed without a leader before these fixes, and one
+still failed with the rules above: two members seem to have been evicted just after their promotions, and kept making way together. A controller measured its 5 s
+of patience from the start of its own wait, so it then evicted any learner that was newer than the answers that it had from the others. Each learner
+now gets the whole patience, and a silent controller 5 s from its last answer (`test_a_controller_that_has_waited_long_gives_a_new_learner_its_time`).
+All eight then passed.
+
+One state remains, which now takes a controller that is silent for 5 s, or learns for 60 s, just as it is promoted.
+If the quorum needs a true voter whose controller never saw it listed as one, or counts such a voter that is down,
 the list cannot show that it is a majority. A retired member that runs then tries every 5 s to make way, and changes are refused until another controller is back.
 
 **Cost.** A site of five that is upgraded while only three vote, and a voter is retired, refuses changes for about 5 s. One whose

@@ -342,6 +342,27 @@ def test_three_of_five_go_on_although_one_resumes_as_an_evicted_learner(site):
     assert_third_joins_afresh_for_a_quorum_of_three(site, learner)
 
 
+@pytest.mark.parametrize("site", [5], indirect=True)
+def test_a_controller_that_has_waited_long_gives_a_new_learner_its_time(site):
+    members = [controller.member_id() for controller in site[3:]]
+    kill(*site[3:])
+    for member in members:
+        remove_member(site[0], member)
+    for controller in site[:3]:
+        controller.process.send_signal(signal.SIGSTOP)  # its etcd goes on
+    site[4].swap_disk("empty")
+    start(site[4])
+    stays_out(site[4], "needs all 5 controllers")
+
+    added_at = time.monotonic()
+    learner = add_learner(site[0], site[3])
+    for controller in site[:3]:
+        controller.process.send_signal(signal.SIGCONT)
+    eventually(lambda: not listed_members(site[0]).get(learner, {}).get("isLearner"))
+    assert time.monotonic() - added_at >= 5
+    site.await_whole([*site[:3], site[4]])
+
+
 @pytest.mark.parametrize("site", [1], indirect=True)
 def test_a_log_without_its_record_is_not_taken_for_a_first_start(site):
     kill(*site)

@@ -30,18 +30,6 @@ bool is_predecessor(const Member& member, const NodeConfig& config) {
   return member.name == config.name && std::ranges::count(config.replaces, member.address) != 0;
 }
 
-// etcd 3.4 has room for one learner, so one that does not finish must make way.
-Result<> evict_learner(Client& quorum, const Member& learner, const std::vector<Standing>& others,
-                       Duration waited) {
-  const bool is_running = std::ranges::any_of(others, [&](const Standing& other) {
-    return other.record.member == learner.id && other.state != State::waiting;
-  });
-  if (waited < (is_running ? kLearnerPatience : kAbandonedLearnerPatience))
-    return fail("another controller is joining");
-  spdlog::warn("event=etcd_learner_evicted address={}", learner.address);
-  return retire(quorum, learner);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(const NodeConfig& config) {
@@ -154,9 +142,28 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
   }
   for (const Member& member : *members) {
     if (!member.is_learner || member.is_retired() || member.address == config_.address) continue;
-    if (const auto evicted = evict_learner(*quorum, member, others, waited); !evicted) return evicted.error();
+    if (const auto evicted = evict_learner(*quorum, member, others); !evicted) return evicted.error();
   }
   return rejoin(*quorum, *members);
+}
+
+// etcd 3.4 has room for one learner, so one that does not finish must make way. Each learner gets the whole
+// patience, however long this controller has waited: `others` may be older than its addition.
+Result<> Supervisor::evict_learner(Client& quorum, const Member& learner,
+                                   const std::vector<Standing>& others) {
+  const Time now = monotonic_now();
+  if (awaited_.id != learner.id) awaited_ = {.id = learner.id, .first_seen = now, .last_heard = now};
+  const auto owner =
+      std::ranges::find(others, learner.id, [](const Standing& other) { return other.record.member; });
+  Time deadline = awaited_.last_heard + kAbandonedLearnerPatience;
+  if (owner != others.end()) {
+    awaited_.last_heard = now;
+    deadline =
+        awaited_.first_seen + (owner->state == State::waiting ? kAbandonedLearnerPatience : kLearnerPatience);
+  }
+  if (now < deadline) return fail("another controller is joining");
+  spdlog::warn("event=etcd_learner_evicted address={}", learner.address);
+  return retire(quorum, learner);
 }
 
 // An etcd that cannot run with the others ends just as it does on a bad disk, and a new member would too.

@@ -34,11 +34,19 @@ class Supervisor {
  private:
   using Flags = std::vector<std::string>;
 
+  // Another controller's learner, which keeps this one from joining.
+  struct AwaitedLearner {
+    uint64_t id = 0;
+    Time first_seen;
+    Time last_heard;  // from its controller
+  };
+
   void run();
   Result<std::vector<Standing>> hear_others();
   Result<Flags> try_to_start(Duration waited);
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
   Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
+  Result<> evict_learner(Client& quorum, const Member& learner, const std::vector<Standing>& others);
   Result<> check_version(const std::vector<Standing>& others);
 
   std::string watch(const Server& server);
@@ -62,6 +70,7 @@ class Supervisor {
   Trust trust_;
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
+  AwaitedLearner awaited_;
   Version version_;  // of the program, when the member was last started
   bool has_failed_on_disk_ = false;
   bool is_learners_copy_ = false;  // this process began the log, and has not asked for its promotion
