@@ -31,7 +31,8 @@ function(perch_add_shards name count)
     add_test(NAME ${name}_${shard} WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}
              COMMAND sh -c "exec \"$0\" --gtest_brief=1 \${GTEST_OUTPUT:+\"--gtest_output=\${GTEST_OUTPUT}${name}_${shard}.xml\"}"
                      $<TARGET_FILE:${name}_test>)
-    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}")
+    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${count};GTEST_SHARD_INDEX=${shard}"
+                                                     COST ${count})  # so the largest programs start first
   endforeach()
 endfunction()
 
