@@ -71,6 +71,9 @@ of patience from the start of its own wait, so it then evicted any learner that 
 now gets the whole patience, and a silent controller 5 s from its last answer (`test_a_controller_that_has_waited_long_gives_a_new_learner_its_time`).
 All eight then passed.
 
+A controller at first saved its record of being a voter half a second after it said that it voted. One that was retired and killed in between
+stayed in doubt, and its site had no leader. The record is now saved first (`test_a_controller_has_recorded_its_vote_by_the_time_that_it_says_so`).
+
 One state remains, which now takes a controller that is silent for 5 s, or learns for 60 s, just as it is promoted.
 If the quorum needs a true voter whose controller never saw it listed as one, or counts such a voter that is down,
 the list cannot show that it is a majority. A retired member that runs then tries every 5 s to make way, and changes are refused until another controller is back.

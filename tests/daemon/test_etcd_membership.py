@@ -221,6 +221,18 @@ def test_a_learner_that_is_evicted_while_it_starts_joins_again(tmp_path):
         site.await_leader()
 
 
+def test_a_controller_has_recorded_its_vote_by_the_time_that_it_says_so(tmp_path):
+    with Site(3, tmp_path) as site:
+        def all_vote():
+            standings = [controller.standing() for controller in site]
+            voting = [each for each in standings if each["state"] == "voting"]
+            assert all(each["record"]["is_voter"] for each in voting)
+            return len(voting) == len(site)
+
+        start(*site)
+        eventually(all_vote)
+
+
 def test_nothing_is_acknowledged_once_the_other_members_have_been_removed_by_hand(site):
     site.await_leader()
     for controller in site[1:]:

@@ -310,6 +310,10 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
     if (own == nullptr && (is_learners_copy_ || state_ == State::learning))
       return fail("this learner has been evicted");
     if (!committed || (own != nullptr && own->is_learner)) return Ok{};
+
+    // Saved before anybody is told. If the member is retired from now on, nothing else shows that it votes.
+    record_.is_voter |= own != nullptr;
+    if (const auto saved = disk_.save(record_); !saved) return saved.error();
     is_learners_copy_ = false;
     unfinished_joins_ = 0;
     note_answer(monotonic_now());
