@@ -131,6 +131,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [late-packets-and-churn](late-packets-and-churn.md) | A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
+| [quick-tests](quick-tests.md) | Stages overlap, headers are precompiled and lint is cached. From cold it takes over 21 minutes and not the 15 that were wanted, as compiling twice fills the machine. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [review-of-changed-tests](review-of-changed-tests.md) | Every test, checker and scenario that lost lines after a1e777d was read by a reviewer who wrote none of them. Those that excused more got their faults and assertions back. |
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
@@ -145,7 +146,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
-| [outside-checks-of-format-5](outside-checks-of-format-5.md) | What an independent test of config, recovery, the upgrade and a whole patch found at ebf50a0. |
+| [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
