@@ -131,7 +131,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [late-packets-and-churn](late-packets-and-churn.md) | A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
-| [quick-tests](quick-tests.md) | Stages overlap, headers are precompiled and lint is cached. From cold it takes over 21 minutes and not the 15 that were wanted, as compiling twice fills the machine. |
+| [quick-tests](quick-tests.md) | Stages overlap, headers are precompiled and lint is cached. From cold the sanitized stage still takes half an hour, and not the 15 minutes that were wanted. |
 | [real-daemons](real-daemons.md) | Four BGP daemons stand on both sides of Perch. OpenBGPD proved unfit as a reflector. |
 | [review-of-changed-tests](review-of-changed-tests.md) | Every test, checker and scenario that lost lines after a1e777d was read by a reviewer who wrote none of them. Those that excused more got their faults and assertions back. |
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |

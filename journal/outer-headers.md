@@ -39,7 +39,8 @@ Packets for each CPU second of one I/O node, with 60 customers and 2 hosts in `p
 Bundles keep one port, so the last row is the cost of the classes alone, which is lost in the noise. The cost of the ports falls as batches grow. The lab is a hard case, since its packets in a row are seldom of one flow.
 
 Grouping lets flows pass each other within a batch. The lab's `packets_reordered` goes by pairs of switches and not by flows, so with plain VXLAN it now counts about a quarter of all packets.
-Keeping the order of arrival avoids that, but takes a system call for nearly every packet (`experiments/flow_ports_in_order`).
+`test_urpf` once failed for the same reason: its end marker, of another flow, came before a packet that it counted on. It now sends a second marker after the first has arrived.
+Keeping the order of arrival avoids both, but takes a system call for nearly every packet (`experiments/flow_ports_in_order`).
 
 A fragment shows no ports, so it would leave by another socket than the rest of its flow, and could pass it. Fragments, also under a label, therefore use the VXLAN port, and nothing changes places with a datagram of that port.
 

@@ -1,6 +1,6 @@
 # Making `scripts/test` quicker and steadier
 
-Topic: testing. Stages overlap, headers are precompiled and lint is cached. From cold it takes over 21 minutes and not the 15 that were wanted, as compiling twice fills the machine.
+Topic: testing. Stages overlap, headers are precompiled and lint is cached. From cold the sanitized stage still takes half an hour, and not the 15 minutes that were wanted.
 
 **Problem.** Five stages ran in series for 29 minutes, and tests that are judged by the clock shared their cores.
 
@@ -22,10 +22,11 @@ Topic: testing. Stages overlap, headers are precompiled and lint is cached. From
 | 795 | alone |
 | 883 | lint |
 | 1,074 | realtime, which waited for the sanitized build |
-| after 1,280 | sanitized |
+| 1,869 | sanitized; from 1,300 s on, a second run shared the machine |
 
-All but the sanitized build and its tests fit 15 minutes. That build gets only what is left of a full machine, and ended at about 1,020 s. The simulator's shards then need over 250 s each.
-So no better order can reach 15 minutes: the work itself must shrink.
+All but the sanitized build and its tests fit 15 minutes. That build gets only what is left of a full machine, and ended at about 1,020 s. The simulator's shards then need 170 to 630 CPU seconds each,
+and the 96 faults of `ToASwitchThatLosesHalfIsGivenUpInTheTimeOfFastBfdOnAverage` alone took 447 s. Dividing such tests would shorten the tail.
+But the run used 570 CPU minutes, which is 18 minutes of 32 cores. So no better order can reach 15: the work itself must shrink.
 
 **Not done.** Unity builds would share the templates, but the files' anonymous namespaces collide. Sanitizing less would drop a check.
 

@@ -79,9 +79,15 @@ class Drops:
 
 
 def arrivals(receiver, sender):
-    """Ends what was sent with a marker, and returns what arrived ahead of it."""
-    sender.sendto(b"end", receiver.getsockname())
-    return list(iter(lambda: receiver.recv(2000), b"end"))
+    """Ends what was sent with a marker, and returns what arrived ahead of it.
+
+    A marker can pass other flows' packets of its own batch at the gate. A second, sent once it has arrived, cannot.
+    """
+    arrived = []
+    for _ in range(2):
+        sender.sendto(b"end", receiver.getsockname())
+        arrived += iter(lambda: receiver.recv(2000), b"end")
+    return arrived
 
 
 def test_ping_traceroute_and_path_mtu_discovery(net):
@@ -162,7 +168,7 @@ def test_urpf(net, family, mode, passed):
         for text, source in ((b"elsewhere", net.east.address[family]), (b"nowhere", NOWHERE[family])):
             with net.west.udp(family, source) as forger:
                 forger.sendto(text, receiver.getsockname())
-        assert arrivals(receiver, honest) == passed
+        assert sorted(arrivals(receiver, honest)) == passed
     refused.expect(2 - len(passed))
     assert net.west.counters()["urpf"] == mode
 
