@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMaxNameLength = 63;
 constexpr size_t kMaxSwitches = 256;
+constexpr size_t kMaxPasswordLength = 80;  // as in Linux
 
 bool is_alphanumeric(char c) {
   return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
@@ -68,6 +69,17 @@ void Checker::backbone_prefixes(std::string_view key, const std::vector<Prefix>&
     require(prefix.family() == Family::ipv4, "", "{} is not IPv4, as the backbone is", prefix);
     network("", prefix);
   });
+}
+
+void Checker::password(std::string_view key, std::string_view password) {
+  require(password.size() <= kMaxPasswordLength && is_printable(password), key,
+          "must be at most {} printable ASCII characters", kMaxPasswordLength);
+}
+
+void Checker::bfd(const std::optional<Bfd>& bfd) {
+  if (!bfd) return;
+  range("bfd.interval_ms", bfd->interval_ms, 10, 60'000);
+  range("bfd.multiplier", bfd->multiplier, 1, UINT8_MAX);
 }
 
 void Checker::switches(const std::vector<Endpoint>& switches) {

@@ -49,6 +49,8 @@ class Checker {
   void host_of(std::string_view key, const IpAddress& address, const Prefix& subnet);
   void network(std::string_view key, const Prefix& prefix);
   void backbone_prefixes(std::string_view key, const std::vector<Prefix>& prefixes);
+  void password(std::string_view key, std::string_view password);
+  void bfd(const std::optional<Bfd>& bfd);
   void switches(const std::vector<Endpoint>& switches);
 
   [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }
@@ -65,6 +67,7 @@ struct Filters {
 
 Filters check_filters(Checker& check, const Customer& customer);
 void check_shared_targets(Checker& check, const Customer& customer);
+void check_borders(Checker& check, const Site& site);
 void check_backbone_filter(Checker& check, const BackboneFilter& filter);
 
 }  // namespace perch::config

@@ -130,9 +130,13 @@ struct Vpn {
   // it lets in whoever can send from them. Set it for a one-way VPN, or for a PE whose tunnels do not start
   // at its next hop. See journal/known-pes.md.
   std::vector<Prefix> tunnel_sources;
+  // Has the borders send its routes to the operator's reflectors too. Off, as those hold far fewer routes
+  // than a fleet has. Turn it on if the VPN has offices on other PEs. See journal/borders-in-a-site.md.
+  bool external = false;
 
   [[nodiscard]] Format since(const void* field) const {
-    return field == &extranet_targets || field == &tunnel_sources ? kTenantFormat : Format{};
+    return field == &extranet_targets || field == &tunnel_sources || field == &external ? kTenantFormat
+                                                                                        : Format{};
   }
   bool operator==(const Vpn&) const = default;
 };
@@ -148,6 +152,9 @@ struct Limits {
 
   bool operator==(const Limits&) const = default;
 };
+
+// What a customer is sent of the Internet's routes.
+enum class Internet : uint8_t { none, default_route, full };
 
 struct Customer {
   std::string name;
@@ -174,8 +181,13 @@ struct Customer {
 
   std::string tenant;  // whose its routes are; empty stands for `name`
 
+  Internet internet = Internet::none;
+  std::vector<Prefix> public_prefixes;  // all that it may announce to the Internet, and send from
+
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? name : tenant; }
-  [[nodiscard]] Format since(const void* field) const { return field == &tenant ? kTenantFormat : Format{}; }
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &tenant || field == &internet || field == &public_prefixes ? kTenantFormat : Format{};
+  }
   bool operator==(const Customer&) const = default;
 };
 

@@ -7,6 +7,7 @@
 
 #include <fmt/ranges.h>
 
+#include "config/site.h"
 #include "config/text.h"
 
 namespace perch::config {
@@ -56,6 +57,14 @@ template <>
 inline constexpr std::array kWords<Framing>{"plain", "bundled"};
 template <>
 inline constexpr std::array kWords<Urpf>{"off", "loose", "strict"};
+template <>
+inline constexpr std::array kWords<BorderId>{"a", "b"};
+template <>
+inline constexpr std::array kWords<PeerRole>{"reflector", "site", "internet"};
+template <>
+inline constexpr std::array kWords<Vpns>{"external", "all"};
+template <>
+inline constexpr std::array kWords<Internet>{"none", "default", "full"};
 template <>
 inline constexpr std::array kWords<AclAction>{"permit", "deny"};
 template <>

@@ -90,17 +90,23 @@ SCHEMA(BackboneFilter, KEY(max_as_path_length), KEY(max_attribute_bytes), KEY(pa
        KEY(pass_extended_communities), KEY(pass_reserved_communities));
 SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets, ExtendedForm<kTarget>),
        KEY(import_policy), KEY(export_policy), KEY(hold_s), KEY(shared_targets), KEY(backbone_filter),
-       KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources));
+       KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources), KEY(external));
 SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), KEY(data_pps));
-SCHEMA(Customer, REQUIRED(name), KEY(tenant), KEY(identity), KEY(vpn), KEY(circuits), KEY(neighbours),
-       KEY(static_routes), KEY(advertise_connected), KEY(max_paths), KEY(prefix_lists), KEY(policies),
-       KEY(acls), KEY(limits), KEY(expected_routes), KEY(preferred_host));
+SCHEMA(Customer, REQUIRED(name), KEY(tenant), KEY(identity), KEY(vpn), KEY(internet), KEY(public_prefixes),
+       KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(advertise_connected), KEY(max_paths),
+       KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits), KEY(expected_routes), KEY(preferred_host));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu), KEY(remote_subnets));
 SCHEMA(Collector, REQUIRED(address), KEY(port));
-SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(reflectors), KEY(hold_s),
-       KEY(recovery_updates_per_s), KEY(bmp));
+SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(border), KEY(vpns), KEY(md5_password), KEY(bfd),
+       KEY(shutdown));
+SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence::required),
+       key<ExtendedForm<kTarget>>("defaults", &T::defaults, Presence::required),
+       key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));
+SCHEMA(Borders, KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb), KEY(client_password));
+SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
+       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),

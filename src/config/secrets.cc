@@ -9,6 +9,20 @@ std::string password_of(const Customer* customer, const IpAddress& address) {
   return found == customer->neighbours.end() ? "" : found->md5_password;
 }
 
+std::string password_of(const Site* site, const BorderPeer& peer) {
+  if (!site || !site->borders) return "";
+  for (const BorderPeer& stored : site->borders->peers) {
+    if (stored.address == peer.address) return stored.md5_password;
+  }
+  return "";
+}
+
+Problem no_stored_password(std::string path, const auto& holder) {
+  return {std::move(path),
+          fmt::format("{} keeps the stored password, but {} has none; give the password itself", kRedacted,
+                      holder)};
+}
+
 }  // namespace
 
 Customer redacted(Customer customer) {
@@ -24,10 +38,32 @@ std::optional<Problem> restore_secrets(Customer& customer, const Customer* store
     if (neighbour.md5_password != kRedacted) continue;
     neighbour.md5_password = password_of(stored, neighbour.address);
     if (neighbour.md5_password.empty()) {
-      return Problem{fmt::format("neighbours[{}].md5_password", i),
-                     fmt::format("{} keeps the stored password, but {} has none; give the password itself",
-                                 kRedacted, neighbour.address)};
+      return no_stored_password(fmt::format("neighbours[{}].md5_password", i), neighbour.address);
     }
+  }
+  return std::nullopt;
+}
+
+Site redacted(Site site) {
+  if (!site.borders) return site;
+  if (!site.borders->client_password.empty()) site.borders->client_password = kRedacted;
+  for (BorderPeer& peer : site.borders->peers) {
+    if (!peer.md5_password.empty()) peer.md5_password = kRedacted;
+  }
+  return site;
+}
+
+std::optional<Problem> restore_secrets(Site& site, const Site* stored) {
+  if (!site.borders) return std::nullopt;
+  std::string& client_password = site.borders->client_password;
+  if (client_password.empty() || client_password == kRedacted)
+    client_password = stored && stored->borders ? stored->borders->client_password : "";
+  for (size_t i = 0; i < site.borders->peers.size(); ++i) {
+    BorderPeer& peer = site.borders->peers[i];
+    if (peer.md5_password != kRedacted) continue;
+    peer.md5_password = password_of(stored, peer);
+    if (peer.md5_password.empty())
+      return no_stored_password(fmt::format("borders.peers[{}].md5_password", i), peer.address);
   }
   return std::nullopt;
 }

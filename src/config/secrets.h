@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/customer.h"
 #include "config/problem.h"
+#include "config/site.h"
 
 namespace perch::config {
 
@@ -9,9 +9,11 @@ namespace perch::config {
 inline constexpr std::string_view kRedacted = "<redacted>";
 
 [[nodiscard]] Customer redacted(Customer customer);
+[[nodiscard]] Site redacted(Site site);
 
 // Replaces each kRedacted by the secret of the same neighbour in `stored`, which is null for a new customer.
 // It is a problem if there is no such secret.
 [[nodiscard]] std::optional<Problem> restore_secrets(Customer& customer, const Customer* stored);
+[[nodiscard]] std::optional<Problem> restore_secrets(Site& site, const Site* stored);
 
 }  // namespace perch::config

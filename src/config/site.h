@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/format.h"
-#include "config/customer.h"
+#include "config/borders.h"
 
 namespace perch::config {
 
@@ -46,6 +46,13 @@ struct Site {
   // journal/bmp.md.
   std::optional<Collector> bmp;
 
+  std::optional<Borders> borders;  // beside `reflectors` only while a site changes from one to the other
+
+  // Those with which each customer's sandbox has a session: `reflectors`, and then the borders.
+  [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;
+  [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
+
+  [[nodiscard]] Format since(const void* field) const { return field == &borders ? kTenantFormat : Format{}; }
   bool operator==(const Site&) const = default;
 };
 
@@ -56,7 +63,20 @@ struct Router {
   Site site;
   Customer customer;
 
+  // None for a customer's sandbox. A border's `customer` has only a name, an identity and limits.
+  [[nodiscard]] std::optional<BorderId> border() const {
+    for (const BorderId id : kBorderIds) {
+      if (customer.name == name_of(id)) return id;
+    }
+    return std::nullopt;
+  }
   bool operator==(const Router&) const = default;
 };
+
+// The last two addresses of the pool but one, which may be the subnet's broadcast address.
+[[nodiscard]] std::vector<Ipv4Address> default_border_addresses(const Core& core);
+
+// The sandbox of a border, whose address must be filled in. The controller completes its identity.
+[[nodiscard]] Customer border_sandbox(const Borders& borders, BorderId id);
 
 }  // namespace perch::config

@@ -8,5 +8,6 @@ namespace perch::config {
 // The first problem, with a path from the value itself and no line.
 [[nodiscard]] std::optional<Problem> validate(const Customer& customer);
 [[nodiscard]] std::optional<Problem> validate(const Site& site);
+[[nodiscard]] std::optional<Problem> validate(const Router& router);
 
 }  // namespace perch::config

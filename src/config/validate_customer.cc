@@ -14,7 +14,7 @@ constexpr size_t kMaxNeighbours = 1024;
 constexpr size_t kMaxStaticRoutes = 10'000;
 constexpr size_t kMaxPaths = 64;
 constexpr size_t kMaxTargets = 64;
-constexpr size_t kMaxPasswordLength = 80;  // as in Linux
+constexpr size_t kMaxPublicPrefixes = 64;
 
 class CustomerChecker {
  public:
@@ -27,6 +27,7 @@ class CustomerChecker {
     filters_ = check_filters(check_, c);
     check_.within("identity", [&] { check_identity(c.identity); });
     check_.within("vpn", [&] { check_vpn(c.vpn); });
+    check_public_prefixes();
     check_.each("circuits", c.circuits, kMaxCircuits, [&](const auto& item) { check_circuit(item); });
     check_.each("neighbours", c.neighbours, kMaxNeighbours, [&](const auto& item) { check_neighbour(item); });
     check_.each("static_routes", c.static_routes, kMaxStaticRoutes,
@@ -60,6 +61,17 @@ class CustomerChecker {
     check_shared_targets(check_, customer_);
     check_.within("backbone_filter", [&] { check_backbone_filter(check_, vpn.backbone_filter); });
     check_.backbone_prefixes("tunnel_sources", vpn.tunnel_sources);
+  }
+
+  void check_public_prefixes() {
+    check_.require(customer_.public_prefixes.empty() || customer_.internet != Internet::none,
+                   "public_prefixes", "needs `internet: default` or `internet: full`");
+    std::set<Prefix> seen;
+    check_.each("public_prefixes", customer_.public_prefixes, kMaxPublicPrefixes, [&](const Prefix& prefix) {
+      check_.network("", prefix);
+      check_.unicast("", prefix.address);
+      check_.unique("", seen, prefix);
+    });
   }
 
   void check_targets(std::string_view key, const std::vector<ExtendedCommunity>& targets) {
@@ -142,17 +154,12 @@ class CustomerChecker {
     check_.hold_time("hold_s", neighbour.hold_s);
     check_.require(neighbour.send_hold_s == 0 || neighbour.send_hold_s > neighbour.hold_s, "send_hold_s",
                    "must be more than hold_s, which is {}", neighbour.hold_s);  // RFC 9687
-    check_.require(
-        neighbour.md5_password.size() <= kMaxPasswordLength && is_printable(neighbour.md5_password),
-        "md5_password", "must be at most {} printable ASCII characters", kMaxPasswordLength);
+    check_.password("md5_password", neighbour.md5_password);
     if (neighbour.max_prefix) {
       check_.range("max_prefix.limit", neighbour.max_prefix->limit, 1, UINT32_MAX);
       check_.range("max_prefix.warn_percent", neighbour.max_prefix->warn_percent, 1, 100);
     }
-    if (neighbour.bfd) {
-      check_.range("bfd.interval_ms", neighbour.bfd->interval_ms, 10, 60'000);
-      check_.range("bfd.multiplier", neighbour.bfd->multiplier, 1, UINT8_MAX);
-    }
+    check_.bfd(neighbour.bfd);
   }
 
   void check_route(const StaticRoute& route) {

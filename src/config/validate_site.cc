@@ -44,6 +44,7 @@ std::optional<Problem> validate(const Site& site) {
   check.asn("asn", site.asn);
   check.within("core", [&] { check_core(check, site.core); });
   check_core_routers(check, "reflectors", site.reflectors, kMaxReflectors, site.core);
+  if (site.borders) check_borders(check, site);
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
   if (site.bmp) {
@@ -53,6 +54,16 @@ std::optional<Problem> validate(const Site& site) {
     });
   }
   return check.problem();
+}
+
+std::optional<Problem> validate(const Router& router) {
+  if (auto problem = validate(router.site)) return problem;
+  if (!router.border()) return validate(router.customer);
+  if (router.site.border_at(router.customer.identity.address.value_or(Ipv4Address{})) != router.border())
+    return Problem{"identity.address", "is not the one that the site gives this border"};
+  Customer unnamed = router.customer;
+  unnamed.name = "border";
+  return validate(unnamed);
 }
 
 }  // namespace perch::config

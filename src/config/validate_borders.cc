@@ -1,0 +1,60 @@
+#include "config/checker.h"
+
+namespace perch::config {
+namespace {
+
+constexpr size_t kMaxPeers = 128;
+constexpr uint8_t kLongestPoolWithBorders = 29;
+
+void check_addresses(Checker& check, const Site& site, const std::vector<Ipv4Address>& addresses) {
+  check.require(addresses.size() == kBorderIds.size(), "addresses", "must have two entries, or be left out");
+  std::set<Ipv4Address> seen;
+  check.each("addresses", addresses, kBorderIds.size(), [&](Ipv4Address address) {
+    check.host_of("", IpAddress::from(address), site.core.subnet);
+    check.unique("", seen, address);
+    check.require(std::ranges::count(site.core.gateways, address) == 0, "", "{} is a gateway's", address);
+    check.require(std::ranges::count(site.reflectors, address) == 0, "", "{} is a reflector's", address);
+    check.require(!site.bmp || site.bmp->address != address, "", "{} is the BMP collector's", address);
+  });
+}
+
+void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
+  const IpAddress address = IpAddress::from(peer.address);
+  check.unicast("address", address);
+  if (site.core.subnet.contains(address)) check.host_of("address", address, site.core.subnet);
+  check.require(!site.border_at(peer.address), "address",
+                "{} is one of this site's own borders, which need no session between them", address);
+  check.require(!site.core.sandbox_addresses.contains(address), "address",
+                "{} is inside sandbox_addresses, {}", address, site.core.sandbox_addresses);
+  check.require(peer.vpns == Vpns::external || peer.role == PeerRole::reflector, "vpns",
+                "applies only to a reflector");
+  check.password("md5_password", peer.md5_password);
+  check.bfd(peer.bfd);
+}
+
+}  // namespace
+
+void check_borders(Checker& check, const Site& site) {
+  const Borders& borders = site.borders.value();
+  check.require(
+      !site.core.gateways.empty(), "core.gateways",
+      "needs at least one in a site with borders: sandboxes reach them, and each other, through it");
+  check.require(!borders.addresses.empty() || site.core.sandbox_addresses.length <= kLongestPoolWithBorders,
+                "core.sandbox_addresses", "is too small to hold the borders too; set borders.addresses");
+  check.within("borders", [&] {
+    if (!borders.addresses.empty()) check_addresses(check, site, borders.addresses);
+    std::set<Ipv4Address> seen;
+    check.each("peers", borders.peers, kMaxPeers, [&](const BorderPeer& peer) {
+      check_peer(check, site, peer);
+      check.unique("address", seen, peer.address);
+    });
+    if (const auto& targets = borders.internet_targets) {
+      check.require(std::set{targets->table, targets->defaults, targets->customers}.size() == 3,
+                    "internet_targets", "must be three different targets");
+    }
+    check.range("memory_mb", borders.memory_mb, 16, 1 << 20);
+    check.password("client_password", borders.client_password);
+  });
+}
+
+}  // namespace perch::config
