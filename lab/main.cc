@@ -11,6 +11,7 @@ namespace {
 struct Arguments {
   std::string file;
   std::optional<uint64_t> seed;
+  std::optional<std::string> forwarding;
   bool check = false;
   Options options;
   std::string lab;
@@ -24,6 +25,8 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   CLI::App* command = app.add_subcommand(name, purpose)->footer("Example:\n  perch-lab " + example);
   command->add_option("file", arguments.file, "The scenario")->required();
   command->add_option("--seed", arguments.seed, "In place of the file's");
+  command->add_option("--forwarding", arguments.forwarding, "In place of the file's fleet.forwarding")
+      ->check(CLI::IsMember({"gate", "host"}));
   command->add_flag("--check", arguments.check, "Only validate the file");
   return command;
 }
@@ -91,6 +94,7 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   Result<Scenario> scenario = load_scenario(arguments.file);
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
+  scenario->fleet.forwarding = arguments.forwarding.value_or(scenario->fleet.forwarding);
   if (arguments.options.linger_us != 0) scenario->lab.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {
     say("{} is valid.", arguments.file);

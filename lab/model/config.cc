@@ -97,12 +97,15 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
                   {"sandbox_addresses", fmt::format("{}/17", core_address(site, kFirstSandboxHost - 1))},
                   {"gateways", reflectors},
                   {"mtu", std::max<size_t>(kJumboMtu, circuit_mtu(plan) + wire::kMplsInUdpBytes)}};
-  return {{"name", fmt::format("site-{}", site)},
-          {"number", site},
-          {"asn", kProviderAs},
-          {"core", core},
-          {"reflectors", reflectors},
-          {"hold_s", plan.scenario().hold_s}};
+  json config{{"name", fmt::format("site-{}", site)},
+              {"number", site},
+              {"asn", kProviderAs},
+              {"core", core},
+              {"reflectors", reflectors},
+              {"hold_s", plan.scenario().hold_s}};
+  if (const std::string& forwarding = plan.scenario().fleet.forwarding; !forwarding.empty())
+    config["forwarding"] = forwarding;
+  return config;
 }
 
 json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex index, ConfigVersion version,

@@ -20,7 +20,7 @@ constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
 
 FleetSpec parse_fleet(const Value& value) {
   const Fields fields(value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
-                              "cores_per_node"});
+                              "cores_per_node", "forwarding"});
   FleetSpec fleet;
   fields.read("sites", fleet.sites, 1, kMaxSites);
   fields.read("controllers", fleet.controllers, 1, 9);
@@ -30,6 +30,8 @@ FleetSpec parse_fleet(const Value& value) {
   fields.read("racks", fleet.racks, 1, 1000);
   fields.read("cores_per_node", fleet.cores_per_node, 1, 1024);
   if (const Value* port = fields.find("port")) fleet.port = port->choice<IoPort>({"udp", "xdp"});
+  if (const Value* forwarding = fields.find("forwarding"))
+    fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";
   return fleet;
 }
 

@@ -22,6 +22,7 @@ struct FleetSpec {
   uint32_t racks = 0;  // zero puts each node in its own
   uint32_t cores_per_node = 1;
   IoPort port = IoPort::udp;
+  std::string forwarding;  // "gate" or "host", for the sites' config; empty leaves it to Perch
 };
 
 inline constexpr uint32_t kReflectors = 2;  // in each site

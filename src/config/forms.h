@@ -56,6 +56,8 @@ inline constexpr std::array kWords<Family>{"ipv4", "ipv6"};
 template <>
 inline constexpr std::array kWords<Framing>{"plain", "bundled"};
 template <>
+inline constexpr std::array kWords<Forwarding>{"host", "gate"};
+template <>
 inline constexpr std::array kWords<Urpf>{"off", "loose", "strict"};
 template <>
 inline constexpr std::array kWords<BorderId>{"a", "b"};

@@ -106,7 +106,7 @@ SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence:
        key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));
 SCHEMA(Borders, KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb), KEY(client_password));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
-       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp));
+       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),

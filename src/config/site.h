@@ -32,6 +32,10 @@ struct Collector {
   bool operator==(const Collector&) const = default;
 };
 
+// Who forwards customers' packets: the gate, by a copy of the sandbox's table, or the sandbox on its host.
+// The first is the default, also for a site that was stored before there was a choice.
+enum class Forwarding : uint8_t { host, gate };
+
 struct Site {
   std::string name;
   uint8_t number = 0;  // keeps what the controller hands out apart from other sites'
@@ -45,6 +49,7 @@ struct Site {
   // and up to 512 kB for each customer. Set it if you keep such a record. The gain was not measured; see
   // journal/bmp.md.
   std::optional<Collector> bmp;
+  Forwarding forwarding{};
 
   std::optional<Borders> borders;  // beside `reflectors` only while a site changes from one to the other
 
@@ -52,7 +57,9 @@ struct Site {
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;
   [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
 
-  [[nodiscard]] Format since(const void* field) const { return field == &borders ? kTenantFormat : Format{}; }
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &forwarding || field == &borders ? kTenantFormat : Format{};
+  }
   bool operator==(const Site&) const = default;
 };
 
