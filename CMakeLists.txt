@@ -13,7 +13,7 @@ foreach(folder
     proto
     src/base src/version
     src/config src/wire src/security src/manual
-    src/routing src/tcp
+    src/fib src/routing src/tcp
     src/bgp src/forwarding
     src/sandbox src/ownership
     src/runtime

@@ -1,0 +1,1 @@
+perch_library(fib HEADERS plain_parser USES base config wire)

@@ -1,0 +1,113 @@
+#include "fib/adjacencies.h"
+
+namespace perch::fib {
+namespace {
+
+KeyPrefix key_of(const Adjacency& neighbour) {
+  return {neighbour_key(neighbour.is_ipv6 != 0, neighbour.address), kKeyBits};
+}
+
+}  // namespace
+
+// A PE is on whatever circuit is the core, and subnets have no address.
+Ref Adjacencies::hold(Hop::Kind kind, Vni circuit, const IpAddress& address) {
+  Adjacency wanted{.vni = kind == Hop::backbone ? 0 : raw(circuit), .kind = kind};
+  if (kind != Hop::connected) {
+    wanted.address = KeyPrefix::of(address).key;
+    wanted.is_ipv6 = address.family == Family::ipv6;
+  }
+  if (kind == Hop::backbone) wanted.pe = address.v4().value;
+  const auto [entry, is_new] = by_name_.try_emplace(name_of(wanted));
+  if (is_new) entry->second = account_.add(wanted);
+  const Ref ref = entry->second;
+  if (is_new) refresh(at(ref));
+  ++at(ref).references;
+  return ref;
+}
+
+void Adjacencies::release(Ref ref) {
+  Adjacency& adjacency = at(ref);
+  if (--adjacency.references != 0) return;
+  by_name_.erase(name_of(adjacency));
+  if (adjacency.kind == Hop::backbone && adjacency.link != 0) release(adjacency.link);
+  account_.retire(ref, sizeof(Adjacency));
+}
+
+// A resolved neighbour holds itself, and its circuit's subnets by its `link`.
+void Adjacencies::set_neighbour(const Neighbour& neighbour, uint32_t generation, Ref& stations) {
+  const Ref ref = hold(Hop::neighbour, neighbour.circuit, neighbour.address);
+  Adjacency& adjacency = at(ref);
+  const Adjacency before = adjacency;
+  if (neighbour.state == Neighbour::State::unresolved) {
+    if (before.mac != 0) forget_neighbour(ref, stations);
+    return release(ref);
+  }
+  adjacency.generation = generation;
+  adjacency.heard_via = neighbour.via.value;
+  refresh(adjacency);
+  const uint64_t flags =
+      Adjacency::kResolved | (neighbour.state == Neighbour::State::silent ? Adjacency::kSilent : 0);
+  publish(adjacency.mac, number_of(neighbour.mac) | flags);
+  count_station(adjacency, +1, stations);
+  if (before.mac != 0) {
+    count_station(before, -1, stations);
+    return release(ref);
+  }
+  adjacency.link = hold(Hop::connected, neighbour.circuit, {});
+  TrieWriter(account_, at(adjacency.link).link).set(key_of(adjacency), ref);
+}
+
+void Adjacencies::forget_neighbour(Ref ref, Ref& stations) {
+  Adjacency& adjacency = at(ref);
+  TrieWriter(account_, at(adjacency.link).link).set(key_of(adjacency), 0);
+  count_station(adjacency, -1, stations);
+  publish(adjacency.mac, 0);
+  release(std::exchange(adjacency.link, 0));
+  release(ref);
+}
+
+// The trie's values count a station's addresses.
+void Adjacencies::count_station(const Adjacency& neighbour, int change, Ref& stations) {
+  TrieWriter trie(account_, stations);
+  const Key key = station_key(neighbour.vni, neighbour.mac & (Adjacency::kResolved - 1), neighbour.heard_via);
+  for (const uint32_t length : {kKeyBits, kStationBits}) {
+    const KeyPrefix station = KeyPrefix::of(key, length);
+    trie.set(station, trie.get(station) + change);
+  }
+}
+
+bool Adjacencies::sweep(uint32_t generation, Ref& stations, size_t& budget) {
+  for (; budget > 0; --budget) {
+    const auto next = by_name_.upper_bound(swept_to_);
+    if (next == by_name_.end()) return true;
+    swept_to_ = next->first;
+    const Ref ref = next->second;
+    if (at(ref).mac != 0 && at(ref).generation < generation) forget_neighbour(ref, stations);
+  }
+  return false;
+}
+
+// Refreshing a PE may add or remove its neighbour, so this goes by name.
+void Adjacencies::refresh() {
+  for (auto next = by_name_.begin(); next != by_name_.end();) {
+    const auto [name, ref] = *next;
+    refresh(at(ref));
+    next = name.kind == Hop::backbone ? by_name_.upper_bound(name) : std::next(next);
+  }
+}
+
+void Adjacencies::refresh(Adjacency& adjacency) {
+  const Vni circuit = adjacency.kind == Hop::backbone ? circuits_.core_vni() : Vni{adjacency.vni};
+  if (adjacency.kind == Hop::neighbour)
+    publish(adjacency.way, circuits_.way_to(circuit, {adjacency.heard_via}));
+  if (adjacency.kind == Hop::backbone) {
+    const Ipv4Address pe{adjacency.pe};
+    const Ref before = adjacency.link;
+    publish(adjacency.link,
+            circuits_.is_on_core(pe) ? hold(Hop::neighbour, circuit, IpAddress::from(pe)) : 0);
+    if (before != 0) release(before);
+  }
+  publish(adjacency.circuit, circuits_.find(circuit));
+}
+
+}  // namespace perch::fib

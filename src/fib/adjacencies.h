@@ -1,0 +1,57 @@
+#pragma once
+
+// Writes a table's Adjacency records, which join what the sandbox has resolved to what the config says.
+
+#include "fib/circuits.h"
+#include "fib/update.h"
+
+namespace perch::fib {
+
+class Adjacencies {
+ public:
+  Adjacencies(Account& account, const Circuits& circuits) : account_(account), circuits_(circuits) {}
+
+  // An adjacency lasts while it is held or resolved.
+  Ref hold(Hop::Kind kind, Vni circuit, const IpAddress& address);
+  void release(Ref ref);
+
+  // `stations` is the root of TableRecord::stations.
+  void set_neighbour(const Neighbour& neighbour, uint32_t generation, Ref& stations);
+
+  // Forgets some neighbours of generations before that. Returns whether it has been through all of them.
+  bool sweep(uint32_t generation, Ref& stations, size_t& budget);
+  void restart_sweep() { swept_to_ = {}; }
+
+  // The config or a path's MTU has changed.
+  void refresh();
+
+  [[nodiscard]] size_t size() const { return by_name_.size(); }
+
+ private:
+  struct Name {
+    Hop::Kind kind{};
+    Vni circuit{};
+    bool is_ipv6 = false;
+    uint64_t high = 0;
+    uint64_t low = 0;
+
+    auto operator<=>(const Name&) const = default;
+  };
+
+  static Name name_of(const Adjacency& adjacency) {
+    return {adjacency.kind, Vni{adjacency.vni}, adjacency.is_ipv6 != 0, adjacency.address.high,
+            adjacency.address.low};
+  }
+
+  [[nodiscard]] Adjacency& at(Ref ref) const { return account_.at<Adjacency>(ref); }
+  void refresh(Adjacency& adjacency);
+  void forget_neighbour(Ref ref, Ref& stations);
+  void count_station(const Adjacency& neighbour, int change, Ref& stations);
+
+  Account& account_;
+  const Circuits& circuits_;  // release() and sweep() do without, as a table may outlive its customer
+  absl::btree_map<Name, Ref> by_name_;
+  Name swept_to_;
+};
+
+}  // namespace perch::fib

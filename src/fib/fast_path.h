@@ -1,0 +1,357 @@
+#pragma once
+
+// The one text that decides a packet at the gate: in XDP, in tc, in user space and in the simulator.
+//
+// The outcome is that of the sandbox's full path (forwarding/passage.h), check for check and in its order;
+// tests/fib compares the two. A frame is punted if it is not a transit packet, or needs more than a table:
+// an ICMP error, fragmentation, or a neighbour that must be asked for.
+//
+// decide() takes the steps in turn. User space takes each for a whole group of frames; see batch.h.
+
+#include "fib/filters.h"
+
+namespace perch::fib {
+
+// Every lane but the writer's own must call these around a packet, so that the writer can wait for it. The
+// first is a full barrier.
+template <class Memory>
+PERCH_FIB_INLINE u64 enter_lane(const Memory& memory, u32 lane) {
+  return __sync_fetch_and_add(&memory.template at<Lane>(kLanesAt + lane * sizeof(Lane)).sequence, 1);
+}
+
+template <class Memory>
+PERCH_FIB_INLINE void leave_lane(const Memory& memory, u32 lane, u64 entered) {
+  u64& sequence = memory.template at<Lane>(kLanesAt + lane * sizeof(Lane)).sequence;
+#ifdef __bpf__
+  asm volatile("" ::: "memory");  // enough on x86, where a store never passes an earlier load or store
+  *static_cast<volatile u64*>(&sequence) = entered + 2;
+#else
+  __atomic_store_n(&sequence, entered + 2, __ATOMIC_RELEASE);
+#endif
+}
+
+// --- Outcomes
+
+PERCH_FIB_INLINE u32 received_bytes(const Packet& p) {
+  return p.frame_bytes + p.more_segments * (p.packet_at + p.header_bytes);
+}
+
+template <class Memory>
+PERCH_FIB_INLINE Traffic& traffic_of(const Memory& memory, const CircuitRecord& circuit, const Packet& p) {
+  return memory.template at<Traffic>(circuit.traffic + p.lane * kLaneStride);
+}
+
+// Only this lane writes the counter, but the writer reads it.
+PERCH_FIB_INLINE void count(u64& counter, u64 more) {
+#ifdef __bpf__
+  counter += more;
+#else
+  __atomic_store_n(&counter, counter + more, __ATOMIC_RELAXED);
+#endif
+}
+
+template <class Memory>
+PERCH_FIB_INLINE void count_received(const Memory& memory, const Packet& p) {
+  Traffic& traffic = traffic_of(memory, memory.template at<CircuitRecord>(p.in), p);
+  count(traffic.received_packets, 1 + p.more_segments);
+  count(traffic.received_bytes, received_bytes(p));
+}
+
+template <class Memory>
+PERCH_FIB_INLINE Verdict drop(const Memory& memory, Packet& p, Drop reason) {
+  count_received(memory, p);
+  const Ref drops = p.in + __builtin_offsetof(CircuitRecord, drops);
+  __sync_fetch_and_add(
+      &memory.template at<u64>(drops + (static_cast<u32>(reason) - kFirstDrop) * sizeof(u64)),
+      1 + p.more_segments);
+  p.drop = reason;
+  return Verdict::drop;
+}
+
+// The sandbox gets as many of these as it might answer with an ICMP error, and counts those itself. Each
+// circuit is guaranteed an equal share of that rate, and may borrow the customer's.
+template <class Memory>
+PERCH_FIB_INLINE Verdict refuse(const Memory& memory, Packet& p, Drop reason) {
+  VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  PuntBuckets& own = memory.template at<CircuitRecord>(p.in).punts;
+  const bool is_too_big = reason == Drop::too_big;
+  if (take(is_too_big ? vrf.punts.too_big : vrf.punts.errors, p, kErrorPunts) ||
+      take(is_too_big ? own.too_big : own.errors, p, kErrorPunts, once(vrf.circuits)))
+    return Verdict::punt;
+  return drop(memory, p, reason);
+}
+
+// A scan uses up the share of the circuit that it comes from and of the one that it goes to. Either will do.
+template <class Memory>
+PERCH_FIB_INLINE Verdict ask_for_neighbour(const Memory& memory, Packet& p, CircuitRecord& out) {
+  VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  const u32 bucket = scramble(p.destination.high + p.destination.low) % kResolutionBuckets;
+  const Ref by_destination = p.vrf + __builtin_offsetof(VrfRecord, resolutions) + bucket * sizeof(PuntBucket);
+  if (take(memory.template at<PuntBucket>(by_destination), p, kUnusualPunts) ||
+      take(memory.template at<CircuitRecord>(p.in).punts.unusual, p, kUnusualPunts, once(vrf.circuits)) ||
+      take(out.punts.unusual, p, kUnusualPunts, once(vrf.circuits)))
+    return Verdict::punt;
+  return drop(memory, p, Drop::unresolved);
+}
+
+// --- Step 1: whose frame it is. Sets `in`, which is zero if it is nobody's.
+
+template <class Memory, class Frame>
+PERCH_FIB_INLINE void classify(const Memory& memory, const Frame& frame, Packet& p) {
+  const Root& root = memory.template at<Root>(0);
+  p.in = find(memory, root.circuits_by_vni, vni_key(p.vni));
+  if (p.in != 0) return;
+  const u8* ethernet = frame.template peek<kEthernetBytes>(0);
+  if (ethernet != nullptr) p.in = find(memory, root.cores_by_mac, mac_key(get_mac(ethernet)));
+}
+
+// --- Step 2: whether it is a transit packet that this gate may forward. Sets `vrf` and all from the frame.
+
+template <class Memory>
+PERCH_FIB_INLINE bool has_lease(const Memory& memory, const VrfRecord& vrf, Nanos now) {
+  if (now >= once(vrf.deadline)) return false;
+  for (const u32& each : vrf.grants) {
+    const u32 grant = once(each);
+    if (now < once(memory.template at<Nanos>(kLeasesAt + (grant >> 16) * sizeof(Nanos))) &&
+        now < once(memory.template at<Nanos>(kLeasesAt + (grant & 0xffff) * sizeof(Nanos))))
+      return true;
+  }
+  return false;
+}
+
+template <class Memory>
+PERCH_FIB_INLINE bool may_forward(const Memory& memory, const VrfRecord& vrf, Stage stage, Nanos now) {
+  return (once(vrf.stages) >> (static_cast<u32>(stage) & 1) & 1) != 0 && has_lease(memory, vrf, now);
+}
+
+template <class Memory>
+PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
+  const Ref pe = find(memory, vrf.table.pes, ipv4_key(p.tunnel_source));
+  return (pe != 0 && p.now < once(memory.template at<PeRecord>(pe).known_until)) ||
+         find(memory, vrf.configured_pes, ipv4_key(p.tunnel_source)) != 0;
+}
+
+template <class Memory, class Frame>
+PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet& p) {
+  const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
+  const u8* ethernet = frame.template peek<kEthernetBytes>(0);
+  if (p.in == 0 || in.vni != p.vni || ethernet == nullptr) return Verdict::punt;
+  p.vrf = in.vrf;
+  const VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  p.own_mac = once(vrf.mac);
+  p.source_mac = get_mac(ethernet + 6);
+  p.core_address = once(vrf.core_address);
+  const u16 type = get<u16>(ethernet + 12);
+  if (get_mac(ethernet) != p.own_mac || p.source_mac == p.own_mac || (p.source_mac >> 40 & 1) != 0 ||
+      (type != kEtherIpv4 && type != kEtherIpv6) || !may_forward(memory, vrf, p.stage, p.now))
+    return Verdict::punt;
+  if (p.via != once(in.first_switch) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
+
+  p.is_ipv6 = type == kEtherIpv6;
+  p.packet_at = kEthernetBytes;
+  Tunnel tunnel{p.frame_bytes - kEthernetBytes, 0, 0};
+  if (in.is_core != 0) {
+    if (p.is_ipv6 != 0 || !parse_tunnel(frame, p.core_address, p, tunnel)) return Verdict::punt;
+    p.is_from_backbone = 1;
+    p.packet_at += kTunnelBytes;
+    const u8* version = frame.template peek<1>(kEthernetBytes + kTunnelBytes);
+    if (version == nullptr || !take_congestion_mark(p.outer_class, tunnel.traffic_class))
+      return Verdict::punt;
+    p.is_ipv6 = *version >> 4 == 6;
+    if (!is_known_pe(memory, vrf, p)) return drop(memory, p, Drop::unknown_pe);
+    constexpr u32 kBottomOfStack = 0x100;
+    if (tunnel.label_entry >> 12 != once(vrf.label) || (tunnel.label_entry & kBottomOfStack) == 0)
+      return drop(memory, p, Drop::wrong_label);
+  }
+  if (!(p.is_ipv6 != 0 ? parse_ipv6(frame, tunnel.room, p) : parse_ipv4(frame, tunnel.room, p)))
+    return Verdict::punt;
+  if (!take_congestion_mark(p.is_from_backbone != 0 ? tunnel.traffic_class : p.outer_class, p.traffic_class))
+    return p.is_from_backbone != 0 ? drop(memory, p, Drop::congestion) : Verdict::punt;
+
+  // Multicast and link-local destinations are among the martians, and may be for the sandbox itself.
+  if (is_martian(p.is_ipv6 != 0, p.destination) ||
+      find(memory, vrf.local_addresses[p.is_ipv6 & 1], p.destination) != 0)
+    return Verdict::punt;
+  if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
+  return Verdict::undecided;
+}
+
+// --- Step 3: the longest match of the destination in this trie, which is `route`.
+
+template <class Memory>
+PERCH_FIB_INLINE Ref routes_of(const Memory& memory, const Packet& p) {
+  return once(memory.template at<VrfRecord>(p.vrf).table.routes[p.is_ipv6 & 1]);
+}
+
+// --- Step 4: the flow's next hop. Sets `hop`.
+
+// See Group::own_next_hops.
+template <class Memory>
+PERCH_FIB_INLINE Hop route_from_backbone(const Memory& memory, Packet& p, Hop best) {
+  constexpr u32 kMaxNesting = 12;
+  const TableRecord& table = memory.template at<VrfRecord>(p.vrf).table;
+  if ((best.word & Hop::kAllowsTransit) != 0 && once(table.allows_transit) != 0) {
+    const Ref pe = find(memory, table.pes, ipv4_key(p.tunnel_source));
+    if (pe != 0 && once(memory.template at<PeRecord>(pe).has_routes) != 0) return best;
+  }
+  Match match = p.route;
+  for (u32 nesting = 0; nesting < kMaxNesting; ++nesting) {
+    const Hop own{once(memory.template at<GroupRecord>(match.value).own)};
+    if (own.kind() != Hop::none || match.length == 0) return own;
+    match = longest_match(memory, routes_of(memory, p), p.destination, match.length - 1);
+    if (match.value == 0) return {};
+  }
+  p.is_unusual = 1;
+  return {};
+}
+
+// Maps 32 bits of a hash onto [0, n).
+PERCH_FIB_INLINE u32 pick(u64 hash, u32 n) { return (hash & 0xffffffff) * n >> 32; }
+
+template <class Memory>
+PERCH_FIB_INLINE void choose_hop(const Memory& memory, Packet& p) {
+  if (p.route.value == 0) return;
+  Hop hops{once(memory.template at<GroupRecord>(p.route.value).best)};
+  if (p.is_from_backbone != 0 && hops.kind() == Hop::backbone) hops = route_from_backbone(memory, p, hops);
+  p.hop = path_of(memory, hops, pick(p.hash >> 32, hops.number()));
+}
+
+// --- Step 5: filters, policers and the way out.
+
+// The gateway of this flow, unless that is silent and another is not. Returns its Adjacency.
+template <class Memory>
+PERCH_FIB_INLINE Ref choose_gateway(const Memory& memory, Ref gateways, u64 hash) {
+  const u32 size = memory.template at<List>(gateways).size;
+  const u32 first = pick(hash, size);
+  u32 index = first;
+  for (u32 step = 0; step < kMaxGateways && step < size; ++step) {
+    const Ref gateway = memory.template at<Ref>(gateways + sizeof(List) + index * sizeof(Ref));
+    if (once(memory.template at<Adjacency>(gateway).mac) >> 48 == Adjacency::kResolved >> 48) return gateway;
+    index = (index + 1) % size;
+  }
+  return memory.template at<Ref>(gateways + sizeof(List) + first * sizeof(Ref));
+}
+
+// A kernel program overloads this: it cannot make bundles, and may not know the underlay's way to the switch.
+template <class Memory>
+PERCH_FIB_INLINE bool can_send(const Memory& /*memory*/, Packet& /*p*/) {
+  return true;
+}
+
+// The rest of the way, from the outbound ACL on. `neighbour` is an Adjacency, or zero.
+template <class Memory>
+PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, CircuitRecord& out, Ref neighbour) {
+  if (const Ref acl = once(out.acl_out); acl != 0 && !permits(memory, acl, p))
+    return refuse(memory, p, Drop::acl_out);
+  const Adjacency& next = memory.template at<Adjacency>(neighbour);
+  const u64 mac = neighbour != 0 ? once(next.mac) : 0;
+  const u64 way = mac != 0 ? once(next.way) : once(out.mtu);
+  if (way == 0) return Verdict::punt;
+  const u32 overhead = link_header_bytes(p) - kEthernetBytes;
+  if ((p.more_segments != 0 ? p.segment_bytes : p.packet_bytes) + overhead > (way & 0xffff))
+    return p.may_fragment != 0 ? Verdict::punt : refuse(memory, p, Drop::too_big);
+  if (mac == 0) return ask_for_neighbour(memory, p, out);
+  p.is_bundled = once(out.is_bundled);
+  p.neighbour_mac = mac & (Adjacency::kResolved - 1);
+  p.switch_address = way >> 32;
+  p.switch_port = static_cast<u16>(way >> 16);
+  p.out_vni = out.vni;
+  if (!can_send(memory, p)) return Verdict::punt;
+  count_received(memory, p);
+  Traffic& traffic = traffic_of(memory, out, p);
+  count(traffic.sent_packets, 1 + p.more_segments);
+  count(traffic.sent_bytes,
+        link_header_bytes(p) + p.packet_bytes + p.more_segments * (link_header_bytes(p) + p.header_bytes));
+  return Verdict::send;
+}
+
+// For a packet that the filters and policers have let in.
+template <class Memory>
+PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
+  const VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  if (p.ttl <= 1) return refuse(memory, p, Drop::ttl_expired);
+  const Hop::Kind kind = p.hop.kind();
+  if (kind == Hop::discard) return drop(memory, p, Drop::blackhole);
+  if (kind == Hop::none) return refuse(memory, p, Drop::no_route);
+  const Adjacency& adjacency = memory.template at<Adjacency>(p.hop.ref());
+  const Ref circuit = once(adjacency.circuit);
+  CircuitRecord& out = memory.template at<CircuitRecord>(circuit);
+  p.is_to_backbone = kind == Hop::backbone;
+  // Whatever is wrong with a table, it leads neither to another customer's circuit, nor bare to the core.
+  if (circuit == 0 || out.vrf != p.vrf || out.is_core != p.is_to_backbone)
+    return refuse(memory, p, Drop::no_route);
+
+  Ref neighbour = p.hop.ref();
+  if (kind == Hop::connected)
+    neighbour = find(memory, adjacency.link, neighbour_key(p.is_ipv6 != 0, p.destination));
+  if (kind == Hop::backbone) {
+    p.pe = adjacency.pe;
+    neighbour = once(adjacency.link);
+    const Ref gateways = once(vrf.table.gateways);
+    if (neighbour == 0 && gateways == 0) return refuse(memory, p, Drop::no_route);
+    if (neighbour == 0) neighbour = choose_gateway(memory, gateways, p.hash);
+  }
+  // See forwarding/tunnel_filter.h.
+  if (p.protocol == kUdp && (p.ports & 0xffff) == kTunnelPort && p.is_ipv6 == 0 &&
+      find(memory, vrf.pe_subnets, p.destination) != 0)
+    return drop(memory, p, Drop::tunnel_port);
+  return leave_by(memory, p, out, neighbour);
+}
+
+// Whether the sandbox has the frame's sender behind another switch.
+template <class Memory>
+PERCH_FIB_INLINE bool has_sender_moved(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
+  const Key station = station_key(p.vni, p.source_mac, p.via);
+  return longest_match(memory, once(vrf.table.stations), station, kKeyBits).length == kStationBits;
+}
+
+// Filters come before policers, so that what is refused anyway does not use up the customer's rate.
+template <class Memory>
+PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
+  constexpr Nanos kBurst = kNanosPerSecond / 10;
+  CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
+  VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  if (p.more_segments == 0 && p.frame_bytes > kMaxFrameBytes) return Verdict::punt;
+  if (once(in.switches) != 0 && has_sender_moved(memory, vrf, p) && take(in.moves, p, kMovePunts)) {
+    if (p.stage == Stage::kernel) return Verdict::punt;
+    p.has_sender_moved = 1;
+  }
+  if (is_martian(p.is_ipv6 != 0, p.source)) return drop(memory, p, Drop::martian);
+  if (const Urpf urpf{once(in.urpf)}; urpf != Urpf::off) {
+    const Ref way_back = longest_match(memory, routes_of(memory, p), p.source, kKeyBits).value;
+    if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.vni)) return drop(memory, p, Drop::urpf);
+  }
+  if (p.is_unusual != 0) {
+    if (!take(vrf.punts.unusual, p, kUnusualPunts) &&
+        !take(in.punts.unusual, p, kUnusualPunts, once(vrf.circuits)))
+      return drop(memory, p, Drop::policer);
+  } else if (const Ref acl = once(in.acl_in); acl != 0 && !permits(memory, acl, p)) {
+    return refuse(memory, p, Drop::acl_in);
+  }
+
+  const Nanos bytes_cost = cost_of(received_bytes(p), once(in.bytes_per_s));
+  const Nanos packet_cost = cost_of(1 + p.more_segments, once(vrf.data_pps));
+  if (bytes_cost != 0 && !take(in.policer, p.now, bytes_cost, kBurst)) return drop(memory, p, Drop::policer);
+  if (packet_cost != 0 && !take(vrf.data, p.now, packet_cost, kBurst))
+    return drop(memory, p, Drop::data_limit);
+  const Verdict verdict = p.is_unusual != 0 ? Verdict::punt : route(memory, p);
+  // What the sandbox forwards has paid here too, so the two paths share one rate. But it pays only once.
+  if (verdict == Verdict::punt && p.stage == Stage::kernel) {
+    if (bytes_cost != 0) __sync_fetch_and_add(&in.policer.paid_until, -bytes_cost);
+    if (packet_cost != 0) __sync_fetch_and_add(&vrf.data.paid_until, -packet_cost);
+  }
+  return verdict;
+}
+
+// All steps. After Verdict::send, rewrite.h makes the frame that leaves.
+template <class Memory, class Frame>
+PERCH_FIB_INLINE Verdict decide(const Memory& memory, const Frame& frame, Packet& p) {
+  classify(memory, frame, p);
+  p.verdict = admit(memory, frame, p);
+  if (p.verdict != Verdict::undecided) return p.verdict;
+  p.route = longest_match(memory, routes_of(memory, p), p.destination, kKeyBits);
+  choose_hop(memory, p);
+  return p.verdict = forward(memory, p);
+}
+
+}  // namespace perch::fib

@@ -1,0 +1,95 @@
+#include "fib/fib.h"
+
+#include <unistd.h>
+
+#include "base/check.h"
+#include "fib/table.h"
+#include "fib/vrf.h"
+
+namespace perch::fib {
+namespace {
+
+constexpr size_t kEntriesInSlice = 1024;
+constexpr size_t kWorthTrimming = 1 << 20;
+
+size_t default_size() {
+  constexpr size_t kMostForRefs = size_t{3} << 30;
+  const auto machine = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) / 4 * sysconf(_SC_PAGESIZE));
+  return std::min(machine, kMostForRefs);
+}
+
+}  // namespace
+
+Fib::Fib() : arena_(default_size()) {}
+Fib::Fib(MutableBytes block, uint32_t lanes) : arena_(block, lanes) {}
+Fib::~Fib() { PERCH_CHECK(vrfs_.empty()); }
+
+Grantor Fib::add_grantor() {
+  if (free_grantors_.empty()) return last_grantor_ + 1U < kMaxGrantors ? Grantor{++last_grantor_} : Grantor{};
+  const Grantor grantor = free_grantors_.back();
+  free_grantors_.pop_back();
+  return grantor;
+}
+
+void Fib::remove_grantor(Grantor grantor) {
+  renew(grantor, Time{});
+  if (grantor != Grantor{}) free_grantors_.push_back(grantor);
+}
+
+void Fib::renew(Grantor grantor, Time until) {
+  if (grantor == Grantor{}) return;
+  Nanos& slot = arena_.at<Nanos>(kLeasesAt + raw(grantor) * sizeof(Nanos));
+  const Nanos before = slot;
+  publish(slot, until.time_since_epoch().count());
+  if (slot < before) arena_.wait_for_lanes();
+}
+
+void Fib::set_switch_mtus(const wire::SwitchMtus& mtus) {
+  mtus_ = mtus;
+  for (const auto& [record, vrf] : vrfs_) vrf->refresh();
+}
+
+// Sweeps go first, as packets still go by what they remove.
+bool Fib::poll() {
+  size_t budget = kEntriesInSlice;
+  while (budget > 0 && !sweeping_.empty()) {
+    Table* table = vrfs_.at(*sweeping_.begin())->table_.get();
+    if (table != nullptr) table->sweep(budget);
+    if (table == nullptr || !table->is_sweeping()) sweeping_.erase(sweeping_.begin());
+  }
+  while (budget > 0 && !discarded_.empty()) {
+    Table& table = *discarded_.front();
+    table.sweep(budget);
+    if (table.is_sweeping()) continue;
+    PERCH_CHECK(table.bytes() == 0);
+    discarded_.pop_front();
+  }
+  if (discarded_.empty() && untrimmed_bytes_ >= kWorthTrimming) {
+    untrimmed_bytes_ = 0;
+    arena_.trim();
+  }
+  return !sweeping_.empty() || !discarded_.empty();
+}
+
+// The circuits of one lane lie side by side, so no two lanes write the same cache line.
+Ref Fib::add_traffic() {
+  if (free_traffic_.empty()) {
+    const Ref chunk = shared_.allocate(size_t{arena_.lanes()} * kLaneStride);
+    for (Ref end = chunk + kLaneStride; end != chunk; end -= sizeof(Traffic))
+      free_traffic_.push_back(end - sizeof(Traffic));
+  }
+  const Ref traffic = free_traffic_.back();
+  free_traffic_.pop_back();
+  for (uint32_t lane = 0; lane < arena_.lanes(); ++lane)
+    arena_.at<Traffic>(traffic + lane * kLaneStride) = {};
+  return traffic;
+}
+
+void Fib::discard(std::unique_ptr<Table> table) {
+  if (table == nullptr) return;
+  untrimmed_bytes_ += table->bytes();
+  table->begin_freeing();
+  discarded_.push_back(std::move(table));
+}
+
+}  // namespace perch::fib

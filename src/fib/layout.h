@@ -1,0 +1,258 @@
+#pragma once
+
+// The records of a gate's forwarding tables. They lie in one block of memory and name each other by offset,
+// so the I/O node and its kernel programs can map the same block.
+//
+// This file, trie.h, packet.h, filters.h, fast_path.h and rewrite.h are also compiled for BPF, so they
+// include no library. They reach the block through a `Memory`, which has `template <class T> T& at(Ref)
+// const`.
+//
+// There is one writer. It changes a word in place, or else builds a new record and then stores its Ref.
+// Readers load such a word with once(). README.md says when memory is reused.
+
+#define PERCH_FIB_INLINE inline __attribute__((always_inline))
+
+namespace perch::fib {
+
+using u8 = __UINT8_TYPE__;
+using u16 = __UINT16_TYPE__;
+using u32 = __UINT32_TYPE__;
+using u64 = __UINT64_TYPE__;
+using Nanos = __INT64_TYPE__;  // a perch::Time or Duration
+
+using Ref = u32;  // an offset in bytes; zero is none
+
+template <class T>
+PERCH_FIB_INLINE T once(const T& shared) {
+#ifdef __bpf__
+  return *static_cast<const volatile T*>(&shared);
+#else
+  return __atomic_load_n(&shared, __ATOMIC_ACQUIRE);
+#endif
+}
+
+// Up to 128 bits, from the top of `high` down.
+struct Key {
+  u64 high;
+  u64 low;
+};
+
+// --- What the whole gate shares
+
+inline constexpr u32 kMaxGrantors = 4096;
+
+// At offset zero. The lanes follow it.
+struct alignas(64) Root {
+  Ref circuits_by_vni;  // trie of CircuitRecord
+  Ref cores_by_mac;     // the same, for each customer's end of the core circuit
+};
+inline constexpr Ref kLeasesAt = sizeof(Root);  // Nanos for each grantor: until when its grant lasts
+inline constexpr Ref kLanesAt = kLeasesAt + kMaxGrantors * sizeof(Nanos);
+
+// One for each thread or CPU that forwards. Lane zero is the writer's own thread.
+struct alignas(64) Lane {
+  u64 sequence;  // odd while a packet is being decided
+};
+
+// --- What follows from a customer's config
+
+// Why the fast path drops a packet. The numbers are those of forwarding::Drop.
+enum class Drop : u8 {
+  martian = 5,
+  wrong_label = 7,
+  unknown_pe,
+  tunnel_port,
+  policer,
+  data_limit,
+  congestion = 14,
+  acl_in,
+  acl_out,
+  urpf,
+  ttl_expired,
+  no_route,
+  blackhole,
+  too_big,
+  unresolved,
+};
+inline constexpr u32 kFirstDrop = static_cast<u32>(Drop::martian);
+inline constexpr u32 kDropSlots = static_cast<u32>(Drop::unresolved) + 1 - kFirstDrop;
+
+// Where the text runs. What the kernel punts is decided again in user space, which punts to the sandbox.
+enum class Stage : u8 { user_space, kernel };
+
+// As perch::TokenBucket.
+struct Bucket {
+  Nanos paid_until;
+};
+
+// Each stage has its own, or a punted packet would pay twice.
+struct PuntBucket {
+  Bucket user_space;
+  Bucket kernel;
+};
+
+struct PuntBuckets {
+  PuntBucket errors;   // packets that are refused, and for which the sandbox may send an ICMP error
+  PuntBucket too_big;  // apart, so that path MTU discovery works during a flood of the others
+  PuntBucket unusual;  // packets whose neighbour is unresolved, or whose headers the fast path cannot read
+};
+
+// Of Ethernet frames. Each lane has its own, kLaneStride after the last one's.
+struct Traffic {
+  u64 received_packets;
+  u64 received_bytes;
+  u64 sent_packets;
+  u64 sent_bytes;
+};
+inline constexpr u32 kLaneStride = 2048;
+
+enum class Urpf : u8 { off, loose, strict };
+
+struct alignas(64) CircuitRecord {
+  u32 vni;
+  Ref vrf;
+  u32 first_switch;
+  Ref switches;  // trie, if there are several
+  Ref acl_in;    // List of AclRule
+  Ref acl_out;
+  u64 bytes_per_s;  // zero is unlimited
+  Ref traffic;      // of lane zero
+  u16 mtu;
+  u8 urpf;
+  u8 is_core;
+  u8 is_bundled;
+
+  // Written by all lanes.
+  alignas(64) Bucket policer;
+  PuntBuckets punts;  // the circuit's guaranteed share
+  PuntBucket moves;
+  u64 drops[kDropSlots];
+};
+
+// Its elements follow it.
+struct alignas(16) List {
+  u32 size;
+};
+
+inline constexpr u32 kMaxAclRules = 1024;
+inline constexpr u32 kMaxGateways = 256;
+inline constexpr u32 kMaxPaths = 64;
+
+struct AclRule {
+  static constexpr u16 kAnyProtocol = 256;
+
+  Key source;
+  Key source_mask;
+  Key destination;
+  Key destination_mask;
+  u16 first_source_port;
+  u16 last_source_port;
+  u16 first_destination_port;
+  u16 last_destination_port;
+  u16 protocol;
+  u8 families;  // bit 0 for IPv4, bit 1 for IPv6
+  u8 has_ports;
+  u8 permits;
+};
+
+// --- What the sandbox publishes
+
+// A next hop in one word: a Ref, a label or a count, a kind and a flag.
+struct Hop {
+  enum Kind : u8 { none, discard, connected, neighbour, backbone };
+  static constexpr u64 kMultipath = u64{1} << 60;  // ref() is an array of number() hops, all of this kind
+  static constexpr u64 kAllowsTransit = u64{1} << 61;
+
+  u64 word;
+
+  static constexpr Hop of(Kind kind, Ref ref, u32 number) {
+    return {u64{kind} << 56 | u64{number} << 32 | ref};
+  }
+  [[nodiscard]] PERCH_FIB_INLINE Kind kind() const { return static_cast<Kind>(word >> 56 & 7); }
+  [[nodiscard]] PERCH_FIB_INLINE Ref ref() const { return static_cast<Ref>(word); }  // an Adjacency
+  [[nodiscard]] PERCH_FIB_INLINE u32 number() const { return word >> 32 & 0xfffff; }
+};
+
+struct GroupRecord {
+  u64 best;  // a Hop
+  u64 own;   // see Group::own_next_hops
+
+  // The writer's.
+  u32 references;
+  u32 generation;
+};
+
+// A neighbour, a circuit's subnets of one family, or a PE. Routes lead here, so none is rewritten when a
+// neighbour or a circuit changes.
+struct Adjacency {
+  static constexpr u64 kResolved = u64{1} << 48;
+  static constexpr u64 kSilent = u64{1} << 49;
+
+  u64 mac;  // as a number, with those flags
+  u64 way;  // its switch's address << 32, UDP port << 16, and the MTU toward it; zero if it must be flooded
+  Ref circuit;  // zero if the customer has no such circuit
+  u32 vni;
+  Ref link;  // of subnets, the trie of their resolved neighbours; of a PE on the core circuit, that neighbour
+  u32 pe;
+
+  // The writer's.
+  Key address;
+  u32 heard_via;
+  u32 references;
+  u32 generation;
+  u8 is_ipv6;
+  Hop::Kind kind;
+};
+
+struct PeRecord {
+  Nanos known_until;
+  u32 has_routes;
+  u32 generation;
+};
+
+struct TableRecord {
+  Ref routes[2];  // tries of GroupRecord: IPv4 and IPv6
+  Ref pes;        // trie of PeRecord
+  Ref gateways;   // List of the Refs of their Adjacency
+  Ref stations;   // trie; see station_key()
+  u32 allows_transit;
+};
+
+// A station is in its trie twice: by its first kStationBits, and whole, with the switch that it is behind.
+inline constexpr u32 kStationBits = 24 + 48;
+PERCH_FIB_INLINE Key station_key(u32 vni, u64 mac, u32 its_switch) {
+  return {u64{vni} << 40 | mac >> 8, mac << 56 | u64{its_switch} << 24};
+}
+PERCH_FIB_INLINE Key ipv4_key(u32 address) { return {u64{address} << 32, 0}; }
+// A circuit's neighbours of both families share a trie. IPv4 goes in ::/64, to which nothing is forwarded.
+PERCH_FIB_INLINE Key neighbour_key(bool is_ipv6, Key address) {
+  return is_ipv6 ? address : Key{0, address.high >> 32};
+}
+PERCH_FIB_INLINE Key vni_key(u32 vni) { return {u64{vni} << 40, 0}; }
+PERCH_FIB_INLINE Key mac_key(u64 mac) { return {mac << 16, 0}; }
+
+inline constexpr u32 kMaxGrants = 4;
+inline constexpr u32 kResolutionBuckets = 16;
+
+struct alignas(64) VrfRecord {
+  u64 mac;
+  Nanos deadline;
+  u32 grants[kMaxGrants];  // two grantors each
+  u32 stages;              // a bit for each Stage that may forward
+  u32 core_address;
+  u32 label;
+  u32 data_pps;
+  Ref local_addresses[2];  // tries, as are the next two
+  TableRecord table;
+  Ref configured_pes;
+  Ref pe_subnets;
+  u32 circuits;  // how many
+  u32 customer;
+
+  // Written by all lanes.
+  alignas(64) Bucket data;
+  PuntBuckets punts;                           // what the circuits borrow from
+  PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
+};
+
+}  // namespace perch::fib

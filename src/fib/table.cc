@@ -1,0 +1,237 @@
+#include "fib/table.h"
+
+#include "fib/filters.h"
+
+namespace perch::fib {
+namespace {
+
+using Kind = NextHop::Kind;
+
+static_assert(kMaxNextHops == kMaxPaths);
+
+bool is_sound(const IpAddress& address) {
+  return address.family == Family::ipv4 || address.family == Family::ipv6;
+}
+
+bool are_sound(const std::vector<NextHop>& next_hops) {
+  return next_hops.size() <= kMaxNextHops && std::ranges::all_of(next_hops, [&](const NextHop& hop) {
+           if (hop.kind != next_hops.front().kind || hop.kind > Kind::backbone) return false;
+           if (hop.kind != Kind::backbone) return is_sound(hop.address);
+           return hop.address.family == Family::ipv4 && raw(hop.label) <= config::kMaxLabel;
+         });
+}
+
+Result<> check(const Update& update) {
+  size_t entries =
+      update.neighbours.size() + update.pes.size() + update.routes.size() + update.released_groups.size();
+  for (const Group& group : update.groups) {
+    entries += group.next_hops.size();
+    const auto& own = group.own_next_hops;
+    if (group.id == kNoGroup || group.next_hops.empty() || !are_sound(group.next_hops) || !are_sound(own) ||
+        (!own.empty() && own.front().kind == Kind::backbone))
+      return fail("next-hop group {} is malformed", raw(group.id));
+  }
+  if (entries > Update::kMaxEntries)
+    return fail("an update has {} entries, of {} allowed", entries, Update::kMaxEntries);
+  for (const Neighbour& neighbour : update.neighbours) {
+    if (!is_sound(neighbour.address) || neighbour.state > Neighbour::State::reachable)
+      return fail("a neighbour on VNI {} is malformed", raw(neighbour.circuit));
+  }
+  for (const auto& [prefix, group] : update.routes) {
+    if (!is_sound(prefix.address) || prefix.length > address_bits(prefix.family()))
+      return fail("a prefix of length {} is malformed", prefix.length);
+  }
+  return Ok{};
+}
+
+}  // namespace
+
+Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> has_room) {
+  if (Result<> checked = check(update); !checked) return checked;
+  const auto no_room = [this] { return fail("the gate has no room for a table of over {} bytes", bytes()); };
+  for (const Neighbour& neighbour : update.neighbours) {
+    if (neighbour.state != Neighbour::State::unresolved && !has_room()) return no_room();
+    adjacencies_.set_neighbour(neighbour, generation_, record_->stations);
+  }
+  for (const Pe& pe : update.pes) {
+    if (pe.known_for > Duration{} && !has_room()) return no_room();
+    set_pe(now, pe);
+  }
+  for (const Group& group : update.groups) {
+    if (!has_room()) return no_room();
+    set_group(group);
+  }
+  for (const Route& route : update.routes) {
+    if (route.group != kNoGroup && !has_room()) return no_room();
+    if (!set_route(route))
+      return fail("{} has next-hop group {}, which is not defined", route.prefix, raw(route.group));
+  }
+  for (const GroupId id : update.released_groups) {
+    if (const auto group = groups_.extract({generation_, id})) release_group(group.mapped());
+  }
+  if (update.allows_transit) publish(record_->allows_transit, *update.allows_transit);
+  return Ok{};
+}
+
+void Table::set_pe(Time now, const Pe& pe) {
+  const Time until = now + std::clamp(pe.known_for, Duration{}, kNever - now);
+  const Ref entry =
+      until > now ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes, generation_}) : 0;
+  const Ref before = TrieWriter(account_, record_->pes).set(KeyPrefix::of(pe.address), entry);
+  if (before != 0) account_.retire(before, sizeof(PeRecord));
+}
+
+void Table::set_group(const Group& group) {
+  Ref& ref = groups_[{generation_, group.id}];
+  if (ref == 0) ref = account_.add(GroupRecord{.references = 1, .generation = generation_});
+  GroupRecord& record = account_.at<GroupRecord>(ref);
+  const GroupRecord before = record;
+  const Hop best = add_hops(group.next_hops);
+  publish(record.own, best.kind() == Hop::backbone ? add_hops(group.own_next_hops).word : best.word);
+  publish(record.best, best.word | (group.allows_transit ? Hop::kAllowsTransit : 0));
+  release_hops_of(before);
+}
+
+bool Table::set_route(const Route& route) {
+  Ref group = 0;
+  if (route.group != kNoGroup) {
+    const auto found = groups_.find({generation_, route.group});
+    if (found == groups_.end()) return false;
+    group = found->second;
+    ++account_.at<GroupRecord>(group).references;
+    ++routes_;
+  }
+  TrieWriter trie(account_, record_->routes[raw(route.prefix.family())]);
+  if (const Ref before = trie.set(KeyPrefix::of(route.prefix), group); before != 0) {
+    --routes_;
+    release_group(before);
+  }
+  return true;
+}
+
+Hop Table::add_hops(const std::vector<NextHop>& next_hops) {
+  if (next_hops.empty()) return {};
+  const auto kind = static_cast<Hop::Kind>(raw(next_hops.front().kind) + Hop::discard);
+  if (kind == Hop::discard) return Hop::of(kind, 0, 0);
+  const auto add = [&](const NextHop& hop) {
+    return Hop::of(kind, adjacencies_.hold(kind, hop.circuit, hop.address),
+                   kind == Hop::backbone ? raw(hop.label) : 0);
+  };
+  if (next_hops.size() == 1) return add(next_hops.front());
+  const Ref array = account_.allocate(next_hops.size() * sizeof(Hop));
+  std::ranges::transform(next_hops, &account_.at<Hop>(array), add);
+  return {Hop::of(kind, array, next_hops.size()).word | Hop::kMultipath};
+}
+
+void Table::release_hops(Hop hops) {
+  if (hops.ref() == 0) return;
+  for (uint32_t i = 0; i < paths_in(hops); ++i) adjacencies_.release(path_of(account_, hops, i).ref());
+  if ((hops.word & Hop::kMultipath) != 0) account_.retire(hops.ref(), hops.number() * sizeof(Hop));
+}
+
+void Table::release_hops_of(const GroupRecord& group) {
+  release_hops({group.best});
+  if (Hop{group.best}.kind() == Hop::backbone) release_hops({group.own});
+}
+
+void Table::release_group(Ref ref) {
+  GroupRecord& group = account_.at<GroupRecord>(ref);
+  if (--group.references != 0) return;
+  release_hops_of(group);
+  account_.retire(ref, sizeof(GroupRecord));
+}
+
+// Routes go last, so that a packet which finds a new route also finds the new gateways.
+void Table::install(TableRecord& place, Table* before) {
+  if (before != nullptr) {
+    before->aside_ = place;
+    before->record_ = &before->aside_;
+  }
+  publish(place.pes, aside_.pes);
+  publish(place.gateways, aside_.gateways);
+  publish(place.stations, aside_.stations);
+  publish(place.allows_transit, place.allows_transit & aside_.allows_transit);
+  for (const Family family : kFamilies) publish(place.routes[raw(family)], aside_.routes[raw(family)]);
+  publish(place.allows_transit, aside_.allows_transit);
+  record_ = &place;
+}
+
+void Table::uninstall() {
+  aside_ = std::exchange(*record_, {});
+  record_ = &aside_;
+}
+
+void Table::refresh() {
+  adjacencies_.refresh();
+  set_gateways(circuits_.gateways());
+}
+
+void Table::set_gateways(const std::vector<Ipv4Address>& gateways) {
+  std::vector<Ref> refs;
+  for (const Ipv4Address gateway : gateways)
+    refs.push_back(adjacencies_.hold(Hop::neighbour, circuits_.core_vni(), IpAddress::from(gateway)));
+  const Ref before = record_->gateways;
+  publish(record_->gateways, refs.empty() ? 0 : account_.add_list(refs));
+  if (before == 0) return;
+  for (const Ref gateway : account_.list<Ref>(before)) adjacencies_.release(gateway);
+  account_.retire_list<Ref>(before);
+}
+
+void Table::begin_overlay() { ++generation_; }
+
+void Table::begin_sweep() {
+  if (oldest_kept_ == generation_) return;
+  oldest_kept_ = generation_;
+  sweeping_ = Sweeping::ipv4;
+  swept_to_ = {};
+  adjacencies_.restart_sweep();
+}
+
+void Table::begin_freeing() {
+  set_gateways({});
+  begin_overlay();
+  begin_sweep();
+}
+
+void Table::sweep(size_t& budget) {
+  const auto finishes_part = [&] {
+    if (sweeping_ == Sweeping::neighbours) return adjacencies_.sweep(oldest_kept_, record_->stations, budget);
+    if (sweeping_ == Sweeping::group_ids) return sweep_group_ids(budget);
+    return sweep_trie(sweeping_ == Sweeping::pes ? record_->pes : record_->routes[raw(sweeping_)], budget);
+  };
+  while (is_sweeping() && budget > 0 && finishes_part())
+    sweeping_ = static_cast<Sweeping>(raw(sweeping_) + 1);
+}
+
+// This and the next return whether they are done.
+bool Table::sweep_trie(Ref& root, size_t& budget) {
+  TrieWriter trie(account_, root);
+  for (const auto& [prefix, ref] : trie.read(swept_to_, budget + 1)) {
+    swept_to_ = prefix;
+    if (budget == 0) return false;
+    --budget;
+    const bool is_pe = sweeping_ == Sweeping::pes;
+    if ((is_pe ? account_.at<PeRecord>(ref).generation : account_.at<GroupRecord>(ref).generation) >=
+        oldest_kept_)
+      continue;
+    trie.set(prefix, 0);
+    if (is_pe) {
+      account_.retire(ref, sizeof(PeRecord));
+    } else {
+      --routes_;
+      release_group(ref);
+    }
+  }
+  swept_to_ = {};
+  return true;
+}
+
+bool Table::sweep_group_ids(size_t& budget) {
+  for (; !groups_.empty() && groups_.begin()->first.first < oldest_kept_; --budget) {
+    if (budget == 0) return false;
+    release_group(groups_.extract(groups_.begin()).mapped());
+  }
+  return true;
+}
+
+}  // namespace perch::fib

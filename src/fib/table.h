@@ -1,0 +1,72 @@
+#pragma once
+
+// Writes the records that a sandbox publishes. Every entry is of a generation, which an overlay raises. A
+// sweep removes those of earlier generations, and a table is freed by sweeping all.
+
+#include "base/result.h"
+#include "fib/adjacencies.h"
+
+namespace perch::fib {
+
+class Table {
+ public:
+  // One entry of an update allocates no more.
+  static constexpr size_t kMaxEntryBytes = 64 << 10;
+
+  Table(Arena& arena, const Circuits& circuits) : account_(arena), circuits_(circuits) {}
+  Table(const Table&) = delete;
+
+  // `has_room` is asked before each entry that may add to the table.
+  Result<> apply(Time now, const Update& update, absl::FunctionRef<bool()> has_room);
+
+  // Takes the place of `before`, if there is one, as the table that packets go by.
+  void install(TableRecord& place, Table* before);
+  void uninstall();
+
+  // The config or a path's MTU has changed.
+  void refresh();
+  [[nodiscard]] size_t max_refresh_bytes() const {
+    return kMaxEntryBytes + adjacencies_.size() * sizeof(Adjacency);
+  }
+
+  void begin_overlay();
+  void begin_sweep();
+  void begin_freeing();
+
+  // Goes through up to `budget` routes or other entries, and takes them off it.
+  void sweep(size_t& budget);
+  [[nodiscard]] bool is_sweeping() const { return sweeping_ != Sweeping::nothing; }
+
+  [[nodiscard]] size_t bytes() const { return account_.bytes(); }
+  [[nodiscard]] size_t routes() const { return routes_; }
+
+ private:
+  enum class Sweeping : uint8_t { ipv4, ipv6, pes, neighbours, group_ids, nothing };
+
+  void set_pe(Time now, const Pe& pe);
+  void set_group(const Group& group);
+  [[nodiscard]] bool set_route(const Route& route);
+  Hop add_hops(const std::vector<NextHop>& next_hops);
+  void release_hops(Hop hops);
+  void release_hops_of(const GroupRecord& group);
+  void release_group(Ref ref);
+  void set_gateways(const std::vector<Ipv4Address>& gateways);
+  bool sweep_trie(Ref& root, size_t& budget);
+  bool sweep_group_ids(size_t& budget);
+
+  Account account_;
+  const Circuits& circuits_;
+  Adjacencies adjacencies_{account_, circuits_};
+  TableRecord aside_{};
+  TableRecord* record_ = &aside_;  // or its customer's, while it is installed
+  size_t routes_ = 0;
+
+  uint32_t generation_ = 0;
+  absl::btree_map<std::pair<uint32_t, GroupId>, Ref> groups_;  // by generation and id
+
+  Sweeping sweeping_ = Sweeping::nothing;
+  uint32_t oldest_kept_ = 0;  // generation
+  KeyPrefix swept_to_;
+};
+
+}  // namespace perch::fib

@@ -1,0 +1,103 @@
+#pragma once
+
+// What a sandbox publishes to its gates: all that forwarding needs and that the config does not say.
+// It is plain data, for base/archive.h. The gate trusts none of it; see Vrf::apply().
+
+#include <optional>
+#include <vector>
+
+#include "base/address.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "config/identifiers.h"
+
+namespace perch::fib {
+
+struct NextHop {
+  enum class Kind : uint8_t {
+    discard,
+    connected,  // the destination itself is on `circuit`
+    neighbour,  // `address` is a router on `circuit`
+    backbone,   // `address` is another PE, as IPv4, that expects `label`
+  };
+
+  Kind kind = Kind::discard;
+  IpAddress address;
+  Vni circuit{};
+  config::Label label{};
+
+  auto operator<=>(const NextHop&) const = default;
+};
+
+// The publisher numbers its groups as it likes. Each whole table and each overlay starts with none defined.
+enum class GroupId : uint32_t {};
+inline constexpr GroupId kNoGroup{};
+
+inline constexpr size_t kMaxNextHops = 64;
+
+// Defines a next-hop group. Defining it again redirects all of its routes.
+struct Group {
+  GroupId id{};
+  std::vector<NextHop> next_hops;  // of equal cost, in the order that the flow's hash indexes; at least one
+
+  // The rest matters only if `next_hops` lead to the backbone, for a packet that has come from there. It is
+  // as in routing::Table::lookup_from_backbone(): the packet takes `next_hops` if this is its longest match,
+  // and `allows_transit`, Update::allows_transit and its sender's Pe::has_routes all hold. Otherwise it takes
+  // `own_next_hops`, or if there are none, the longest shorter match that has a path of the customer's own.
+  std::vector<NextHop> own_next_hops;
+  bool allows_transit = false;
+
+  auto operator<=>(const Group&) const = default;
+};
+
+struct Route {
+  Prefix prefix;
+  GroupId group{};  // kNoGroup withdraws it
+
+  bool operator==(const Route&) const = default;
+};
+
+// An entry of ARP or neighbour discovery, on a customer's circuit or on the core.
+struct Neighbour {
+  enum class State : uint8_t {
+    unresolved,  // removes the entry
+    silent,      // its MAC is still used, but as a gateway it is the last resort
+    reachable,
+  };
+
+  Vni circuit{};
+  IpAddress address;
+  State state = State::unresolved;
+  MacAddress mac;
+  Ipv4Address via;  // the switch that it was heard on
+
+  bool operator==(const Neighbour&) const = default;
+};
+
+// A PE that the customer's routes allow to send into its VPN. Reflectors and `tunnel_sources` are in the
+// config.
+struct Pe {
+  Ipv4Address address;
+  Duration known_for{};     // from when the gate applies this; max() is for good, and zero removes the entry
+  bool has_routes = false;  // so its packets may go on to a third PE
+
+  bool operator==(const Pe&) const = default;
+};
+
+// Applied in the order of the fields. The order of routes is free, but sorted ones are applied fastest.
+struct Update {
+  // Of all lists together, with a group counted once for each next hop. A gate forwards nothing in user space
+  // while it applies an update, so this bounds that pause to about a millisecond.
+  static constexpr size_t kMaxEntries = 4096;
+
+  std::vector<Neighbour> neighbours;
+  std::vector<Pe> pes;
+  std::vector<Group> groups;
+  std::vector<Route> routes;
+  std::vector<GroupId> released_groups;  // frees their ids; a group itself lasts as long as a route has it
+  std::optional<bool> allows_transit;  // false in a new table, and while routes are revised for a new config
+
+  bool operator==(const Update&) const = default;
+};
+
+}  // namespace perch::fib

@@ -1,0 +1,128 @@
+#include "fib/vrf.h"
+
+#include "fib/fast_path.h"
+#include "fib/table.h"
+
+namespace perch::fib {
+
+std::unique_ptr<Vrf> Vrf::create(Fib& fib, const config::Router& config) {
+  if (!fib.has_room_to_add(sizeof(VrfRecord))) return nullptr;
+  std::unique_ptr<Vrf> vrf(new Vrf(fib, config.id));
+  if (!vrf->configure(config)) vrf.reset();
+  return vrf;
+}
+
+Vrf::Vrf(Fib& fib, CustomerId customer)
+    : fib_(fib), circuits_(fib, customer), record_(fib.arena_.at<VrfRecord>(circuits_.vrf())) {
+  fib_.vrfs_[circuits_.vrf()] = this;
+}
+
+Vrf::~Vrf() {
+  clear();
+  fib_.vrfs_.erase(circuits_.vrf());
+  fib_.sweeping_.erase(circuits_.vrf());
+}
+
+bool Vrf::configure(const config::Router& config) {
+  if (!circuits_.configure(config)) {
+    clear();
+    return false;
+  }
+  refresh();
+  fib_.arena_.wait_for_lanes();
+  circuits_.free_removed();
+  return true;
+}
+
+void Vrf::refresh() {
+  for (Table* table : {table_.get(), next_table_.get()}) {
+    if (table == nullptr) continue;
+    if (!fib_.has_room_to_add(table->max_refresh_bytes())) return clear();
+    table->refresh();
+  }
+}
+
+void Vrf::begin_table() {
+  fib_.discard(std::move(next_table_));
+  if (!fib_.has_room_to_add(Table::kMaxEntryBytes)) return clear();  // so apply() will fail
+  next_table_ = std::make_unique<Table>(fib_.arena_, circuits_);
+  next_table_->refresh();
+}
+
+void Vrf::commit_table() {
+  if (!next_table_) return;
+  next_table_->install(record_.table, table_.get());
+  fib_.discard(std::exchange(table_, std::move(next_table_)));
+  publish_stages();
+}
+
+void Vrf::begin_overlay() {
+  fib_.discard(std::move(next_table_));
+  if (table_) return table_->begin_overlay();
+  begin_table();
+  commit_table();
+}
+
+void Vrf::sweep() {
+  if (!table_) return;
+  table_->begin_sweep();
+  fib_.sweeping_.insert(circuits_.vrf());
+}
+
+// The dynamic threshold of a shared-buffer switch: the largest tables are the first to be refused.
+Result<> Vrf::apply(Time now, const Update& update) {
+  Table* table = next_table_ ? next_table_.get() : table_.get();
+  if (table == nullptr) return fail("the gate has no table to update");
+  return table->apply(now, update, [this] {
+    return bytes() < fib_.capacity_bytes() - fib_.used_bytes() && fib_.has_room_to_add(Table::kMaxEntryBytes);
+  });
+}
+
+void Vrf::clear() {
+  fib_.discard(std::move(next_table_));
+  std::unique_ptr<Table> table = std::move(table_);
+  publish_stages();
+  if (table) table->uninstall();
+  fib_.discard(std::move(table));
+}
+
+void Vrf::set_usable(bool is_usable) {
+  is_usable_ = is_usable;
+  publish_stages();
+}
+
+void Vrf::allow_kernel(bool is_allowed) {
+  allows_kernel_ = is_allowed;
+  publish_stages();
+}
+
+void Vrf::publish_stages() {
+  const uint32_t before = record_.stages;
+  const uint32_t allowed = 1U << raw(Stage::user_space) | uint32_t{allows_kernel_} << raw(Stage::kernel);
+  const uint32_t stages = is_usable_ && table_ ? allowed : 0;
+  if (stages != before) publish(record_.stages, stages);
+  if ((before & ~stages) != 0) fib_.arena_.wait_for_lanes();
+}
+
+// A lane that sees a part of the change sees the earlier of the two deadlines.
+void Vrf::set_lease(const Lease& lease) {
+  if (lease == lease_) return;
+  publish(record_.deadline, std::min(lease.deadline, lease_.deadline).time_since_epoch().count());
+  for (size_t i = 0; i < kMaxGrants; ++i)
+    publish(record_.grants[i], uint32_t{raw(lease.grants[i].first)} << 16 | raw(lease.grants[i].second));
+  fib_.arena_.wait_for_lanes();
+  publish(record_.deadline, lease.deadline.time_since_epoch().count());
+  lease_ = lease;
+}
+
+bool Vrf::forwards(Time now) const {
+  return may_forward(fib_.memory(), record_, Stage::user_space, now.time_since_epoch().count());
+}
+
+size_t Vrf::routes() const { return table_ ? table_->routes() : 0; }
+
+size_t Vrf::bytes() const {
+  return circuits_.bytes() + (table_ ? table_->bytes() : 0) + (next_table_ ? next_table_->bytes() : 0);
+}
+
+}  // namespace perch::fib

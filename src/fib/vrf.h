@@ -1,0 +1,88 @@
+#pragma once
+
+// One customer's part of a Fib. Its packets are forwarded while it has a table, is usable, and has a lease.
+// Otherwise they are punted.
+//
+// A call that takes something away returns only once no lane can still be going by it.
+
+#include "base/result.h"
+#include "fib/circuits.h"
+#include "fib/update.h"
+
+namespace perch::fib {
+
+class Vrf {
+ public:
+  // Null if the Fib has no room for it.
+  static std::unique_ptr<Vrf> create(Fib& fib, const config::Router& config);
+  Vrf(const Vrf&) = delete;
+  ~Vrf();
+
+  // Applies to the present table and to any that is being built. Circuits that keep their VNI keep their
+  // counters and policers. False if the Fib has no room, and then the Vrf must be destroyed.
+  [[nodiscard]] bool configure(const config::Router& config);
+
+  // --- The table
+
+  // Updates go to a new, empty table from now on, while packets go by the old one.
+  void begin_table();
+  // Swaps that in, if one has been begun.
+  void commit_table();
+
+  // What the present table has is stale from now on, until an update sets it again, and no group is defined.
+  // A table that was being built is dropped. If there is no table, an empty one takes its place.
+  void begin_overlay();
+  // Removes what is stale, in the course of Fib::poll().
+  void sweep();
+
+  // Fails if no table has been begun, the update is unsound, or the customer would take more of the Fib than
+  // it leaves free. A part of it may have been applied then, so the caller should clear().
+  Result<> apply(Time now, const Update& update);
+
+  // Drops all tables.
+  void clear();
+
+  // --- Whether it is used
+
+  // Whether the table is recent enough. False at first.
+  void set_usable(bool is_usable);
+  // Whether kernel programs may forward too, or the I/O node must see every frame. False at first.
+  void allow_kernel(bool is_allowed);
+  void set_lease(const Lease& lease);
+  void fence() { set_lease({}); }
+
+  [[nodiscard]] bool forwards(Time now) const;
+  [[nodiscard]] bool has_table() const { return table_ != nullptr; }
+  [[nodiscard]] bool is_usable() const { return is_usable_; }
+  [[nodiscard]] bool allows_kernel() const { return allows_kernel_; }
+
+  // --- Reading
+
+  // Calls `add` for each circuit that has counted anything since the last call, removed ones too.
+  void take_counts(absl::FunctionRef<void(const Counts&)> add) { circuits_.take_counts(add); }
+
+  // For Packet::in. It lasts until the next configure().
+  [[nodiscard]] Ref find_circuit(Vni vni) const { return circuits_.find(vni); }
+
+  [[nodiscard]] size_t routes() const;
+  [[nodiscard]] size_t bytes() const;
+
+ private:
+  friend class Fib;
+
+  Vrf(Fib& fib, CustomerId customer);
+
+  void refresh();
+  void publish_stages();
+
+  Fib& fib_;
+  Circuits circuits_;
+  VrfRecord& record_;
+  std::unique_ptr<Table> table_;
+  std::unique_ptr<Table> next_table_;
+  Lease lease_;
+  bool is_usable_ = false;
+  bool allows_kernel_ = false;
+};
+
+}  // namespace perch::fib
