@@ -17,7 +17,6 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestTick = 300ms;  // well within the nodes' patience
 constexpr Duration kLeadInterval = 100ms;
 constexpr Duration kAdmitGap = 2ms;
-constexpr Duration kControllerSilent = 1s;
 
 // Reports, faults and config bring a customer to the planner at once. The sweep brings each once a second,
 // for its figures and its slow timers.
@@ -28,33 +27,11 @@ constexpr size_t kSlice = 256;
 
 constexpr size_t kMostDoubted = 600;  // customers in one tick
 
-std::vector<const proto::Hello*> hellos_of(const Callers& callers) {
-  std::vector<const proto::Hello*> hellos;
-  for (const auto& [stream, caller] : callers) hellos.push_back(&caller.hello);
-  return hellos;
-}
-
 }  // namespace
 
 Leader::Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
                Callers& callers, const Stored& stored)
-    : options(options),
-      generation(generation),
-      cell(network, ledger, stored),
-      catalog(cell, stored),
-      paths(cell, stored),
-      eras(cell, catalog, generation, options.incarnation, stored),
-      drains(cell, errands, stored),
-      refills(cell),
-      fences(cell, catalog.vacated(), options.power_status),
-      quarantine(cell, drains),
-      queries(cell, rate_limits, generation),
-      tokens(cell, stored, options.admin_token_hash, hellos_of(callers)),
-      audit(ledger, stored),
-      receipts(ledger, generation, stored),
-      patch(cell, stored, std::bind_front(&Leader::process_of, this)),
-      committed_totals(stored.totals),
-      callers_(callers),
+    : LeaderState(options, generation, network, ledger, callers, stored),
       probes_(network, cell.fleet),
       outage_log_(cell, options, stored.outages),
       stored_totals_(stored.totals),
@@ -185,43 +162,6 @@ void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
     if (!cell.fleet.warming(cell.now()) && !cell.ledger.is_resigning()) drains.tick();
   }
   tick_at_ = std::min(tick_at_, cell.now() + kAdmitGap);
-}
-
-std::optional<ControllerState> Leader::heard_from(const Peer& controller) const {
-  if (controller.name == options.name)
-    return ControllerState{options.incarnation, options.is_voting(), options.self.address, options.build};
-  for (const auto& [stream, caller] : callers_) {
-    const proto::Hello& hello = caller.hello;
-    if (hello.role() == proto::ROLE_CONTROLLER && hello.process().node() == controller.name &&
-        cell.now() - caller.hello_at < kControllerSilent) {
-      return ControllerState{Incarnation{hello.process().incarnation()},
-                             hello.voting(),
-                             {hello.process().address()},
-                             build_in(hello)};
-    }
-  }
-  return std::nullopt;
-}
-
-std::map<std::string, int64_t> Leader::certificates_left_s() const {
-  const int64_t now = options.wall_clock();
-  std::map<std::string, int64_t> left;
-  if (options.certificate_ends_at > 0) left[options.name] = options.certificate_ends_at - now;
-  for (const auto& [stream, caller] : callers_) {
-    if (caller.hello.certificate_ends_at() > 0 && caller.hello.solo_for() == 0)
-      left[caller.hello.process().node()] = caller.hello.certificate_ends_at() - now;
-  }
-  return left;
-}
-
-std::optional<Incarnation> Leader::process_of(const std::string& name) {
-  if (const auto peer = std::ranges::find(options.controllers, name, &Peer::name);
-      peer != options.controllers.end()) {
-    const std::optional<ControllerState> state = heard_from(*peer);
-    return state ? std::optional(state->incarnation) : std::nullopt;
-  }
-  const Node* node = cell.fleet.find(name);
-  return node && !cell.fleet.gone(node->process()) ? node->process().incarnation : Incarnation{};
 }
 
 // Before a report is dated, too: it may have waited for us.
@@ -373,12 +313,6 @@ void Leader::dispatch_some() {
     const CustomerId id = cell.to_dispatch.extract(cell.to_dispatch.begin()).value();
     if (Customer* customer = cell.find(id); customer && !dispatch(cell, *customer)) backed_up_.insert(id);
   }
-}
-
-std::string_view state_of(const Node& node, const Fleet& fleet) {
-  if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
-  if (fleet.gone(node.process())) return "gone";
-  return node.up ? "up" : "silent";
 }
 
 }  // namespace perch::controller

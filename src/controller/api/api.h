@@ -10,27 +10,11 @@
 #include <string>
 
 #include "base/address.h"
-#include "base/ids.h"
+#include "controller/store/principal.h"
 
 namespace perch::controller {
 
 struct ParsedBody;
-
-// The roles of tokens. Each may do all that the one before it may.
-enum class Access : uint8_t {
-  customer,    // reads its own sandbox
-  operations,  // "operator": reads everything, drains, moves and fences
-  admin,       // changes config and tokens too
-};
-
-// Whose token came with a request.
-struct Principal {
-  std::string name;
-  Access access = Access::customer;
-  CustomerId customer{};  // for Access::customer
-
-  bool operator==(const Principal&) const = default;
-};
 
 struct Request {
   std::string method;

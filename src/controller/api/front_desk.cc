@@ -28,7 +28,7 @@ void release(const Call& call, Needs needs, Response response, Reply reply) {
   });
 }
 
-void turn_away(Leader& leader, const Request& request, Response response, const Reply& reply) {
+void turn_away(LeaderState& leader, const Request& request, Response response, const Reply& reply) {
   leader.audit.add(leader.cell.now(), describe(request, response, leader.options.wall_clock()));
   reply(std::move(response));
 }

@@ -11,7 +11,7 @@ namespace perch::controller {
 
 class FrontDesk {
  public:
-  explicit FrontDesk(Leader& leader) : leader_(leader) {}
+  explicit FrontDesk(LeaderState& leader) : leader_(leader) {}
   ~FrontDesk();
 
   void handle(Request request, Reply reply);
@@ -39,7 +39,7 @@ class FrontDesk {
   void release_readers();
   Time retry_waiting();
 
-  Leader& leader_;
+  LeaderState& leader_;
   ReportBarrier barrier_{leader_.cell};
   std::deque<Visit> readers_;  // that wait for the barrier, the oldest first
   std::deque<Visit> waiting_;

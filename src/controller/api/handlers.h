@@ -2,13 +2,13 @@
 
 // What each request of the API does.
 
+#include "controller/api/leader_state.h"
 #include "controller/api/responses.h"
-#include "controller/leader.h"
 
 namespace perch::controller {
 
 struct Call {
-  Leader& leader;
+  LeaderState& leader;
   const Request& request;
   std::vector<std::string> names;  // what stood for each * in the route
   Duration waited{};

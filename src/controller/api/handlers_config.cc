@@ -112,7 +112,7 @@ std::optional<config::Site> site_of(const Cell& cell) {
 }
 
 // All that a backup is made from, but for the customers.
-Stored state_for_backup(const Leader& leader) {
+Stored state_for_backup(const LeaderState& leader) {
   Stored stored{.catalog = {leader.catalog.revision(), leader.catalog.last_id(), site_of(leader.cell)},
                 .vacated = leader.catalog.vacated().stored_records(),
                 .tokens = leader.tokens.all(),
@@ -124,7 +124,7 @@ Stored state_for_backup(const Leader& leader) {
 }
 
 // Once the backup's config is stored. A site that was not blank keeps its own tokens and history.
-void restore_records(Leader& leader, const config::Document& document, Stored records, bool was_blank) {
+void restore_records(LeaderState& leader, const config::Document& document, Stored records, bool was_blank) {
   leader.tokens.revoke_hashes(document.backup->revoked_tokens);
   if (!was_blank) return;
   leader.eras.compare_gates_with(*document.backup);

@@ -53,7 +53,7 @@ void add_lossy_links(const Cell& cell, Json& problems) {
       problem("path_lossy", "packets are lost between " + list_some({links.begin(), links.end()}), nodes));
 }
 
-void add_flood_lists(const Leader& leader, const Node& node, Json& problems) {
+void add_flood_lists(const LeaderState& leader, const Node& node, Json& problems) {
   std::vector<std::string> lists;
   for (const Ipv4Address address : node.paths.unlisted.addresses()) {
     std::vector<uint32_t> vnis;
@@ -70,7 +70,7 @@ void add_flood_lists(const Leader& leader, const Node& node, Json& problems) {
               {node.name()}));
 }
 
-void add_silent_switches(const Leader& leader, Json& problems) {
+void add_silent_switches(const LeaderState& leader, Json& problems) {
   std::set<Ipv4Address> lost;
   std::set<Ipv4Address> never_heard;
   for (const Ipv4Address address : leader.paths.silent())
@@ -116,7 +116,7 @@ void add_bypassed_gates(const Cell& cell, Json& problems) {
 
 }  // namespace
 
-void add_paths(const Leader& leader, Json& status) {
+void add_paths(const LeaderState& leader, Json& status) {
   const Cell& cell = leader.cell;
   Json& problems = status["problems"];
   status["switches"] = {{"ready", leader.paths.reached()}, {"desired", cell.switches.size()}};

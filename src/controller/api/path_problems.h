@@ -5,6 +5,6 @@
 namespace perch::controller {
 
 // Adds the count of switches to the status, and a problem for each fault of the underlay's paths.
-void add_paths(const Leader& leader, Json& status);
+void add_paths(const LeaderState& leader, Json& status);
 
 }  // namespace perch::controller

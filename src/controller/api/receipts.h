@@ -9,6 +9,7 @@
 // one of its things. Receipts are few, and a ticket from before the oldest is void, since nothing can be said
 // of it.
 
+#include "controller/api/api.h"
 #include "controller/store/ledger.h"
 
 namespace perch::controller {

@@ -213,7 +213,7 @@ void add_sessions(const Cell& cell, Json& status) {
         customers_problem(fault.kind, fault.message, fault.nodes, std::move(fault.customers)));
 }
 
-void add_deletions(const Leader& leader, Json& status) {
+void add_deletions(const LeaderState& leader, Json& status) {
   std::vector<std::string> customers;
   std::set<std::string> nodes;
   for (Vacated::Deletion& deletion : leader.catalog.vacated().deletions_not_in_effect()) {
@@ -292,7 +292,7 @@ void add_hosts_together(const Cell& cell, Json& status) {
 
 // A gate and an owner that lose power together must be fenced, and only the power-status hook does that
 // unasked.
-void add_racks(const Leader& leader, Json& status) {
+void add_racks(const LeaderState& leader, Json& status) {
   const Cell& cell = leader.cell;
   if (leader.options.power_status) return;
   std::vector<std::string> customers;
@@ -323,7 +323,7 @@ void add_racks(const Leader& leader, Json& status) {
   status["problems"].push_back(customers_problem("shared_rack", message, {}, std::move(customers)));
 }
 
-void add_nodes(const Leader& leader, Json& status) {
+void add_nodes(const LeaderState& leader, Json& status) {
   Json& problems = status["problems"];
   Count controllers;
   for (const Peer& peer : leader.options.controllers) {
@@ -389,7 +389,7 @@ void add_era(const Cell& cell, Json& status) {
 }
 
 // A connection outlives its certificate, so nothing else shows until the next election cuts the node off.
-void add_certificates(const Leader& leader, Json& status) {
+void add_certificates(const LeaderState& leader, Json& status) {
   constexpr int64_t kDayS = 86'400;
   constexpr int64_t kNoticeS = 90 * kDayS;
   std::vector<std::string> nodes;
@@ -429,7 +429,7 @@ void add_trial(const History& history, Json& status) {
 
 }  // namespace
 
-Json status_view(const Leader& leader) {
+Json status_view(const LeaderState& leader) {
   const Cell& cell = leader.cell;
   Json status{{"site", cell.site ? Json(cell.site->name) : Json()},
               {"leader", leader.options.name},

@@ -12,8 +12,10 @@
 // Each controller also notes, beside the file that names it, that the first token is revoked. A site that is
 // left with no working admin token mints one on its leader. See journal/first-token.md.
 
-#include "controller/controller.h"
+#include "controller/api/api.h"
+#include "controller/api/token_files.h"
 #include "controller/site/cell.h"
+#include "controller/site/options.h"
 
 namespace perch::controller {
 

@@ -182,7 +182,7 @@ Json targets_view(const std::vector<config::SharedTarget>& uses) {
   return targets;
 }
 
-Json node_view(const Leader& leader, const Node& node) {
+Json node_view(const LeaderState& leader, const Node& node) {
   const Cell& cell = leader.cell;
   std::map<Seat, size_t> seats;
   size_t standbys = 0;
@@ -224,7 +224,7 @@ Json node_view(const Leader& leader, const Node& node) {
   return view;
 }
 
-Json controller_view(const Leader& leader, const Peer& controller) {
+Json controller_view(const LeaderState& leader, const Peer& controller) {
   const auto heard = leader.heard_from(controller);
   return {{"name", controller.name},
           {"role", "controller"},
@@ -253,7 +253,7 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
   return view;
 }
 
-Json moves_view(const Leader& leader) {
+Json moves_view(const LeaderState& leader) {
   const Cell& cell = leader.cell;
   const Totals& totals = leader.committed_totals;
   Json in_progress = Json::array();
@@ -274,7 +274,7 @@ Json moves_view(const Leader& leader) {
           {"in_progress", std::move(in_progress)}};
 }
 
-Json events_view(const Leader& leader, uint64_t after, std::string_view customer) {
+Json events_view(const LeaderState& leader, uint64_t after, std::string_view customer) {
   Json events = Json::array();
   for (const Event& event : leader.cell.events.recent()) {
     if (event.sequence <= after || (!customer.empty() && event.customer != customer)) continue;

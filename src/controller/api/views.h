@@ -2,8 +2,8 @@
 
 // The leader's picture as the API shows it.
 
+#include "controller/api/leader_state.h"
 #include "controller/api/responses.h"
-#include "controller/leader.h"
 
 namespace perch::controller {
 
@@ -24,12 +24,12 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
 Json numbering_view(const config::Site& site);
 Json identity_view(const config::Customer& customer);
 Json targets_view(const std::vector<config::SharedTarget>& uses);
-Json node_view(const Leader& leader, const Node& node);
-Json controller_view(const Leader& leader, const Peer& controller);
+Json node_view(const LeaderState& leader, const Node& node);
+Json controller_view(const LeaderState& leader, const Peer& controller);
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
-Json moves_view(const Leader& leader);
-Json events_view(const Leader& leader, uint64_t after, std::string_view customer);
-Json status_view(const Leader& leader);
+Json moves_view(const LeaderState& leader);
+Json events_view(const LeaderState& leader, uint64_t after, std::string_view customer);
+Json status_view(const LeaderState& leader);
 
 // For a controller that knows of no leader.
 Json leaderless_status_view(const Options& options, bool has_quorum, const std::string& election_problem);

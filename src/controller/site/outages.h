@@ -10,8 +10,8 @@
 // One peer that stays away keeps a recovery going for two minutes. `Customer::told_at` is the same evidence
 // for the other peers, and goes to the hosts, in case one must start without a copy (bgp/told_peers.h).
 
-#include "controller/controller.h"
 #include "controller/site/cell.h"
+#include "controller/site/options.h"
 
 namespace perch::controller {
 

@@ -9,8 +9,8 @@
 #include "base/time.h"
 #include "config/route_targets.h"
 #include "config/site.h"
-#include "controller/api/api.h"
 #include "controller/store/era.h"
+#include "controller/store/principal.h"
 #include "controller/store/store.h"
 #include "ownership/term.h"
 

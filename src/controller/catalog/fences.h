@@ -3,7 +3,7 @@
 // Declares processes gone on the word of the operator, or of the operator's power-status hook.
 
 #include "controller/catalog/vacated.h"
-#include "controller/controller.h"
+#include "controller/site/options.h"
 
 namespace perch::controller {
 

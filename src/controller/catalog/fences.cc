@@ -1,4 +1,4 @@
-#include "controller/site/fences.h"
+#include "controller/catalog/fences.h"
 
 #include "ownership/solo.h"
 

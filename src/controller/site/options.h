@@ -1,0 +1,50 @@
+#pragma once
+
+// What a controller is told when it starts.
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "runtime/node.h"
+
+namespace perch::controller {
+
+class TokenFiles;
+
+struct Peer {
+  std::string name;
+  Ipv4Address address;
+};
+
+// Asks whether a node's machine is switched off. The answer comes once, on the node's thread.
+using PowerStatus = std::function<void(std::string node, std::function<void(bool off)>)>;
+
+struct Options {
+  std::string name;
+  std::string rack;
+  Endpoint self;
+  Incarnation incarnation{};
+  uint64_t seed = 0;
+  std::vector<Peer> controllers;            // this one too; all listen at the port of `self`
+  std::string admin_token_hash;             // of the first token, if node.yaml names one
+  std::shared_ptr<TokenFiles> token_files;  // with neither of these, the API asks for no token
+  int64_t certificate_ends_at = 0;          // in seconds since 1970, if it has one
+  std::string build;
+  PowerStatus power_status;                                       // optional
+  std::function<bool()> is_voting = [] { return true; };          // its own etcd member
+  std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known
+  std::function<std::string()> etcd_warning = [] { return ""; };  // likewise, of an etcd that still works
+
+  // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
+  std::function<int64_t()> wall_clock = [] { return 0; };
+  std::function<bool()> is_clock_synchronised = [] { return true; };
+  std::string boot_id;  // of the machine, if it is known
+
+  // Judges the certificates of nodes whose streams are relayed. Null in a site that runs without any.
+  std::shared_ptr<const security::Introducer> introducer;
+};
+
+}  // namespace perch::controller

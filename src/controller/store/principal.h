@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+
+#include "base/ids.h"
+
+namespace perch::controller {
+
+// The roles of tokens. Each may do all that the one before it may.
+enum class Access : uint8_t {
+  customer,    // reads its own sandbox
+  operations,  // "operator": reads everything, drains, moves and fences
+  admin,       // changes config and tokens too
+};
+
+// Whose token came with a request.
+struct Principal {
+  std::string name;
+  Access access = Access::customer;
+  CustomerId customer{};  // for Access::customer
+
+  bool operator==(const Principal&) const = default;
+};
+
+}  // namespace perch::controller
