@@ -5,6 +5,7 @@
 #include "forwarding/tunnel_filter.h"
 #include "tcp/segment.h"
 #include "wire/mpls.h"
+#include "wire/neighbour_reply.h"
 
 namespace perch::forwarding {
 namespace {
@@ -16,6 +17,11 @@ constexpr uint16_t kBgpPort = 179;
 Rate rate_of_refusals(Rate control) {
   if (control.per_s == 0) return kStrangerRate;
   return {std::clamp<uint64_t>(control.per_s / 4, 1, kStrangerRate.per_s), control.burst};
+}
+
+bool is_unicast_reply(Bytes frame) {
+  const auto ethernet = wire::parse_ethernet(frame);
+  return ethernet && !ethernet->destination.is_multicast() && wire::sender_of_reply(*ethernet);
 }
 
 }  // namespace
@@ -164,6 +170,11 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
 Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::Segment* segment) {
   if (mode_ != Mode::owner) return Drop::standing_in;
   const Neighbour* known = forwarder_.links_.neighbours().find(*in_, sender);
+  // The sandbox has asked for this reply, and to drop it would count against a neighbour that is alive.
+  if (known != nullptr && known->unanswered > 0 && is_unicast_reply(frame_.bytes)) {
+    referral_.kind = Referral::Kind::control;
+    return std::nullopt;
+  }
   const bool stranger = known == nullptr || !known->configured;
   const Rate allowed = segment != nullptr ? rate_of_refusals(forwarder_.control_rate()) : kStrangerRate;
   if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))

@@ -83,8 +83,10 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessi
   const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
                                 : ethernet && ethernet->type == wire::EtherType::arp;
   if (is_needed && !is_multicast(frame)) {
-    if (const auto kind = unproven_kind(customer.sessions, circuit.vni, packet))
-      return policer.admit_unproven(now, customer.attachment, circuit, *kind, size);
+    const auto kind = unproven_kind(customer.sessions, circuit.vni, packet);
+    if (kind == ControlPolicer::Unproven::arp_or_nd && customer.sessions.take_reply(circuit.vni, *ethernet))
+      return true;
+    if (kind) return policer.admit_unproven(now, customer.attachment, circuit, *kind, size);
   }
   return is_needed || is_multicast(frame)
              ? policer.admit(now, customer.attachment, circuit, is_multicast(frame), size)

@@ -1,9 +1,18 @@
 #include "io/datapath/known_sessions.h"
 
 #include "wire/bfd.h"
+#include "wire/neighbour_reply.h"
 #include "wire/session_digest.h"
 
 namespace perch::io {
+namespace {
+
+constexpr size_t kLongestFrameBytes = 86;  // of BFD over IPv6, and of neighbour discovery
+
+// Requests that are never answered, as in a scan of a subnet, are forgotten when there are this many.
+constexpr size_t kMostRequests = 1 << 16;
+
+}  // namespace
 
 void KnownSessions::set_bgp_sessions(Bytes digests) {
   bgp_.clear();
@@ -12,14 +21,23 @@ void KnownSessions::set_bgp_sessions(Bytes digests) {
 }
 
 void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& frame) {
-  constexpr size_t kLongestBfdFrameBytes = 86;  // over IPv6
-  if (frame.bytes.size() > kLongestBfdFrameBytes) return;
+  if (frame.bytes.size() > kLongestFrameBytes) return;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (const auto target = ethernet ? wire::target_of_request(*ethernet) : std::nullopt) {
+    if (requests_.size() == kMostRequests) requests_.clear();
+    requests_.insert(wire::session_digest(frame.port.vni, *target, 0, 0));
+  }
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   const auto bfd =
       packet ? wire::parse_bfd(*packet) : std::nullopt;  // no forwarded packet has its TTL of 255
   if (bfd && attachment.is_peer(packet->destination))
     discriminators_[packet->destination] = bfd->my_discriminator;
+}
+
+bool KnownSessions::take_reply(Vni circuit, const wire::EthernetFrame& frame) {
+  if (wire::kEthernetHeaderBytes + frame.payload.size() > kLongestFrameBytes) return false;
+  const std::optional<IpAddress> sender = wire::sender_of_reply(frame);
+  return sender && requests_.erase(wire::session_digest(circuit, *sender, 0, 0)) > 0;
 }
 
 bool KnownSessions::has_segment(Vni circuit, const wire::IpPacket& packet) const {

@@ -5,10 +5,15 @@
 //
 // A new gate knows them before any switch sends to it: an owner that takes over lists its BGP sessions and
 // sends on each BFD session at once.
+//
+// The gate also notes which neighbours the sandbox has asked for, and lets one reply to each request pass
+// unpoliced. A reply that the gate dropped would count against a next hop that is alive.
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "io/datapath/attachment.h"
+#include "wire/ethernet.h"
 #include "wire/ip.h"
 
 namespace perch::io {
@@ -18,13 +23,17 @@ class KnownSessions {
   // Takes the payload of the owner's `sessions` record.
   void set_bgp_sessions(Bytes digests);
 
-  // Learns the sandbox's discriminator, if the frame is a BFD packet.
+  // Learns the sandbox's discriminator from a BFD packet, and notes an ARP request or neighbour solicitation.
   void note_sent(const Attachment& attachment, const wire::Frame& frame);
 
   [[nodiscard]] bool has_segment(Vni circuit, const wire::IpPacket& packet) const;
   [[nodiscard]] bool has_bfd_packet(const wire::IpPacket& packet) const;
 
+  // Whether the frame is the first reply to a request of the sandbox's.
+  [[nodiscard]] bool take_reply(Vni circuit, const wire::EthernetFrame& frame);
+
  private:
+  absl::flat_hash_set<uint32_t> requests_;                   // the digests of those that await a reply
   std::vector<uint32_t> bgp_;                                // sorted
   absl::flat_hash_map<IpAddress, uint32_t> discriminators_;  // by neighbour
 };

@@ -81,18 +81,6 @@ void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t
   network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded, wire::kNetworkControl});
 }
 
-std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame) {
-  if (frame.type == wire::EtherType::arp) {
-    const auto arp = wire::parse_arp(frame.payload);
-    if (!arp || arp->operation != wire::ArpOperation::reply) return std::nullopt;
-    return IpAddress::from(arp->sender);
-  }
-  const auto packet = wire::parse_ip(frame);
-  const auto message = packet ? wire::parse_nd(*packet) : std::nullopt;
-  if (!message || message->type != wire::NdType::advertisement) return std::nullopt;
-  return message->target;
-}
-
 std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {
   // A bridge behind two switches sends probes back to the site.
   if (load_be<uint16_t>(frame.source.octets.data()) == kProbeMacPrefix) return std::nullopt;

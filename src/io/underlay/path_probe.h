@@ -9,6 +9,7 @@
 #include "runtime/node.h"
 #include "wire/ethernet.h"
 #include "wire/frame.h"
+#include "wire/neighbour_reply.h"
 
 namespace perch::io {
 
@@ -65,9 +66,6 @@ class ProbeSender {
   std::vector<std::pair<Endpoint, Buffer>> unsent_;
   uint64_t flushes_ = 0;
 };
-
-// The router that sent this ARP reply or neighbour advertisement. Nothing for any other frame.
-std::optional<IpAddress> sender_of_reply(const wire::EthernetFrame& frame);
 
 // The address of whoever sent this ARP or neighbour discovery message of any kind, if it shows one.
 std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame);
