@@ -15,6 +15,7 @@ foreach(folder
     src/config src/wire src/security src/manual
     src/fib src/routing src/tcp
     src/bgp src/forwarding
+    src/border
     src/sandbox src/ownership
     src/runtime
     src/node

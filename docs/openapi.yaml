@@ -772,6 +772,8 @@ components:
         advertised: *count
         last_error: *text
         last_error_age_s: *number
+        unexplained_reset_s: *number
+        incomplete_targets: {type: array, items: *text}
         discontinuity_id: *count
         bfd:
           type: object

@@ -83,7 +83,7 @@ tcp::Verdict Channel::on_segment(Time now, const tcp::Segment& segment) {
   const size_t before = tcp_.unacknowledged();
   const tcp::Verdict verdict = tcp_.on_segment(now, segment);
   if (!tcp_.closed() && tcp_.unacknowledged() < before) {
-    last_progress_ = now;
+    last_progress_ = last_acknowledged_ = now;
     const auto acknowledged = static_cast<uint32_t>(before - tcp_.unacknowledged());
     if (bytes_to_end_of_rib_ != kUnwritten)
       bytes_to_end_of_rib_ -= std::min(bytes_to_end_of_rib_, acknowledged);

@@ -54,6 +54,10 @@ class Channel {
   [[nodiscard]] Phase phase() const { return phase_; }
   [[nodiscard]] bool was_confirmed() const { return received_.asn != 0; }
   [[nodiscard]] Time last_progress() const { return last_progress_; }
+  // Whether the peer has lately acknowledged a message, so that its hold timer cannot have expired.
+  [[nodiscard]] bool was_heard_lately(Time now) const {
+    return now - last_acknowledged_ < Duration(hold_time()) * 3 / 4;
+  }
   // When the peer last showed that it lived and had nothing more to tell us.
   [[nodiscard]] Time last_heard() const { return last_heard_; }
   void hear(Time now) { last_heard_ = now; }
@@ -70,14 +74,17 @@ class Channel {
   [[nodiscard]] bool graceful_notification() const {
     return graceful() && sent_.graceful_restart->notification && received_.graceful_restart->notification;
   }
+  [[nodiscard]] bool has_peer_restarted() const {
+    return graceful() && received_.graceful_restart->restarted;
+  }
 
   tcp::Connection& tcp() { return tcp_; }
   [[nodiscard]] const tcp::Connection& tcp() const { return tcp_; }
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, last_heard_, bytes_to_end_of_rib_, sent_,
-            received_, phase_, outbound_, prefixes_read_);
+    archive(tcp_, hold_deadline_, next_keepalive_, last_progress_, last_heard_, last_acknowledged_,
+            bytes_to_end_of_rib_, sent_, received_, phase_, outbound_, prefixes_read_);
     archive.require(phase_ <= Phase::closing &&
                     (hold_time() != 0s || (next_keepalive_ == kNever && phase_ != Phase::established)));
 
@@ -98,6 +105,7 @@ class Channel {
   Time next_keepalive_ = kNever;
   Time last_progress_{};  // when the peer last took some of what we had for it
   Time last_heard_{};
+  Time last_acknowledged_{};
   uint32_t bytes_to_end_of_rib_ = kUnwritten;  // that the peer has yet to acknowledge
   Open sent_;
   Open received_;

@@ -5,22 +5,10 @@ namespace {
 
 constexpr uint8_t kDirectTtl = 255;  // RFC 5082
 
-// The peer may hear of a BFD failure later than we do, and would then end a session that we had opened since.
-// So we wait for BFD to be up again, but not for ever: the peer may have stopped running it (RFC 5882, 4.1).
-constexpr Duration kWaitForBfd = 5s;
-
-// The reverse: a peer whose BFD is down says so only once a second. Such word, so soon after a session has
-// come up, is of the failure that ended the session before.
-constexpr Duration kLateBfdNews = 3s;
-
 // A reflector that is back keeps our old routes until End-of-RIB, some of them for ever.
 constexpr Duration kLongestRefresh = 100s;
 // By this long after any such deadline, a peer that stayed away has dropped them by its own timers.
 constexpr Duration kPeersMargin = 20s;
-
-// A reflector's routes are those of other sandboxes, which may have crashed when it did. So whatever times it
-// offers, they go within the promise's 120 s, with time left to withdraw them.
-constexpr Duration kLongestWithoutReflector = 115s;
 
 // A reflector withdraws the routes of a sandbox 110 s after its crash at the latest.
 constexpr Duration kWithdrawnWithin = 112s;
@@ -168,13 +156,8 @@ void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
     if (stale_.phase() != StaleRoutes::Phase::none && !is_our_outage) set_bfd_down_in_restart(context, true);
     return;
   }
-  if (by_packet && context.now - session_.changed_at() < kLateBfdNews) return;
-  stop(context, {ErrorCode::bfd_down}, context.now + kWaitForBfd);
-  awaits_bfd_ = true;
-}
-
-void Peer::on_bfd_up(Time now) {
-  if (std::exchange(awaits_bfd_, false) && now < session_.idle_until()) session_.release(now);
+  if (session_.heeds_bfd_down(context.now, by_packet))
+    stop(context, {ErrorCode::bfd_down}, context.now + kWaitForBfd);
 }
 
 void Peer::on_adjacency_dead(PeerContext& context) {
@@ -237,7 +220,9 @@ void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) 
   if (!told_) progress.told = false;
   if (is_reflector() && exporting_ && table.has_updates(id_)) progress.sending = true;
   if (has_sent_table_) return;
-  progress.feeding |= connected;
+  // A border that has restarted too waits for our table before it ends its own (RFC 4724, 4.1).
+  const bool awaits_us = connected && config_.is_border() && session_.established()->has_peer_restarted();
+  progress.feeding |= connected && !awaits_us;
   progress.missing |= !connected;
   if (!is_reflector()) progress.customers = false;
   if (is_reflector() && connected) progress.backbone = false;
@@ -248,7 +233,7 @@ void Peer::stop(PeerContext& context, const Notification& why, Time until) {
   session_.stop(listener.lend(), why, until);
   stale_.flush_all(routes(context));
   has_sent_table_ = true;  // all that will count of it
-  awaits_bfd_ = overstepped_ = false;
+  overstepped_ = false;
   context.eventful = true;
 }
 
@@ -269,7 +254,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps
   // the R bit for a while, so it may yet have some from a session since.
-  if (stale_there_until_ != kNever && channel.graceful() && channel.received().graceful_restart->restarted)
+  if (stale_there_until_ != kNever && channel.has_peer_restarted())
     stale_there_until_ = context.now + kLongestRefresh;
   if (context.now - kPeersMargin - kLongestRefresh >= resumed_after_) resumed_after_ = kNever;
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);

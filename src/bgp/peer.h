@@ -9,6 +9,7 @@
 #include "bgp/peer_config.h"
 #include "bgp/recovery.h"
 #include "bgp/refused_routes.h"
+#include "bgp/session_report.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
@@ -41,15 +42,6 @@ struct PeerContext {
 // Reading, sending and the table's own work each end after this much in a slice.
 inline constexpr Cost kPhaseCost = 400 * kMicrosecond;
 
-struct PeerCounters {
-  uint32_t updates_received = 0;
-  uint32_t treated_as_withdrawn = 0;  // UPDATEs, by RFC 7606 or for their next hop
-  uint32_t attributes_discarded = 0;  // UPDATEs that lost one or more
-  uint32_t bad_signatures = 0;        // segments
-  uint32_t bad_ttls = 0;
-  AttributeType last_damaged{};
-};
-
 class Peer {
  public:
   // What a slice of reading or sending took, in prefixes or their worth of other work.
@@ -75,7 +67,7 @@ class Peer {
   void restart(PeerContext& context);
   void resume(Time now, Duration outage);
   void on_bfd_down(PeerContext& context, bool by_packet);
-  void on_bfd_up(Time now);
+  void on_bfd_up(Time now) { session_.on_bfd_up(now); }
   // It has stopped answering ARP or neighbour discovery.
   void on_adjacency_dead(PeerContext& context);
   void retransmit_now() { session_.retransmit_now(); }
@@ -132,8 +124,8 @@ class Peer {
   void fields(Archive& archive) {
     archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, late_clients_until_,
             stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
-            owes_end_of_rib_, view_changed_, awaits_bfd_, bfd_down_in_restart_, refused_next_hop_,
-            overstepped_, has_sent_table_, told_);
+            owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_, overstepped_,
+            has_sent_table_, told_);
     archive(refused_, rd_choice_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
@@ -183,7 +175,9 @@ class Peer {
   [[nodiscard]] config::RouteDistinguisher configured_rd() const;
   [[nodiscard]] config::RouteDistinguisher advertised_rd() const;
 
-  [[nodiscard]] AdjRibIn routes(const PeerContext& context) const { return {context.table, id_}; }
+  [[nodiscard]] AdjRibInOf<routing::Table, routing::PeerId> routes(const PeerContext& context) const {
+    return {context.table, id_};
+  }
 
   PeerConfig config_;
   Vni circuit_{};
@@ -204,7 +198,6 @@ class Peer {
   bool exporting_ = false;
   bool owes_end_of_rib_ = false;
   bool view_changed_ = false;
-  bool awaits_bfd_ = false;
   bool bfd_down_in_restart_ = false;  // until the next OPEN says whether the peer kept forwarding
   bool refused_next_hop_ = false;     // in this session
   bool overstepped_ = false;

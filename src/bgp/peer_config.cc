@@ -17,7 +17,7 @@ const Prefix* subnet_of(const config::Packed::Circuit& circuit, const IpAddress&
 // The last chunk of a copy carries every buffer, so the sessions of a sandbox share a few megabytes.
 uint16_t buffer_kb(const config::Packed& config) {
   constexpr size_t kTotalKb = 2048;
-  const size_t sessions = config.neighbour_count() + config.outline().site.reflectors.size();
+  const size_t sessions = config.neighbour_count() + config.outline().site.reflectors_and_borders().size();
   return static_cast<uint16_t>(std::clamp<size_t>(kTotalKb / sessions, 16, 128));
 }
 
@@ -48,8 +48,10 @@ std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Pac
   PeerConfig peer;
   peer.config_ = &config;
   const config::Site& site = config.outline().site;
-  for (const Ipv4Address reflector : site.reflectors)
+  for (const Ipv4Address reflector : site.reflectors_and_borders()) {
     peers.push_back({{site.core.vni, IpAddress::from(reflector)}, peer});
+    if (site.border_at(reflector)) peers.back().second.neighbour_ = kBorder;
+  }
   const auto circuits = config.circuits();
   std::map<IpAddress, uint16_t> by_subnet;
   for (size_t index = 0; index < circuits.size(); ++index) {
@@ -87,6 +89,7 @@ SessionSettings PeerConfig::session_settings(const IpAddress& remote) const {
                            .shutdown = neighbour.shutdown,
                            .graceful_restart = neighbour.graceful_restart,
                            .ttl_security = neighbour.ttl_security,
+                           .has_bfd = neighbour.bfd.has_value(),
                            .md5_password = routing::Shared(neighbour.md5_password)};
   is_reflector() ? fill_in_reflector(settings) : fill_in_neighbour(settings, neighbour);
   return settings;
@@ -100,6 +103,7 @@ void PeerConfig::fill_in_reflector(SessionSettings& settings) const {
   settings.hold_s = vpn.hold_s != 0 ? vpn.hold_s : site.hold_s;
   settings.remote_asn = site.asn;
   settings.families = {AfiSafi::vpnv4, AfiSafi::vpnv6, AfiSafi::rt_constraint};
+  if (is_border()) settings.md5_password = routing::Shared(site.borders->client_password);
 }
 
 void PeerConfig::fill_in_neighbour(SessionSettings& settings, const config::Neighbour& neighbour) const {
@@ -153,7 +157,9 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   if (is_reflector()) {
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;
-    view.rewrite.mark = sandbox_mark(own_next_hop({}, Family::ipv4)->v4());
+    const Ipv4Address own = own_next_hop({}, Family::ipv4)->v4();
+    view.rewrite.mark =
+        is_border() && router().customer.vpn.external ? external_sandbox_mark(own) : sandbox_mark(own);
     view.rewrite.tenancy = routing::Shared(routing::Tenancy::of(router().customer));
     view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {

@@ -23,11 +23,12 @@ class PeerConfig {
  public:
   PeerConfig() = default;  // of a peer that is no longer configured
 
-  // The customer's neighbours and the site's reflectors, in order of key.
+  // The customer's neighbours and the site's reflectors, its borders among them, in order of key.
   static std::vector<std::pair<PeerKey, PeerConfig>> all_of(const config::Packed& config);
 
   [[nodiscard]] bool exists() const { return config_ != nullptr; }
   [[nodiscard]] bool is_reflector() const { return circuit_ == kCore; }
+  [[nodiscard]] bool is_border() const { return is_reflector() && neighbour_ == kBorder; }
   [[nodiscard]] const config::Router& router() const { return config_->outline(); }
   // Unpacks it. For a reflector, the defaults.
   [[nodiscard]] config::Neighbour neighbour() const;
@@ -49,6 +50,7 @@ class PeerConfig {
  private:
   static constexpr uint32_t kNoLimit = UINT32_MAX;
   static constexpr uint16_t kCore = UINT16_MAX;
+  static constexpr uint16_t kBorder = UINT16_MAX;  // in `neighbour_`, of a reflector
 
   [[nodiscard]] const config::Packed::Circuit& circuit() const { return config_->circuits()[circuit_]; }
   void fill_in_reflector(SessionSettings& settings) const;

@@ -25,19 +25,19 @@ constexpr Duration kGiveUpAfter = kEndOfRibAfter - 5s;
 constexpr Duration kWaitForMissingPeers = 5s;
 constexpr Duration kDatesAgreeWithin = 1s;
 
-void offer_restart(Open& open, Retention retention, bool restarted, bool forwarding) {
+}  // namespace
+
+void offer_restart(Open& open, seconds retention, bool restarted, bool forwarding) {
   const AfiSafiSet preserved = forwarding ? open.families : AfiSafiSet{};
   open.graceful_restart = {.restarted = restarted,
                            .notification = true,
-                           .restart_s = static_cast<uint16_t>(retention.total.count() - open.hold_s),
+                           .restart_s = static_cast<uint16_t>(retention.count() - open.hold_s),
                            .families = open.families,
                            .forwarding = preserved};
   // BIRD keeps routes past its hold timer only for a peer that has this capability. With a time of zero no
   // peer tags our routes as long-lived, which takes FRR 8.4 time quadratic in their number.
   open.long_lived = {.families = open.families, .forwarding = preserved, .stale_s = 0};
 }
-
-}  // namespace
 
 void Recovery::begin(Time now, std::optional<Duration> outage, std::optional<Time> last_heard) {
   const Time reported = outage ? now - *outage : kNever;
@@ -98,7 +98,7 @@ Open Recovery::offer(Time now, const Session& session, bool told, Time resumed_a
             .families = settings.families,
             .four_byte_as = true,
             .route_refresh = true};
-  if (settings.graceful_restart) offer_restart(open, retention, restarted, forwarding);
+  if (settings.graceful_restart) offer_restart(open, retention.total, restarted, forwarding);
   return open;
 }
 

@@ -14,6 +14,9 @@
 
 namespace perch::bgp {
 
+// Adds the capabilities of graceful restart. `retention` is the hold time and the restart time together.
+void offer_restart(Open& open, std::chrono::seconds retention, bool restarted, bool forwarding);
+
 class Recovery {
  public:
   // The least restart time that any sandbox offers its peers.

@@ -13,4 +13,9 @@ constexpr config::ExtendedCommunity sandbox_mark(Ipv4Address next_hop) {
   return config::ExtendedCommunity{uint64_t{0xc050} << 48 | uint64_t{next_hop.value} << 16};
 }
 
+// The mark of a customer with `vpn.external`, toward a border. The border passes on the plain mark.
+constexpr config::ExtendedCommunity external_sandbox_mark(Ipv4Address next_hop) {
+  return config::ExtendedCommunity{static_cast<uint64_t>(sandbox_mark(next_hop)) | 1};
+}
+
 }  // namespace perch::bgp

@@ -2,6 +2,8 @@
 
 #include "bgp/session.h"
 
+#include "base/reader.h"
+
 namespace perch::bgp {
 namespace {
 
@@ -13,6 +15,10 @@ constexpr Duration kLongestUrgentRetry = 500ms;
 constexpr Duration kLongestRetry = 5s;
 // A session that fails sooner than this goes on backing off.
 constexpr Duration kStableAfter = 30s;
+
+// A peer whose BFD is down says so only once a second. Such word, so soon after a session has come up, is of
+// the failure that ended the session before.
+constexpr Duration kLateBfdNews = 3s;
 
 tcp::Sequence initial_sequence(Random& random) { return {static_cast<uint32_t>(random.next())}; }
 
@@ -40,6 +46,23 @@ bool keeps_routes(const Channel& channel, const Ending& ending) {
 bool is_kept_only_unsaid(const Channel& channel, ErrorCode expired) {
   return channel.phase() == Channel::Phase::established && !channel.graceful_notification() &&
          keeps_routes(channel, {Ending::Cause::sent, {expired}});
+}
+
+// Whether the peer chose the reset or earned it, so that no fault or move of ours can be the cause.
+bool is_peers_doing(Time now, const Channel& channel, const Ending& ending, bool has_bfd) {
+  using enum Ending::Cause;
+  constexpr uint16_t kUpdateError = 3;  // RFC 4271, 4.5
+  constexpr std::array kChosen{ErrorCode::prefix_limit,  ErrorCode::shut_down,
+                               ErrorCode::deconfigured,  ErrorCode::administrative_reset,
+                               ErrorCode::config_change, ErrorCode::out_of_resources};
+  const Notification& outer = ending.notification;
+  const ErrorCode code =
+      outer.code == ErrorCode::hard_reset ? ErrorCode{Reader(outer.data).u16()} : outer.code;
+  if (ending.cause == received) return std::ranges::count(kChosen, code) != 0;
+  if (ending.cause == sent) return code == ErrorCode::prefix_limit || raw(code) >> 8 == kUpdateError;
+  // A peer also closes without a word when its BFD or its hold timer runs out.
+  const bool is_unsaid = ending.cause == closed || ending.cause == reset || ending.cause == replaced;
+  return is_unsaid && !has_bfd && channel.was_heard_lately(now);
 }
 
 bool is_dropped_segment(const Ending& ending) {
@@ -89,6 +112,7 @@ std::string to_string(const Ending& ending) {
 void Session::start(Time now) {
   if (established() != nullptr) {
     ++resets_;
+    unexplained_reset_at_ = now;
     last_ending_ = std::make_unique<Ending>(Ending{.cause = Ending::Cause::restarted, .at = now});
   }
   channels_.clear();
@@ -103,6 +127,7 @@ void Session::stop(const SessionContext& context, const Notification& why, Time 
     reject(context, channel, channel.graceful_notification() ? as_hard_reset(why) : why);
   }
   idle_until_ = until;
+  awaits_bfd_ = why.code == ErrorCode::bfd_down;
 }
 
 void Session::abort(const SessionContext& context, tcp::SegmentSink& out) {
@@ -146,6 +171,15 @@ const Ending* Session::last_error() const {
 void Session::release(Time now) {
   idle_until_ = connect_at_ = now;
   failures_ = 0;
+}
+
+bool Session::heeds_bfd_down(Time now, bool by_packet) const {
+  return established() != nullptr && !(by_packet && now - changed_at_ < kLateBfdNews);
+}
+
+void Session::on_bfd_up(Time now) {
+  if (awaits_bfd_ && now < idle_until_) release(now);
+  awaits_bfd_ = false;
 }
 
 void Session::resume(Time now, Duration outage) {
@@ -288,6 +322,7 @@ void Session::end(const SessionContext& context, Channel& channel, Ending ending
     if (context.now - changed_at_ >= kStableAfter) failures_ = 0;
     changed_at_ = context.now;
     ++resets_;
+    if (!is_peers_doing(context.now, channel, ending, settings_.has_bfd)) unexplained_reset_at_ = context.now;
     context.listener.on_down(channel, keeps_routes(channel, ending));
   }
   schedule_connect(context);

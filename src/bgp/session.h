@@ -13,6 +13,10 @@ namespace perch::bgp {
 
 inline constexpr uint16_t kPort = 179;
 
+// The peer may hear of a BFD failure later than we do, and would then end a session that we had opened since.
+// So we wait for BFD to be up again, but not for ever: the peer may have stopped running it (RFC 5882, 4.1).
+inline constexpr Duration kWaitForBfd = 5s;
+
 enum class SessionState : uint8_t { idle, connect, active, open_sent, open_confirm, established };
 
 std::string_view name_of(SessionState state);
@@ -32,6 +36,7 @@ struct SessionSettings {
   bool shutdown = false;
   bool graceful_restart = false;
   bool ttl_security = false;
+  bool has_bfd = false;
   routing::Shared<std::string> md5_password;
 
   [[nodiscard]] bool internal() const { return local_asn == remote_asn; }
@@ -64,6 +69,8 @@ class SessionListener {
   virtual ~SessionListener() = default;
 
   [[nodiscard]] virtual Open offer() const = 0;
+  // The capability (RFC 5492, 5) without which the peer is refused; empty if it has all that are needed.
+  [[nodiscard]] virtual Buffer missing_capability(const Open& /*received*/) const { return {}; }
   virtual void on_established(const Channel& channel) = 0;
   // Returns the error, if the UPDATE is one that ends the session. If it leaves the channel with
   // prefixes_read(), the rest of the UPDATE is for another slice.
@@ -99,6 +106,9 @@ class Session {
   void configure(const SessionContext& context, SessionSettings settings);
   // Ends the wait that stop() began.
   void release(Time now);
+  // Whether a failure of BFD is to end the established session, by stop() with kWaitForBfd.
+  [[nodiscard]] bool heeds_bfd_down(Time now, bool by_packet) const;
+  void on_bfd_up(Time now);
   void resume(Time now, Duration outage);
   void retransmit_now();
   // An attempt at a session has failed. It is ignored while another connection is Established.
@@ -132,12 +142,14 @@ class Session {
   [[nodiscard]] const Ending* last_error() const;
   [[nodiscard]] bool was_refused_its_hold_time() const;
   [[nodiscard]] Time changed_at() const { return changed_at_; }
+  // Of the latest reset that was not the peer's own doing; kNever if there was none.
+  [[nodiscard]] Time unexplained_reset_at() const { return unexplained_reset_at_; }
   [[nodiscard]] uint32_t resets() const { return resets_; }
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(settings_, channels_, last_ending_, last_failure_, idle_until_, connect_at_, changed_at_, resets_,
-            failures_);
+    archive(settings_, channels_, last_ending_, last_failure_, idle_until_, connect_at_, changed_at_,
+            unexplained_reset_at_, resets_, failures_, awaits_bfd_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
   }
@@ -174,8 +186,10 @@ class Session {
   Time idle_until_ = kNever;
   Time connect_at_{};
   Time changed_at_{};  // into or out of Established
+  Time unexplained_reset_at_ = kNever;
   uint32_t resets_ = 0;
   uint8_t failures_ = 0;  // in a row
+  bool awaits_bfd_ = false;
 };
 
 }  // namespace perch::bgp

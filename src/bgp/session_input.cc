@@ -79,6 +79,8 @@ void Session::on_message(const SessionContext& context, Channel& channel, const 
 void Session::on_open(const SessionContext& context, Channel& channel, const Decoded<Open>& open) {
   if (!open) return reject(context, channel, open.error());
   if (const auto error = check(*open)) return reject(context, channel, *error);
+  if (Buffer missing = context.listener.missing_capability(*open); !missing.empty())
+    return reject(context, channel, {ErrorCode::unsupported_capability, std::move(missing)});
   if (!resolve_collision(context, channel, *open)) return reject(context, channel, {ErrorCode::collision});
   channel.confirm(context.now, *open, context.beat_offset);
 }

@@ -3,39 +3,9 @@
 namespace perch::bgp {
 namespace {
 
-constexpr size_t kMaxRefusals = 64;
-
 // One poll() ends after this much, and the peers that are still due go first in the next.
 constexpr Cost kPollCost = 700 * kMicrosecond;
 constexpr Cost kPolledPeerCost = 500;
-constexpr Cost kSegmentCost = 500;
-constexpr Cost kSegmentByteCost = 2;  // with TCP-MD5
-
-class CircuitSink final : public tcp::SegmentSink {
- public:
-  CircuitSink(Vni circuit, bgp::SegmentSink& out) : circuit_(circuit), out_(out) {}
-
-  MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
-    cost_ += kSegmentCost + kSegmentByteCost * size;
-    return out_.add_segment({circuit_, tuple.local, tuple.remote}, size);
-  }
-
-  [[nodiscard]] Cost cost() const { return cost_; }
-
- private:
-  Vni circuit_;
-  bgp::SegmentSink& out_;
-  Cost cost_ = 0;
-};
-
-struct BufferSink final : tcp::SegmentSink {
-  Buffer segment;
-
-  MutableBytes add_segment(const tcp::Tuple& /*tuple*/, size_t size) override {
-    segment.resize(size);
-    return segment;
-  }
-};
 
 // Returns whether there were any.
 bool drop(Peers& peers, auto unwanted) {
@@ -90,19 +60,23 @@ void Speaker::set_dead_next_hops(Time now, std::vector<routing::DeadNextHop> dea
 }
 
 void Speaker::on_resolved(const PeerKey& key) {
-  if (monitor_ && key.circuit == config_->outline().site.core.vni) monitor_->retransmit_now();
-  const auto index = find(key);
-  if (!index) return;
-  peers_[*index].retransmit_now();
-  glance_at(*index);
+  const auto retransmit = [&](const PeerKey& peer) {
+    const auto index = find(peer);
+    if (!index) return;
+    peers_[*index].retransmit_now();
+    glance_at(*index);
+  };
+  retransmit(key);
+  const config::Site& site = config_->outline().site;
+  if (key.circuit != site.core.vni) return;
+  if (monitor_) monitor_->retransmit_now();
+  // The borders are reached through the gateways.
+  if (!site.borders || std::ranges::count(site.core.gateways, key.address.v4()) == 0) return;
+  for (const Ipv4Address border : site.borders->addresses) retransmit({key.circuit, IpAddress::from(border)});
 }
 
 void Speaker::poll(Time now, SegmentSink& out) {
-  for (const Refusal& refusal : std::exchange(refusals_, {})) {
-    // With our own TTL, not that of the segment that is refused.
-    const Envelope envelope{refusal.envelope.circuit, refusal.envelope.local, refusal.envelope.remote};
-    std::ranges::copy(refusal.segment, out.add_segment(envelope, refusal.segment.size()).begin());
-  }
+  refusals_.send(out);
   PeerContext context = context_at(now);
   poll_peers(context, out);
   if (monitor_) poll_monitor(now, out);
@@ -168,7 +142,7 @@ void Speaker::restart(Time now, std::optional<Duration> outage, const std::optio
   // A copy that is behind would otherwise draw the very ports that the last owner went on to use.
   random_.state ^= mix(static_cast<uint64_t>(now.time_since_epoch().count()));
   begin_recovery(now, outage);
-  refusals_.clear();
+  refusals_ = {};
   drop(peers_, [](const Peer& peer) { return peer.retired(); });
   PeerContext context = context_at(now);
   if (!std::exchange(running_, true)) {
@@ -257,10 +231,7 @@ std::optional<size_t> Speaker::find(const PeerKey& key) const {
 }
 
 void Speaker::refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key) {
-  if (!running_ || refusals_.size() >= kMaxRefusals) return;
-  BufferSink sink;
-  tcp::refuse(segment, md5_key, sink);
-  if (!sink.segment.empty()) refusals_.push_back({envelope, std::move(sink.segment)});
+  if (running_) refusals_.add(envelope, segment, md5_key);
 }
 
 void Speaker::apply_config(PeerContext& context) {

@@ -13,26 +13,12 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/archive.h"
+#include "bgp/envelope.h"
 #include "bgp/monitor.h"
 #include "bgp/session_states.h"
 #include "bgp/told_peers.h"
 
 namespace perch::bgp {
-
-// What IP says about a TCP segment.
-struct Envelope {
-  Vni circuit{};  // the site's core circuit for a reflector
-  IpAddress local;
-  IpAddress remote;
-  uint8_t ttl = 255;
-};
-
-// Takes TCP segments, which are built in place, checksum included: the room is filled before the next call.
-class SegmentSink {
- public:
-  virtual ~SegmentSink() = default;
-  virtual MutableBytes add_segment(const Envelope& envelope, size_t size) = 0;
-};
 
 struct Summary {
   Revision revision{};  // every route has been through this revision's policies
@@ -136,12 +122,6 @@ class Speaker {
   void fields(Loader& archive);
 
  private:
-  // A reset for a segment that belongs to no connection, waiting for poll().
-  struct Refusal {
-    Envelope envelope;
-    Buffer segment;
-  };
-
   // What is asked about a peer too often to go and look.
   struct Glance {
     Time deadline = kNever;
@@ -196,7 +176,7 @@ class Speaker {
   std::shared_ptr<const config::Packed> config_;
 
   Peers peers_;  // in order of key
-  std::vector<Refusal> refusals_;
+  Refusals refusals_;
   Recovery recovery_;
   std::vector<SilentPe> silent_pes_;
   std::vector<RestartedPe> restarted_pes_;

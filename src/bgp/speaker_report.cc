@@ -14,7 +14,7 @@ uint32_t Speaker::resets() const {
 }
 
 SessionStates Speaker::session_states() const {
-  SessionStates states{.reflectors_down = config_->outline().site.reflectors};
+  SessionStates states{.reflectors_down = config_->outline().site.reflectors_and_borders()};
   if (recovery_.active() && std::ranges::any_of(peers_, &Peer::is_told)) states.untold.emplace();
   for (const Peer& peer : peers_) {
     if (peer.retired()) continue;
@@ -53,7 +53,9 @@ std::vector<uint32_t> Speaker::session_digests() const {
 }
 
 Summary Speaker::summary() const {
-  const size_t sessions = config_->neighbour_count() + config_->outline().site.reflectors.size();
+  const config::Site& site = config_->outline().site;
+  const size_t sessions = config_->neighbour_count() + site.reflectors.size() +
+                          (site.borders ? site.borders->addresses.size() : 0);
   const size_t monitor_bytes = monitor_ ? monitor_->memory_bytes() : 0;
   return {.revision = revision_,
           .sessions = static_cast<uint32_t>(sessions),

@@ -136,7 +136,7 @@ Recovery::Progress Speaker::recovery_progress() const {
     return peer.is_reflector() && peer.has_sent_table();
   };
   progress.backbone &=
-      config_->outline().site.reflectors.empty() || std::ranges::any_of(peers_, has_sent_backbone);
+      std::ranges::none_of(peers_, &Peer::is_reflector) || std::ranges::any_of(peers_, has_sent_backbone);
   return progress;
 }
 

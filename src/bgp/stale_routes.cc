@@ -17,7 +17,7 @@ routing::ByFamily<bool> by_family(AfiSafiSet kinds) {
 
 }  // namespace
 
-void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel, Time latest) {
+void StaleRoutes::keep(Time now, const AdjRibIn& routes, const Channel& channel, Time latest) {
   if (phase_ == Phase::inherited) return inherit(routes, deadline_);
   // A second restart before End-of-RIB ends what the first left, unless RFC 8538 applies.
   if (!channel.graceful_notification()) narrow(routes, {});
@@ -29,9 +29,9 @@ void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel, Time l
   long_lived_s_ = std::min(long_lived.stale_s, kMaxLongLivedS);
   for (const Family family : kFamilies) {
     stale_[family] = short_lived[family] || long_lived_[family];
-    routes.table.mark_stale(routes.peer, family);
-    if (!stale_[family]) routes.table.flush_stale(routes.peer, family);
-    if (long_lived_[family] && !short_lived[family]) routes.table.retain_stale(routes.peer, family);
+    routes.mark_stale(family);
+    if (!stale_[family]) routes.flush_stale(family);
+    if (long_lived_[family] && !short_lived[family]) routes.retain_stale(family);
   }
   phase_ = Phase::restarting;
   deadline_ = now + seconds(restart.restart_s);
@@ -39,19 +39,19 @@ void StaleRoutes::keep(Time now, AdjRibIn routes, const Channel& channel, Time l
   narrow(routes, stale_);
 }
 
-void StaleRoutes::inherit(AdjRibIn routes, Time until) {
-  for (const Family family : kFamilies) routes.table.mark_stale(routes.peer, family);
+void StaleRoutes::inherit(const AdjRibIn& routes, Time until) {
+  for (const Family family : kFamilies) routes.mark_stale(family);
   stale_ = {true, true};
   phase_ = Phase::inherited;
   deadline_ = until;
 }
 
-void StaleRoutes::flush_all(AdjRibIn routes) {
-  for (const Family family : kFamilies) routes.table.flush(routes.peer, family);
+void StaleRoutes::flush_all(const AdjRibIn& routes) {
+  for (const Family family : kFamilies) routes.flush(family);
   *this = {};
 }
 
-void StaleRoutes::on_established(Time now, AdjRibIn routes, const Channel& channel) {
+void StaleRoutes::on_established(Time now, const AdjRibIn& routes, const Channel& channel) {
   if (phase_ == Phase::none) return;
   // A peer that has not restarted may well leave its F bits clear.
   if (phase_ == Phase::inherited) return narrow(routes, by_family(channel.families()));
@@ -70,28 +70,28 @@ void StaleRoutes::on_established(Time now, AdjRibIn routes, const Channel& chann
   narrow(routes, by_family(channel.graceful() ? channel.families() & forwarding : AfiSafiSet{}));
 }
 
-void StaleRoutes::flush_stale(AdjRibIn routes, Family family) {
+void StaleRoutes::flush_stale(const AdjRibIn& routes, Family family) {
   auto others = stale_;
   others[family] = false;
   narrow(routes, others);
 }
 
-void StaleRoutes::keep_only(AdjRibIn routes, AfiSafiSet kinds) { narrow(routes, by_family(kinds)); }
+void StaleRoutes::keep_only(const AdjRibIn& routes, AfiSafiSet kinds) { narrow(routes, by_family(kinds)); }
 
-void StaleRoutes::on_deadline(Time now, AdjRibIn routes) {
+void StaleRoutes::on_deadline(Time now, const AdjRibIn& routes) {
   if (phase_ != Phase::restarting || now >= limit_) return narrow(routes, {});
   phase_ = Phase::long_lived;
   deadline_ += seconds(long_lived_s_);
   narrow(routes, long_lived_);
   for (const Family family : kFamilies) {
-    if (stale_[family]) routes.table.retain_stale(routes.peer, family);
+    if (stale_[family]) routes.retain_stale(family);
   }
 }
 
-void StaleRoutes::narrow(AdjRibIn routes, routing::ByFamily<bool> wanted) {
+void StaleRoutes::narrow(const AdjRibIn& routes, routing::ByFamily<bool> wanted) {
   for (const Family family : kFamilies) {
     if (!stale_[family] || wanted[family]) continue;
-    routes.table.flush_stale(routes.peer, family);
+    routes.flush_stale(family);
     stale_[family] = false;
   }
   if (!stale_.ipv4 && !stale_.ipv6) *this = {};

@@ -8,11 +8,34 @@
 
 namespace perch::bgp {
 
-// One peer's part of the table.
-struct AdjRibIn {
-  routing::Table& table;
-  routing::PeerId peer;
+// One peer's routes, in a customer's table or a border's. routing::Table says what each call does.
+class AdjRibIn {
+ public:
+  virtual ~AdjRibIn() = default;
+  virtual void flush(Family family) const = 0;
+  virtual void mark_stale(Family family) const = 0;
+  virtual void flush_stale(Family family) const = 0;
+  virtual void retain_stale(Family family) const = 0;
 };
+
+template <class Rib, class PeerId>
+class AdjRibInOf final : public AdjRibIn {
+ public:
+  AdjRibInOf(Rib& rib, PeerId peer) : rib_(rib), peer_(peer) {}
+
+  void flush(Family family) const override { rib_.flush(peer_, family); }
+  void mark_stale(Family family) const override { rib_.mark_stale(peer_, family); }
+  void flush_stale(Family family) const override { rib_.flush_stale(peer_, family); }
+  void retain_stale(Family family) const override { rib_.retain_stale(peer_, family); }
+
+ private:
+  Rib& rib_;
+  PeerId peer_;
+};
+
+// A reflector's routes are those of other sandboxes, which may have crashed when it did. So whatever times it
+// offers, they go within the promise's 120 s, with time left to withdraw them.
+inline constexpr Duration kLongestWithoutReflector = 115s;
 
 class StaleRoutes {
  public:
@@ -25,16 +48,16 @@ class StaleRoutes {
   };
 
   // The session on `channel` has ended in a way that lets routes be kept, though not beyond `latest`.
-  void keep(Time now, AdjRibIn routes, const Channel& channel, Time latest);
-  void inherit(AdjRibIn routes, Time until);
-  void flush_stale(AdjRibIn routes) { narrow(routes, {}); }
-  void flush_stale(AdjRibIn routes, Family family);
-  void keep_only(AdjRibIn routes, AfiSafiSet kinds);
+  void keep(Time now, const AdjRibIn& routes, const Channel& channel, Time latest);
+  void inherit(const AdjRibIn& routes, Time until);
+  void flush_stale(const AdjRibIn& routes) { narrow(routes, {}); }
+  void flush_stale(const AdjRibIn& routes, Family family);
+  void keep_only(const AdjRibIn& routes, AfiSafiSet kinds);
   // Removes every route, stale or not.
-  void flush_all(AdjRibIn routes);
+  void flush_all(const AdjRibIn& routes);
 
-  void on_established(Time now, AdjRibIn routes, const Channel& channel);
-  void on_deadline(Time now, AdjRibIn routes);
+  void on_established(Time now, const AdjRibIn& routes, const Channel& channel);
+  void on_deadline(Time now, const AdjRibIn& routes);
 
   [[nodiscard]] Time deadline() const { return std::min(deadline_, limit_); }
   [[nodiscard]] Phase phase() const { return phase_; }
@@ -47,7 +70,7 @@ class StaleRoutes {
 
  private:
   // Flushes what is stale in the families that are not `wanted`.
-  void narrow(AdjRibIn routes, routing::ByFamily<bool> wanted);
+  void narrow(const AdjRibIn& routes, routing::ByFamily<bool> wanted);
 
   Time deadline_ = kNever;  // of the phase
   Time limit_ = kNever;     // however often the peer restarts

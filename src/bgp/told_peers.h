@@ -6,13 +6,21 @@
 
 #include <vector>
 
+#include "base/address.h"
 #include "base/time.h"
 
 namespace perch::bgp {
 
+// A customer's sandbox, whose table a border that restarts must wait for.
+struct KnownClient {
+  Ipv4Address address;
+  Duration outage{};  // at most so long ago, it was served and had recovered from every fault
+};
+
 struct ToldPeers {
-  Duration outage{};              // at most so long ago, a sandbox that was serving had told all its peers
-  std::vector<uint32_t> but_for;  // by PeerKey::digest(). Two that share one both keep the first date.
+  Duration outage{};                 // at most so long ago, a sandbox that was serving had told all its peers
+  std::vector<uint32_t> but_for;     // by PeerKey::digest(). Two that share one both keep the first date.
+  std::vector<KnownClient> clients;  // of a border, which has no use for the other two
 };
 
 }  // namespace perch::bgp

@@ -7,10 +7,11 @@
 namespace perch::bgp {
 
 // The part of one UPDATE that fits a slice. Its prefixes are counted in the order in which they are applied.
-class UpdateSlice {
+template <class Rib>
+class BasicUpdateSlice {
  public:
   // Starts after the `done` prefixes of earlier slices, and ends when the table has spent `until`.
-  UpdateSlice(const routing::Table& table, size_t done, Cost until)
+  BasicUpdateSlice(const Rib& table, size_t done, Cost until)
       : table_(table), to_skip_(done), until_(until) {}
 
   // For each run of prefixes. `apply(prefixes, allowance)` returns how many it took. Returns those.
@@ -30,11 +31,13 @@ class UpdateSlice {
   [[nodiscard]] bool is_cut_short() const { return is_cut_short_; }
 
  private:
-  const routing::Table& table_;
+  const Rib& table_;
   size_t to_skip_;
   Cost until_;
   size_t taken_ = 0;
   bool is_cut_short_ = false;
 };
+
+using UpdateSlice = BasicUpdateSlice<routing::Table>;
 
 }  // namespace perch::bgp

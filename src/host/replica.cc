@@ -114,10 +114,7 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   const std::pair span(term.oldest().epoch, term.members.epoch);
   if (term.members.epoch > fsm_.latest_term()) term_assigned_at_ = now;
   fsm_.assign(term);
-  if (order.has_untold()) {
-    untold_.emplace(order.untold().digests().begin(), order.untold().digests().end());
-    told_at_ = std::clamp(Time{order.outage_at_ns() * 1ns}, now - 24h, now) - order.told_outage_ms() * 1ms;
-  }
+  restart_orders_.take(now, order);
   is_shadow_ = false;
   term.for_each_term(
       [&](const ownership::Members& each) { is_shadow_ |= each.shadow && port_.is_self(*each.shadow); });

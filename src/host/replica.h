@@ -13,6 +13,7 @@
 #include "host/hold.h"
 #include "host/outbox.h"
 #include "host/reserves.h"
+#include "host/restart_orders.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
 #include "ownership/host_fsm.h"
@@ -185,8 +186,7 @@ class Replica final : public ownership::ReplicaControl {
   std::optional<Time> deaf_since_;
   Hold hold_;
   Time term_assigned_at_{};  // the latest
-  Time told_at_{};           // by the leader's word, all peers but `untold_`
-  std::optional<std::vector<uint32_t>> untold_;
+  RestartOrders restart_orders_;
   Time counters_at_{};
   Time list_sessions_at_{};
   std::pair<uint64_t, uint64_t> listed_sessions_;  // how many were up, and had been lost

@@ -41,8 +41,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   tally();
   tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
   if (!resumes) {
-    const auto told = untold_ ? std::optional(bgp::ToldPeers{now - told_at_, *untold_}) : std::nullopt;
-    sandbox.restart(now, serve.outage, outbox_.output(), told);
+    sandbox.restart(now, serve.outage, outbox_.output(), restart_orders_.told_peers(now));
   } else if (!serve.handed_over) {
     sandbox.resume(now, serve.outage.value_or(0s), outbox_.output());
   } else if (hold_.has_begun()) {
@@ -70,7 +69,7 @@ void Replica::start_from_config(Time now, const ownership::Serve& serve) {
   // A reserve does as a shadow that is behind would, unless it has missed config or had lost touch long
   // before.
   if (last_copy_.sandbox && serve.outage &&
-      last_copy_.in_step_at + kStalestReserve >= std::max(now - *serve.outage, told_at_) &&
+      last_copy_.in_step_at + kStalestReserve >= std::max(now - *serve.outage, restart_orders_.told_at()) &&
       last_copy_.sandbox->config().outline().revision == holding_.latest_outline().revision)
     return holding_.replace(std::move(last_copy_.sandbox), {});
   const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));

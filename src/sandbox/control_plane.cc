@@ -18,10 +18,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
  private:
+  void with_bgp(const auto& action) { return plane_.border_ ? action(*plane_.border_) : action(speaker_); }
+
   void on(const wire::Frame& frame) { links_.on_frame(now_, frame, *this, *this); }
   void on(input::Poll /*unused*/) { poll(); }
 
   void on(input::Work work) {
+    if (plane_.border_) return plane_.border_->work(now_, *this);
     plane_.table_.set_feeds_by_attributes(work.feeds_by_attributes);
     speaker_.set_memory_in_use(uint64_t{work.memory_kb} << 10);
     speaker_.drop_old_connections();
@@ -36,7 +39,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::Configure& change) {
     plane_.config_ = change.config;
     plane_.table_.configure(change.router()->customer);
-    speaker_.configure(now_, change.config);
+    with_bgp([&](auto& bgp) { bgp.configure(now_, change.config); });
     speaker_.poll_retired_peers(now_, *this);  // their circuits may be about to go
     links_.configure(now_, change.config);
     poll();
@@ -44,14 +47,14 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(const input::Restart& restart) {
     links_.restart(now_);
-    speaker_.restart(now_, restart.outage, restart.told);
+    with_bgp([&](auto& bgp) { bgp.restart(now_, restart.outage, restart.told); });
     note_fault();
     poll();
   }
 
   void on(input::Resume resume) {
     links_.resume(now_);
-    speaker_.resume(now_, resume.outage);
+    with_bgp([&](auto& bgp) { bgp.resume(now_, resume.outage); });
     note_fault();
     poll();
   }
@@ -63,7 +66,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void on(input::ShutDown /*unused*/) {
     links_.shut_down(now_);
-    speaker_.shut_down(now_);
+    with_bgp([&](auto& bgp) { bgp.shut_down(now_); });
     poll();
   }
 
@@ -93,7 +96,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
       speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
     }
     poll_links();
-    speaker_.poll(now_, *this);
+    with_bgp([&](auto& bgp) { bgp.poll(now_, *this); });
   }
 
   void poll_links() {
@@ -102,13 +105,16 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {
-    speaker_.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload);
+    with_bgp([&](auto& bgp) {
+      bgp.on_segment(now_, {circuit, packet.destination, packet.source, packet.ttl}, packet.payload);
+    });
   }
 
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
-    speaker_.on_resolved({circuit, neighbour});
+    with_bgp([&](auto& bgp) { bgp.on_resolved({circuit, neighbour}); });
   }
   void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
+    if (plane_.border_) return plane_.border_->on_bfd(now_, {{}, neighbour}, up, by_packet);
     if (const forwarding::Interface* on = links_.interfaces()->facing(neighbour))
       speaker_.on_bfd(now_, {on->vni, neighbour}, up, by_packet);
   }
@@ -163,7 +169,9 @@ ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing
       table_(std::move(table)),
       links_(config_, mix(seed)),
       speaker_(table_, config_, seed),
-      discontinuity_id_(static_cast<uint32_t>(mix(~seed))) {}
+      discontinuity_id_(static_cast<uint32_t>(mix(~seed))) {
+  if (config_->outline().border()) border_ = std::make_unique<border::Border>(config_, seed);
+}
 
 uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
   progress_ = {progress_.inputs + 1, time};
@@ -174,7 +182,7 @@ uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
 // A difference in the routes or timers would show in the frames sooner or later; this shows it sooner.
 uint64_t ControlPlane::digest() const {
   const auto deadline = static_cast<uint64_t>(next_deadline().time_since_epoch().count());
-  return mix(mix(mix(sent_digest_ + table_.routes()) + table_.prefixes()) + deadline);
+  return mix(mix(mix(sent_digest_ + routes()) + table_.prefixes()) + deadline);
 }
 
 MutableBytes Discard::add_frame(wire::Port /*port*/, size_t size) {

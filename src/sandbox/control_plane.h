@@ -4,6 +4,7 @@
 // input. Owner and follower run the same code, and differ only in what becomes of the frames.
 
 #include "bgp/speaker.h"
+#include "border/border.h"
 #include "forwarding/links.h"
 #include "routing/table.h"
 #include "sandbox/journal.h"
@@ -19,9 +20,15 @@ class ControlPlane {
   // `time` is the sandbox's, and never goes back. Returns what Sandbox::work() does.
   uint32_t apply(Time time, const Input& input, Output out);
 
+  // Calls `action` with what speaks BGP here. In a border the speaker never starts, and the table stays
+  // empty.
+  auto with_bgp(const auto& action) const {
+    return border_ ? action(std::as_const(*border_)) : action(speaker_);
+  }
+
   [[nodiscard]] Time next_deadline() const {
-    return std::min(
-        {links_.next_deadline(), links_.pes().next_deadline(table_.remote_pes()), speaker_.next_deadline()});
+    return std::min({links_.next_deadline(), links_.pes().next_deadline(table_.remote_pes()),
+                     with_bgp([](const auto& bgp) { return bgp.next_deadline(); })});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
 
@@ -34,6 +41,12 @@ class ControlPlane {
   [[nodiscard]] const std::shared_ptr<const config::Packed>& config() const { return config_; }
   [[nodiscard]] const forwarding::Links& links() const { return links_; }
   [[nodiscard]] const bgp::Speaker& speaker() const { return speaker_; }
+  [[nodiscard]] bgp::Summary bgp_summary() const {
+    return with_bgp([](const auto& bgp) { return bgp.summary(); });
+  }
+  [[nodiscard]] uint64_t routes() const { return border_ ? border_->rib().routes() : table_.routes(); }
+  [[nodiscard]] Cost spent() const { return border_ ? border_->rib().spent() : table_.spent(); }
+  bool dismantle() { return border_ ? border_->dismantle() : table_.dismantle(); }
   [[nodiscard]] const routing::Table& table() const { return table_; }
   [[nodiscard]] routing::Table& table() { return table_; }
 
@@ -41,6 +54,7 @@ class ControlPlane {
   template <class Archive>
   void fields(Archive& a) {
     a(progress_, sent_digest_, discontinuity_id_, links_, speaker_);
+    if (border_) a(*border_);
     a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
   }
 
@@ -51,6 +65,7 @@ class ControlPlane {
   routing::Table table_;
   forwarding::Links links_;
   bgp::Speaker speaker_;
+  std::unique_ptr<border::Border> border_;
   Progress progress_;
   uint64_t sent_digest_ = 0;
   uint32_t discontinuity_id_ = 0;

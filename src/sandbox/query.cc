@@ -69,9 +69,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   const auto question = read_question(arguments);
   if (!question) return question.error();
 
-  if (what == "peers")
-    return show_peers(state_->clock(now), control.speaker(), control.links(), control.discontinuity_id(),
-                      *question);
+  if (what == "peers") return show_peers(state_->clock(now), control, *question);
   if (what == "routes") return show_routes(control.table(), interfaces, *question);
   if (what == "explain") return show_explanation(control.table(), interfaces, control.speaker(), *question);
   if (what == "fib") return show_fib(control.table(), interfaces, *question);

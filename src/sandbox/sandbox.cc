@@ -113,7 +113,7 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool r
 }
 
 bool Sandbox::has_work(bool with_backbone_allowance) const {
-  return state_->control.speaker().has_work(with_backbone_allowance);
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.has_work(with_backbone_allowance); });
 }
 
 void Sandbox::resume(Time now, Duration outage, Output out) {
@@ -164,7 +164,9 @@ void Sandbox::announce(Time now, Output out) { state_->journal_and_apply(now, in
 
 void Sandbox::shut_down(Time now, Output out) { state_->journal_and_apply(now, input::ShutDown{}, out); }
 
-bool Sandbox::has_taken_leave() const { return state_->control.speaker().has_taken_leave(); }
+bool Sandbox::has_taken_leave() const {
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.has_taken_leave(); });
+}
 
 void Sandbox::set_host_full(Time now, bool full, Output out) {
   if (full != state_->control.speaker().is_host_full())
@@ -235,9 +237,9 @@ const config::Packed& Sandbox::config() const { return *state_->control.config()
 
 Summary Sandbox::summary() const {
   const ControlPlane& control = state_->control;
-  const bgp::Summary bgp = control.speaker().summary();
+  const bgp::Summary bgp = control.bgp_summary();
   return {.revision = bgp.revision,
-          .routes = control.table().routes(),
+          .routes = control.routes(),
           .memory_bytes = sizeof(State) + control.table().allocated_bytes() + bgp.memory_bytes +
                           control.links().memory_bytes(),
           .overhead_bytes = control.table().overhead_bytes() + bgp.monitor_bytes,
@@ -247,25 +249,31 @@ Summary Sandbox::summary() const {
           .recovering = bgp.recovering};
 }
 
-Cost Sandbox::spent() const { return state_->control.table().spent(); }
+Cost Sandbox::spent() const { return state_->control.spent(); }
 
-uint32_t Sandbox::resets() const { return state_->control.speaker().resets(); }
+uint32_t Sandbox::resets() const {
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.resets(); });
+}
 
-bgp::SessionStates Sandbox::session_states() const { return state_->control.speaker().session_states(); }
+bgp::SessionStates Sandbox::session_states() const {
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.session_states(); });
+}
 
-std::vector<uint32_t> Sandbox::session_digests() const { return state_->control.speaker().session_digests(); }
+std::vector<uint32_t> Sandbox::session_digests() const {
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.session_digests(); });
+}
 
 bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
 
 Counts Sandbox::counts() const {
   const forwarding::Meters& meters = state_->forwarder.meters();
-  Counts counts{meters.forwarded, state_->control.speaker().summary().sessions_lost};
+  Counts counts{meters.forwarded, state_->control.bgp_summary().sessions_lost};
   for (const auto& [reason, count] : meters.drops) {
     if (raw(reason) < counts.drops.size()) counts.drops[raw(reason)] = count;
   }
   return counts;
 }
 
-bool Sandbox::dismantle() { return state_->control.table().dismantle(); }
+bool Sandbox::dismantle() { return state_->control.dismantle(); }
 
 }  // namespace perch::sandbox

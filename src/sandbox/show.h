@@ -31,8 +31,9 @@ struct Question {
   [[nodiscard]] Error bad_cursor() const;
 };
 
-Result<nlohmann::json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
-                                  uint32_t discontinuity_id, const Question& question);
+class ControlPlane;
+
+Result<nlohmann::json> show_peers(Time now, const ControlPlane& control, const Question& question);
 
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);

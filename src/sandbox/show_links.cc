@@ -1,3 +1,4 @@
+#include "sandbox/control_plane.h"
 #include "sandbox/show.h"
 
 namespace perch::sandbox {
@@ -80,17 +81,18 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
 
 }  // namespace
 
-Result<json> show_peers(Time now, const bgp::Speaker& speaker, const forwarding::Links& links,
-                        uint32_t discontinuity_id, const Question& question) {
+Result<json> show_peers(Time now, const ControlPlane& control, const Question& question) {
   constexpr size_t kSlicePeers = 8;  // their rows are long
   const auto first = question.first_row();
   if (!first) return first.error();
-  json page = speaker.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
+  json page = control.with_bgp([&](const auto& bgp) {
+    return bgp.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
+  });
   for (json& row : page["peers"]) {
-    row["discontinuity_id"] = discontinuity_id;
-    if (row["role"] != "customer") continue;
+    row["discontinuity_id"] = control.discontinuity_id();
+    if (row["role"] != "customer" && !control.config()->outline().border()) continue;
     const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
-    if (const forwarding::BfdSession* session = links.bfd(peer)) row["bfd"] = bfd_json(*session);
+    if (const forwarding::BfdSession* session = control.links().bfd(peer)) row["bfd"] = bfd_json(*session);
   }
   return page;
 }

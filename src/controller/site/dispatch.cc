@@ -150,10 +150,22 @@ class Dispatcher {
       assign.set_told_outage_ms(static_cast<uint32_t>(*outage / 1ms));
       assign.set_outage_at_ns(host.report_sent_at_ns);
     }
+    if (config::is_border_name(customer_.name())) list_clients(assign, host);
     for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
     if (!serving_) return;
     to_proto(*serving_, *assign.mutable_serving());
     assign.set_serving_epoch(raw(customer_.active));
+  }
+
+  // See border/restart.h.
+  void list_clients(proto::Assign& assign, const Node& host) const {
+    assign.set_outage_at_ns(host.report_sent_at_ns);
+    for (const auto& [name, id] : cell_.ids) {
+      const Customer& client = cell_.customers.at(id);
+      if (client.deleted || client.keeps_crashing() || config::is_border_name(name)) continue;
+      assign.add_client_addresses(client.config().identity.address.value_or(Ipv4Address{}).value);
+      assign.add_client_outages_ms(static_cast<uint32_t>(longest_outage(client, host.heard_at) / 1ms));
+    }
   }
 
   void fill_for_gate(proto::Assign& assign, const Node& gate) const {

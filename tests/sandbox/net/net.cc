@@ -12,7 +12,8 @@ T value_of(Result<T> result) {
 }
 
 void check_valid(const config::Router& config) {
-  for (const auto& problem : {config::validate(config.site), config::validate(config.customer)}) {
+  for (const auto& problem :
+       {config::validate(config.site), config.border() ? std::nullopt : config::validate(config.customer)}) {
     if (problem) throw std::runtime_error(to_string(*problem));
   }
 }
@@ -30,6 +31,11 @@ void Router::configure(Time now, const std::function<void(config::Customer&)>& e
   check_valid(config_);
   config_.revision = Revision{raw(config_.revision) + 1};
   owner_->configure(now + skew_, config_, out());
+}
+
+void Router::configure_site(Time now, const std::function<void(config::Site&)>& edit) {
+  edit(config_.site);
+  configure(now, [](config::Customer& /*unchanged*/) {});
 }
 
 bool Router::takes(const Sent& frame) const {
@@ -95,14 +101,14 @@ void Router::resume_shadow(Time now) {
   owner_->resume(now + skew_, 0s, out());
 }
 
-void Router::restart_shadow(Time now, Duration outage) {
+void Router::restart_shadow(Time now, Duration outage, const std::optional<bgp::ToldPeers>& told) {
   promote();
-  owner_->restart(now + skew_, outage, out());
+  owner_->restart(now + skew_, outage, out(), told);
 }
 
-void Router::start_replacement(Time now, Duration outage) {
+void Router::start_replacement(Time now, Duration outage, const std::optional<bgp::ToldPeers>& told) {
   shadow_ = std::make_unique<sandbox::Sandbox>(now + shadow_skew(), config_, mix(raw(config_.id)));
-  restart_shadow(now, outage);
+  restart_shadow(now, outage, told);
 }
 
 nlohmann::json Router::show(Time now, std::string_view what, const nlohmann::json& arguments) const {

@@ -20,6 +20,7 @@ class Router {
   Router(Time now, config::Router config);
 
   void configure(Time now, const std::function<void(config::Customer&)>& edit);
+  void configure_site(Time now, const std::function<void(config::Site&)>& edit);
   void on_frame(Time now, const Sent& frame) { owner_->on_frame(now + skew_, frame.frame(), out()); }
   std::vector<Sent> run_round(Time now);
 
@@ -31,8 +32,8 @@ class Router {
   // The owner dies, and nothing runs until one of the calls that follow.
   void crash() { owner_.reset(); }
   void resume_shadow(Time now);
-  void restart_shadow(Time now, Duration outage);
-  void start_replacement(Time now, Duration outage);
+  void restart_shadow(Time now, Duration outage, const std::optional<bgp::ToldPeers>& told = {});
+  void start_replacement(Time now, Duration outage, const std::optional<bgp::ToldPeers>& told = {});
 
   void announce(Time now) { owner_->announce(now + skew_, out()); }
   void shut_down(Time now) { owner_->shut_down(now + skew_, out()); }

@@ -1,0 +1,141 @@
+#pragma once
+
+// All the BGP of a border: a route reflector (RFC 4456) for VPN routes, with RT constraint (RFC 4684), whose
+// clients are the site's sandboxes. README.md says how it works.
+//
+// It stands in a sandbox where a customer's has its bgp::Speaker, and is called in the same way. Its config
+// names no client: any address of the core subnet that knows the site's password may connect. Only a change
+// of config, a failover and the steps of a restart visit all the peers.
+
+#include "base/token_bucket.h"
+#include "bgp/speaker.h"
+#include "border/peer.h"
+
+namespace perch::border {
+
+class Border {
+ public:
+  // Says nothing until restart().
+  Border(std::shared_ptr<const config::Packed> config, uint64_t seed);
+
+  // As in bgp::Speaker.
+  void on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes);
+  void configure(Time now, std::shared_ptr<const config::Packed> config);
+  void on_bfd(Time now, const bgp::PeerKey& key, bool up, bool by_packet);
+  void on_resolved(const bgp::PeerKey& key);
+  void poll(Time now, bgp::SegmentSink& out);
+  [[nodiscard]] Time next_deadline() const;
+  void resume(Time now, Duration outage);
+  void restart(Time now, std::optional<Duration> outage, const std::optional<bgp::ToldPeers>& told = {});
+  void shut_down(Time now);
+  [[nodiscard]] bool has_taken_leave() const;
+
+  // One slice of sweeping, reading and sending. It paces its own recovery.
+  void work(Time now, bgp::SegmentSink& out);
+  [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
+    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty();
+  }
+
+  // These cover the sessions to the outside. A client's is its own customer's to report.
+  [[nodiscard]] bgp::Summary summary() const;
+  [[nodiscard]] uint32_t resets() const;
+  [[nodiscard]] bgp::SessionStates session_states() const;
+  [[nodiscard]] std::vector<uint32_t> session_digests() const;
+
+  [[nodiscard]] nlohmann::json describe_peers(Time now, const bgp::PeerSelection& selection) const;
+  [[nodiscard]] const Rib& rib() const { return rib_; }
+  bool dismantle() { return rib_.dismantle(); }
+
+  // Everything but the config. The RIB's pages become attachments.
+  void fields(Saver& archive);
+  void fields(Loader& archive);
+
+ private:
+  // What is asked about a peer too often to go and look.
+  struct PeerStatus {
+    Time deadline = kNever;
+    Time stale_since = kNever;  // of a client
+    uint32_t buffered_bytes = 0;
+    bool is_up = false;  // and outside
+    bool is_in_step = false;
+    bool can_read = false;
+    bool can_write = false;
+  };
+
+  struct Entry {
+    Peer peer;
+    PeerStatus status;
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(peer);
+    }
+  };
+
+  // Who was served last.
+  struct Turns {
+    Ipv4Address outside;
+    Ipv4Address any;
+  };
+
+  template <class Archive>
+  void saved_fields(Archive& archive) {
+    archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
+            last_writer_, earlier_resets_, running_);
+  }
+
+  PeerContext context_at(Time now);
+  [[nodiscard]] const config::Site& site() const { return config_->outline().site; }
+  [[nodiscard]] const config::BorderPeer* config_of(Ipv4Address address) const;
+  [[nodiscard]] bool may_be_client(const IpAddress& address) const;
+  Peer* find(const IpAddress& address);
+  Peer& add_peer(PeerContext& context, Ipv4Address address);
+  void list_clusters();
+  void apply_config(PeerContext& context);
+  [[nodiscard]] std::vector<bgp::KnownClient> known_clients(Time now, Time fault) const;
+  void for_each_peer(absl::FunctionRef<void(Peer&)> action);
+  void forget_if_gone(PeerContext& context, Ipv4Address address);
+
+  // Each input ends with this, which passes on what it has changed.
+  void conclude(Time now);
+  void flush_outvoted_reflectors();
+  void update_status(Ipv4Address address);
+  void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
+
+  // border_work.cc
+  void take_turns(const std::set<Ipv4Address>& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
+  void write(PeerContext& context, Peer& peer, Cost allowance);
+  void advance_restart(Time now);
+  [[nodiscard]] bool is_paced(const Peer& peer) const { return restart_.active() && peer.is_reflector(); }
+  [[nodiscard]] bool can_send_updates(const Peer& peer) const;
+
+  std::shared_ptr<const config::Packed> config_;
+  config::BorderId id_;
+  Rib rib_;
+  std::map<Ipv4Address, Entry> peers_;
+  std::set<Ipv4Address> outside_;  // those that are not clients
+  bgp::Refusals refusals_;
+  Restart restart_;
+  TokenBucket pace_;            // of what a restart sends to reflectors
+  Time paused_until_ = kNever;  // while that waits for tokens
+  Random random_;
+  Turns last_reader_;
+  Turns last_writer_;
+  uint32_t earlier_resets_ = 0;  // before the last restart
+  bool running_ = false;
+
+  // Derived from the above.
+  std::vector<Ipv4Address> own_clusters_;
+  std::vector<Ipv4Address> site_clusters_;
+  std::set<std::pair<Time, Ipv4Address>> timers_;
+  std::multiset<Time> stale_since_;
+  std::set<Ipv4Address> readers_;
+  std::set<Ipv4Address> writers_;
+  uint64_t buffered_bytes_ = 0;
+  uint32_t established_ = 0;
+  bool has_outside_changed_ = false;  // false between inputs
+
+  uint32_t sessions_lost_ = 0;  // only for metrics, and not saved
+};
+
+}  // namespace perch::border

@@ -1,0 +1,82 @@
+// A slice of work: some sweeping, some reading, some sending. Peers take turns at both.
+
+#include "border/border.h"
+
+namespace perch::border {
+namespace {
+
+constexpr Cost kTurnCost = 100 * kMicrosecond;
+constexpr Cost kLeastTurnCost = 2 * kMicrosecond;
+
+constexpr size_t kPacedPrefixes = 1024;
+
+}  // namespace
+
+void Border::work(Time now, bgp::SegmentSink& out) {
+  PeerContext context = context_at(now);
+  rib_.sweep(bgp::kPhaseCost);
+  take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) { peer.read(context, allowance); });
+  conclude(now);
+  take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
+  poll(now, out);
+}
+
+// The peers outside carry the routes of all the clients, so they get half of each phase among them.
+void Border::take_turns(const std::set<Ipv4Address>& ready, Turns& turns,
+                        absl::FunctionRef<void(Peer&, Cost)> act) {
+  const auto serve = [&](const std::set<Ipv4Address>& among, Ipv4Address& last) {
+    const Cost until = rib_.spent() + bgp::kPhaseCost / 2;
+    for (size_t left = among.size(); left > 0 && !among.empty() && rib_.spent() < until; --left) {
+      const Ipv4Address address = next_in_turn(among, last);
+      if (!ready.contains(address)) continue;
+      act(peers_.at(address).peer,
+          std::min(until - rib_.spent(), ready.size() == 1 ? kUnlimited : kTurnCost));
+      rib_.charge(kLeastTurnCost);
+      update_status(address);
+    }
+  };
+  serve(outside_, turns.outside);
+  serve(ready, turns.any);
+}
+
+void Border::write(PeerContext& context, Peer& peer, Cost allowance) {
+  if (can_send_updates(peer) && is_paced(peer)) {
+    const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / config::kBorderIds.size(), 1)};
+    pace_.charge(context.now, pace, peer.send_updates(context, allowance, kPacedPrefixes));
+    if (!pace_.is_ready(context.now, pace)) {
+      paused_until_ = pace_.ready_at(pace);
+      for (const Ipv4Address address : outside_) update_status(address);
+    }
+  } else if (can_send_updates(peer)) {
+    peer.send_updates(context, allowance, SIZE_MAX);
+  }
+  peer.send_end_of_rib(context);
+}
+
+bool Border::can_send_updates(const Peer& peer) const {
+  return peer.can_send_updates(rib_) && !(is_paced(peer) && paused_until_ != kNever);
+}
+
+void Border::advance_restart(Time now) {
+  using Stage = Restart::Stage;
+  const Stage before = restart_.stage();
+  const auto has_passed = [&](Stage stage) { return before < stage && stage <= restart_.stage(); };
+
+  // The routes came after the walks of an empty RIB had ended, and must still go before End-of-RIB.
+  restart_.advance(now, /*is_told=*/false);
+  if (restart_.stage() != before) {
+    for_each_peer([&](Peer& peer) {
+      if (has_passed(Stage::whole) || (has_passed(Stage::awaiting_outside) && !peer.is_client()))
+        rib_.count_pending_as_feed(peer.address());
+    });
+  }
+  restart_.advance(now, std::ranges::none_of(outside_, [&](Ipv4Address address) {
+                     return peers_.at(address).peer.may_hold_stale_routes() || rib_.is_feeding(address);
+                   }));
+
+  if (paused_until_ == kNever || (now < paused_until_ && restart_.active())) return;
+  paused_until_ = kNever;
+  for (const Ipv4Address address : outside_) update_status(address);
+}
+
+}  // namespace perch::border

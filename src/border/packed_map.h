@@ -1,0 +1,76 @@
+#pragma once
+
+// An ordered map of short byte strings that takes little more memory than its contents.
+//
+// As in a LevelDB block, each key is stored as its difference from the one before, and a *run* of entries
+// begins with a whole key. Runs lie end to end in pages of a few kilobytes. A page is copied before it is
+// changed if a snapshot still holds it, so saving a map takes time by its pages and not by its entries, and
+// loading it builds nothing.
+
+#include <absl/functional/function_ref.h>
+
+#include "base/archive.h"
+
+namespace perch::border {
+
+class PackedMap {
+ public:
+  static constexpr size_t kMaxKeyBytes = 24;
+  static constexpr size_t kMaxValueBytes = 8192;
+
+  using Value = std::optional<Bytes>;
+  using Visitor = absl::FunctionRef<bool(Bytes key, Bytes value)>;
+
+  // Valid until the next change.
+  [[nodiscard]] Value find(Bytes key) const;
+
+  // `edit` is given the key's value, if any, and returns the new one, which must not lie in this map.
+  void update(Bytes key, absl::FunctionRef<Value(Value)> edit);
+  void put(Bytes key, Bytes value) {
+    update(key, [&](Value /*old*/) { return value; });
+  }
+
+  // In order, from the first key that is not less than `from`, until the visitor returns false. Returns
+  // whether it reached the end.
+  bool visit(Bytes from, Visitor visitor) const;
+
+  [[nodiscard]] bool empty() const { return pages_.empty(); }
+  [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(pages_, bytes_);
+    if constexpr (Archive::kLoading) {
+      if (archive.ok()) list_heads();
+    }
+  }
+
+ private:
+  struct Page {
+    SharedBytes content;
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive.attach(content);
+      archive.require(content.buffer != nullptr);
+    }
+  };
+
+  struct Place;
+
+  [[nodiscard]] Bytes page(size_t index) const { return *pages_[index].content.buffer; }
+  [[nodiscard]] size_t find_page(Bytes key) const;
+  [[nodiscard]] Place find_run(Bytes key) const;
+  [[nodiscard]] Place locate(Bytes key) const;
+  void splice(size_t page, size_t from, size_t to, Bytes bytes);
+  void replace_in_run(const Place& place, size_t to, Bytes bytes);
+  void split_run(const Place& place);
+  void rebalance(size_t page);
+  void list_heads();
+
+  std::vector<Page> pages_;
+  std::vector<uint64_t> heads_;  // the start of each page's first key, so that a search touches one page
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace perch::border

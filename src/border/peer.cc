@@ -1,0 +1,217 @@
+#include "border/peer.h"
+
+#include "bgp/recovery.h"
+
+namespace perch::border {
+namespace {
+
+using bgp::AfiSafi;
+
+// For receiving, and half as much for sending. So no VPN's route waits behind more than 64 kB of another's.
+constexpr uint16_t kBufferKb = 128;
+
+// The sessions' keepalives fall on so many beats: few enough to share journal batches, and enough that no
+// beat is a burst.
+constexpr uint64_t kBeats = 32;
+constexpr Duration kBetweenBeats = 70ms;
+
+// Another vendor's router may leave out End-of-RIB for RT constraint (RFC 4684, 6).
+constexpr Duration kMembershipsWithin = 5s;
+
+bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
+                                  const config::BorderPeer* outside) {
+  const config::Site& site = own.site;
+  const Ipv4Address address = own.customer.identity.address.value_or(Ipv4Address{});
+  // Nothing tells us the MTU beyond the core subnet.
+  constexpr uint16_t kEthernetMtu = 1500;
+  const bool is_near = site.core.subnet.contains(IpAddress::from(remote));
+  // A client offers the hold time that its customer has chosen.
+  const uint16_t hold_s = outside != nullptr ? site.hold_s : UINT16_MAX;
+  return {.local = IpAddress::from(address),
+          .remote = IpAddress::from(remote),
+          .mss = tcp::mss_for(Family::ipv4, is_near ? site.core.mtu : std::min(site.core.mtu, kEthernetMtu)),
+          .hold_s = std::min<uint16_t>(hold_s, kLongestHold.count()),
+          .local_asn = site.asn,
+          .remote_asn = site.asn,
+          .router_id = address,
+          .buffer_kb = kBufferKb,
+          .families = {AfiSafi::vpnv4, AfiSafi::vpnv6, AfiSafi::rt_constraint},
+          .passive = outside == nullptr,
+          .shutdown = outside != nullptr && outside->shutdown,
+          .graceful_restart = true,
+          .has_bfd = outside != nullptr && outside->bfd,
+          .md5_password =
+              routing::Shared(outside != nullptr ? outside->md5_password : site.borders->client_password)};
+}
+
+}  // namespace
+
+bgp::SessionContext Peer::Listener::lend() {
+  const auto beat = static_cast<int>(mix(peer_.address().value) % kBeats);
+  return {context_.now, *this, context_.random, beat * kBetweenBeats, context_.restart.active()};
+}
+
+// Without four-byte AS numbers, AS_PATHs would have to be rewritten. Without route refresh, a new customer
+// could not get the routes that were discarded before it came.
+Buffer Peer::Listener::missing_capability(const bgp::Open& received) const {
+  if (!received.four_byte_as) return {65, 4, 0, 0, 0, 0};
+  return received.route_refresh ? Buffer() : Buffer{2, 0};
+}
+
+Peer::Peer(PeerContext& context, Ipv4Address address, const config::BorderPeer* config)
+    : session_(settings_for(context.config, address, config)) {
+  context.rib.add_peer(address, config == nullptr);
+  session_.start(context.now);
+  configure(context, config);
+}
+
+void Peer::configure(PeerContext& context, const config::BorderPeer* config) {
+  if (config != nullptr) role_ = config->role;
+  only_external_ = config != nullptr && is_reflector() && config->vpns == config::Vpns::external;
+  Listener listener(*this, context);
+  session_.configure(listener.lend(), settings_for(context.config, address(), config));
+  if (session_.settings().shutdown) return stop(context, bgp::ErrorCode::shut_down, context.now);
+  if (session_.idle_until() == kNever) session_.release(context.now);
+  if (session_.established() != nullptr) start_export(context.rib);
+}
+
+void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until) {
+  Listener listener(*this, context);
+  session_.stop(listener.lend(), {why}, until);
+  stale_.flush_all(routes(context.rib));
+  end_memberships(context.rib);
+  context.restart.on_table(address());
+}
+
+// A peer that has ended its session meanwhile holds stale routes, as after a restart.
+void Peer::resume(PeerContext& context, Duration outage) {
+  if (session_.overdue_silence(context.now) == 0s) return session_.resume(context.now, outage);
+  const bgp::Channel& channel = *session_.established();
+  on_down(context, channel, channel.graceful());
+  session_.start(context.now);
+}
+
+void Peer::on_bfd(PeerContext& context, bool up, bool by_packet) {
+  if (up) return session_.on_bfd_up(context.now);
+  if (session_.heeds_bfd_down(context.now, by_packet))
+    stop(context, bgp::ErrorCode::bfd_down, context.now + bgp::kWaitForBfd);
+}
+
+void Peer::note_fault(Time fault) {
+  if (!is_client() && !session_.settings().shutdown)
+    end_of_rib_by_ = std::min(end_of_rib_by_, fault + kEndOfRibAfter);
+}
+
+bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
+  Listener listener(*this, context);
+  const auto reception = session_.on_segment(listener.lend(), segment);
+  if (reception == bgp::Session::Reception::bad_signature) {
+    ++counters_.bad_signatures;
+    session_.note_failure(context.now, {bgp::Ending::Cause::bad_signature});
+  }
+  // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
+  const bgp::Channel* channel = session_.established();
+  if (channel != nullptr && channel->has_delivered_end_of_rib()) end_of_rib_by_ = kNever;
+  session_.drop_old_connections();
+  return reception != bgp::Session::Reception::unwanted;
+}
+
+void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
+  const Time now = context.now;
+  if (now >= stale_.deadline()) stale_.on_deadline(now, routes(context.rib));
+  if (now >= memberships_by_) end_memberships(context.rib);
+  refresh_if_due(context);
+
+  Listener listener(*this, context);
+  if (now >= end_of_rib_deadline()) {
+    if (owes_end_of_rib_) {
+      write_end_of_routes(now);
+      end_of_rib_by_ = now;
+    } else if (session_.established() != nullptr) {
+      // A reset overtakes what the peer has not read, and starts its timers.
+      session_.abort(listener.lend(), out);
+    } else {
+      end_of_rib_by_ = kNever;  // those timers have run out
+    }
+  }
+  session_.poll(listener.lend(), out);
+}
+
+Time Peer::end_of_rib_deadline() const {
+  if (end_of_rib_by_ == kNever || owes_end_of_rib_) return end_of_rib_by_;
+  if (session_.established() != nullptr) return end_of_rib_by_ + kDeliveryTime;
+  return std::max(end_of_rib_by_, session_.changed_at()) + kRetention;
+}
+
+Time Peer::next_deadline(const Rib& rib) const {
+  Time refresh_at = kNever;
+  if (session_.established() != nullptr && rib.lacks_routes_of(address()))
+    refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
+  return std::min(
+      {session_.next_deadline(), stale_.deadline(), memberships_by_, end_of_rib_deadline(), refresh_at});
+}
+
+bgp::Open Peer::offer(const PeerContext& context) const {
+  const bgp::SessionSettings& settings = session_.settings();
+  bgp::Open open{.asn = settings.local_asn,
+                 .hold_s = settings.hold_s,
+                 .router_id = settings.router_id,
+                 .families = settings.families,
+                 .four_byte_as = true,
+                 .route_refresh = true};
+  const bool restarted = context.restart.active();
+  if (is_client()) {
+    bgp::offer_restart(open, kOfferToClients, restarted, true);
+  } else {
+    // The F bits are clear when the peer's old routes are overdue.
+    const bool forwarding = context.now < end_of_rib_by_;
+    const bool continues_predecessor = restarted && may_hold_stale_routes() && forwarding;
+    bgp::offer_restart(open, continues_predecessor ? kReplacementsOffer : offer_of(context.id), restarted,
+                       forwarding);
+  }
+  return open;
+}
+
+void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
+  Rib& rib = context.rib;
+  stale_.on_established(context.now, routes(rib), channel);
+  rib.forget_discarded(address());
+  refresh_at_ = kNever;
+  awaited_ = channel.families() - bgp::AfiSafiSet{AfiSafi::rt_constraint};
+  owes_end_of_rib_ = true;
+  // Until End-of-RIB for them, the memberships of its last session count too.
+  if (channel.families().has(AfiSafi::rt_constraint)) {
+    memberships_by_ = context.now + (is_reflector() ? kMembershipsWithin : kEndOfRibAfter);
+    send_all_memberships(context);
+  } else {
+    add_membership(rib, {});
+    end_memberships(rib);
+  }
+  start_export(rib);
+}
+
+// What it has asked for stays, so the routes that it imports stay too.
+void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool graceful) {
+  Rib& rib = context.rib;
+  rib.stop_export(address());
+  for (auto& [membership, is_stale] : memberships_) is_stale = true;
+  memberships_by_ = channel.last_heard() + kOfferToClients;
+  owes_end_of_rib_ = owes_end_of_memberships_ = false;
+  awaited_ = {};
+  if (!has_stale_routes()) stale_since_ = channel.last_heard();
+
+  if (!graceful) {
+    end_of_rib_by_ = kNever;
+    stale_.flush_all(routes(rib));
+    end_memberships(rib);
+    context.restart.on_table(address());
+  } else if (is_client()) {
+    // Whatever it has offered: a sandbox's own 110 s leave nothing for the loss of its border.
+    stale_.inherit(routes(rib), stale_since_ + patience_of(context.id));
+  } else {
+    note_fault(std::min(channel.last_heard(), context.oldest_stale));
+    stale_.keep(context.now, routes(rib), channel, channel.last_heard() + bgp::kLongestWithoutReflector);
+  }
+}
+
+}  // namespace perch::border

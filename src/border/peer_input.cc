@@ -1,0 +1,127 @@
+// From a peer's UPDATEs to the RIB.
+
+#include "bgp/update_slice.h"
+#include "border/peer.h"
+
+namespace perch::border {
+namespace {
+
+using bgp::AfiSafi;
+
+constexpr Cost kMessageCost = 500;
+constexpr Cost kMessageByteCost = 3;
+
+constexpr size_t kMultiprotocol = 1;
+
+// Calls `apply(key, tag, prefixes)` for as much of `nlri` as fits the slice.
+void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const bgp::NlriList& nlri,
+               const auto& apply) {
+  nlri.for_each_run([&](bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+    slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
+      const TableKey key{tag.rd, bgp::family_of(nlri.kind())};
+      const size_t count = std::min<size_t>(rest.size(), 1 + allowance / rib.cost_of_a_change(key));
+      apply(key, tag, rest.first(count));
+      return count;
+    });
+  });
+}
+
+}  // namespace
+
+void Peer::read(PeerContext& context, Cost allowance) {
+  const Cost until = context.rib.spent() + allowance;
+  Listener listener(*this, context, until);
+  const bgp::SessionContext lent = listener.lend();
+  while (context.rib.spent() < until && session_.read(lent)) context.rib.charge(kMessageCost);
+}
+
+std::optional<bgp::Notification> Peer::Listener::on_update(bgp::Channel& channel, Bytes body) {
+  if (!update_) update_.emplace();
+  context_.rib.charge(kMessageByteCost * body.size());
+  if (auto error = decode_update(body, {channel.families(), true, true}, *update_)) return error;
+  return peer_.on_update(context_, channel, body, *update_, until_);
+}
+
+std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Channel& channel, Bytes body,
+                                                 const bgp::Update& update, Cost until) {
+  Rib& rib = context.rib;
+  if (channel.prefixes_read() == 0) {
+    ++counters_.updates_received;
+    if (channel.families().has(AfiSafi::rt_constraint)) {
+      const auto changes = read_memberships(attributes_of(body));
+      if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
+      for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
+      for (const Membership& membership : changes->announced) add_membership(rib, membership);
+    }
+  }
+  if (update.end_of_rib) on_end_of_rib(context, *update.end_of_rib);
+
+  const auto withdraw = [&](TableKey key, bgp::VpnTag /*tag*/, std::span<const Prefix> prefixes) {
+    rib.withdraw(address(), key, prefixes);
+  };
+  bgp::BasicUpdateSlice<Rib> slice(rib, channel.prefixes_read(), until);
+  take_runs(slice, rib, update.withdrawn[kMultiprotocol], withdraw);
+  const bgp::NlriList& announced = update.announced[kMultiprotocol].nlri;
+  auto path = announced.empty() ? std::nullopt : path_in(context, channel, update, body);
+  const bool external = path && is_client() && take_external_mark(*path);
+  take_runs(slice, rib, announced, [&](TableKey key, bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+    // No sandbox can use a stack, and its first label alone would lead elsewhere.
+    if (!path || tag.has_label_stack) return withdraw(key, tag, prefixes);
+    path->label = tag.label;
+    rib.announce(address(), key, *path, prefixes, external);
+  });
+  channel.set_prefixes_read(slice.is_cut_short() ? channel.prefixes_read() + slice.taken() : 0);
+  return std::nullopt;
+}
+
+// Nothing if the UPDATE's routes are to be taken as withdrawn.
+std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel& channel,
+                                  const bgp::Update& update, Bytes body) {
+  const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
+  const bool is_damaged = update.damage == bgp::Damage::treat_as_withdraw;
+  if (is_damaged || next_hop.family != Family::ipv4 || (is_client() && next_hop.v4() != address())) {
+    if (channel.prefixes_read() == 0) ++counters_.treated_as_withdrawn;
+    counters_.last_damaged = is_damaged ? update.damaged : bgp::AttributeType::next_hop;
+    return std::nullopt;
+  }
+  // A reflector's copy of the route of a site that we peer with could only outvote that site's withdrawal.
+  auto attributes = reflect(
+      attributes_of(body), {.cluster_id = session_.settings().router_id,
+                            .originator = channel.received().router_id,
+                            .known_clusters = is_reflector() ? context.site_clusters : context.own_clusters});
+  if (!attributes) return std::nullopt;
+  return Path{.next_hop = next_hop.v4(), .attributes = *std::move(attributes)};
+}
+
+void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
+  if (kind == AfiSafi::rt_constraint) {
+    context.restart.on_memberships(address());
+    return end_memberships(context.rib);
+  }
+  if (!awaited_.has(kind)) return;
+  awaited_.remove(kind);
+  stale_.flush_stale(routes(context.rib), bgp::family_of(kind));
+  if (awaited_.empty()) context.restart.on_table(address());
+}
+
+// A client is sent only what it names, whatever else it may ask for.
+void Peer::add_membership(Rib& rib, const Membership& membership) {
+  if (is_client() && membership.wanted() == kEveryTarget) return;
+  if (memberships_.insert_or_assign(membership, false).second)
+    rib.add_interest(address(), membership.wanted());
+}
+
+void Peer::remove_membership(Rib& rib, const Membership& membership) {
+  if (memberships_.erase(membership) != 0) rib.remove_interest(address(), membership.wanted());
+}
+
+// Removes those that are from an earlier session.
+void Peer::end_memberships(Rib& rib) {
+  memberships_by_ = kNever;
+  std::erase_if(memberships_, [&](const auto& entry) {
+    if (entry.second) rib.remove_interest(address(), entry.first.wanted());
+    return entry.second;
+  });
+}
+
+}  // namespace perch::border

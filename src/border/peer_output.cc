@@ -1,0 +1,126 @@
+// From the RIB to a peer. Routes are taken from the RIB only as the peer's window opens.
+
+#include "bgp/update_writer.h"
+#include "border/peer.h"
+
+namespace perch::border {
+namespace {
+
+using bgp::AfiSafi;
+using Stage = Restart::Stage;
+
+// A refresh costs a reflector its whole table, so the two borders also take turns.
+constexpr Duration kBetweenRefreshes = 60s;
+
+}  // namespace
+
+void Peer::start_export(Rib& rib) const {
+  const bgp::Channel& channel = *session_.established();
+  rib.start_export(address(),
+                   {channel.families(), channel.received().long_lived.has_value(), only_external_});
+}
+
+bool Peer::can_send_updates(const Rib& rib) const {
+  const bgp::Channel* channel = session_.established();
+  return channel != nullptr && channel->tcp().writable() != 0 && rib.has_updates(address());
+}
+
+size_t Peer::send_updates(PeerContext& context, Cost allowance, size_t most_prefixes) {
+  bgp::Channel& channel = *session_.established();
+  Buffer messages;
+  const size_t prefixes =
+      context.rib.pull(address(), {most_prefixes, channel.tcp().writable(), allowance}, messages);
+  if (!messages.empty()) channel.write(context.now, messages);
+  return prefixes;
+}
+
+// ---- End-of-RIB
+
+bool Peer::can_end_memberships(const Restart& restart) const {
+  return owes_end_of_memberships_ && restart.stage() > Stage::awaiting_memberships;
+}
+
+// It removes whatever the peer still has from an earlier session, so all that we know must go first.
+bool Peer::can_end_routes(const Rib& rib, const Restart& restart) const {
+  if (!owes_end_of_rib_ || memberships_by_ != kNever) return false;
+  return restart.stage() >= (is_client() ? Stage::whole : Stage::awaiting_outside) &&
+         !rib.is_feeding(address());
+}
+
+bool Peer::can_send_end_of_rib(const Rib& rib, const Restart& restart) const {
+  return can_end_memberships(restart) || can_end_routes(rib, restart);
+}
+
+void Peer::send_end_of_rib(PeerContext& context) {
+  if (can_end_memberships(context.restart)) {
+    Buffer message;
+    bgp::encode_end_of_rib(message, AfiSafi::rt_constraint);
+    session_.established()->write(context.now, message);
+    owes_end_of_memberships_ = false;
+  }
+  if (can_end_routes(context.rib, context.restart)) write_end_of_routes(context.now);
+}
+
+void Peer::write_end_of_routes(Time now) {
+  bgp::Channel& channel = *session_.established();
+  Buffer messages;
+  bgp::encode_ends_of_rib(messages, channel.families());
+  channel.write_end_of_rib(now, messages);
+  owes_end_of_rib_ = false;
+}
+
+// ---- Asking for routes
+
+// Clients send all their routes whatever they are told, so only peers outside hear what the site imports.
+void Peer::send_memberships(Time now, std::span<const std::pair<Target, bool>> changes) {
+  bgp::Channel* channel = session_.established();
+  if (is_client() || channel == nullptr || !channel->families().has(AfiSafi::rt_constraint)) return;
+  const bgp::SessionSettings& settings = session_.settings();
+  Buffer messages;
+  for (const auto& [target, is_imported] : changes) {
+    if (is_imported) {
+      bgp::encode_membership(messages, settings.local_asn, target, settings.router_id);
+    } else {
+      bgp::encode_membership_withdrawal(messages, settings.local_asn, target);
+    }
+  }
+  if (!messages.empty()) channel->write(now, messages);
+}
+
+void Peer::send_all_memberships(PeerContext& context) {
+  if (is_client()) return;
+  std::vector<std::pair<Target, bool>> all;
+  for (const Target target : context.rib.imported_targets()) all.emplace_back(target, true);
+  send_memberships(context.now, all);
+  owes_end_of_memberships_ = true;
+}
+
+void Peer::refresh_if_due(PeerContext& context) {
+  if (session_.established() == nullptr || !context.rib.lacks_routes_of(address())) return;
+  if (refresh_at_ == kNever)
+    refresh_at_ = std::max(may_refresh_at_, context.now + raw(context.id) * kBetweenRefreshes / 2);
+  if (context.now < refresh_at_) return;
+  if (context.rib.would_gain_by_refresh(address())) return ask_for_routes(context);
+  refresh_at_ = context.now + kBetweenRefreshes;
+}
+
+void Peer::ask_for_routes(PeerContext& context) {
+  bgp::Channel* channel = session_.established();
+  if (channel == nullptr) return;
+  Buffer messages;
+  for (const Family family : kFamilies) {
+    if (channel->families().has(bgp::vpn(family))) bgp::encode_route_refresh(messages, bgp::vpn(family));
+  }
+  channel->write(context.now, messages);
+  context.rib.forget_discarded(address());
+  refresh_at_ = kNever;
+  may_refresh_at_ = context.now + kBetweenRefreshes;
+}
+
+void Peer::Listener::on_route_refresh(AfiSafi kind) {
+  if (kind != AfiSafi::rt_constraint) return context_.rib.refresh(peer_.address(), bgp::family_of(kind));
+  // These are written at once, so a peer that asks and asks but never reads must not be obliged.
+  if (peer_.session_.established()->tcp().writable() != 0) peer_.send_all_memberships(context_);
+}
+
+}  // namespace perch::border

@@ -1,0 +1,308 @@
+#include "border/rd_table.h"
+
+#include "border/path_codec.h"
+
+namespace perch::border {
+namespace {
+
+using Rank = Record::Rank;
+
+constexpr int kRankBits = 2;
+
+// Enough for a million changes a second, for eight years.
+constexpr size_t kNumberBytes = 6;
+
+class LogKey {
+ public:
+  explicit LogKey(RecordNumber number) { store_be(bytes_.data(), number); }
+
+  [[nodiscard]] Bytes bytes() const { return Bytes(bytes_).last(kNumberBytes); }
+
+ private:
+  std::array<uint8_t, sizeof(RecordNumber)> bytes_{};
+};
+
+Record read_record(RecordNumber number, Bytes value) {
+  Reader in(value);
+  const uint64_t head = in.varint();
+  const RecordNumber since = number - in.varint();
+  const Bytes difference = in.take(in.varint());
+  return {number,     since,    static_cast<uint32_t>(head >> kRankBits), Rank(head % (1 << kRankBits)),
+          difference, in.rest()};
+}
+
+void write_record_head(Buffer& value, const Record& record) {
+  value.clear();
+  Appender out(value);
+  out.varint(uint64_t{record.source} << kRankBits | raw(record.rank));
+  out.varint(record.number - record.since);
+  out.varint(record.difference.size());
+  append(value, record.difference);
+}
+
+}  // namespace
+
+// One call of change(). It edits the index a prefix at a time, and then rewrites each record once.
+class RdTable::Edit {
+ public:
+  Edit(RdTable& table, const Source::Kind& kind, const Path* path, BestChanges& changes)
+      : table_(table), peer_(kind.peer), changes_(changes), announces_(path != nullptr) {
+    scratch_.differences.clear();
+    scratch_.paths.clear();
+    scratch_.removals.clear();
+    scratch_.additions.clear();
+    if (!announces_) return;
+    const uint32_t source = table.find_or_add_source(kind, *path);
+    encode_difference(scratch_.differences, *path, table.sources_[source].first);
+    scratch_.paths.push_back({.number = UINT64_MAX, .source = source, .difference = scratch_.differences});
+  }
+
+  void change(Bytes prefix) {
+    table_.index_.update(prefix, [&](PackedMap::Value before) -> PackedMap::Value {
+      Candidates candidates;
+      for (Reader in(before.value_or(Bytes())); !in.empty();) candidates.push_back(load(in.varint()));
+      decide(prefix, candidates);
+      if (candidates.empty()) return std::nullopt;
+      scratch_.value.clear();
+      for (const size_t each : candidates) Appender(scratch_.value).varint(scratch_.paths[each].number);
+      return Bytes(scratch_.value);
+    });
+  }
+
+  // The new records point into the old, so they are encoded before the log changes.
+  void commit() {
+    scratch_.encoded.resize(std::max(scratch_.encoded.size(), opened_.size()));
+    for (size_t i = 0; i < opened_.size(); ++i) {
+      write_record_head(scratch_.encoded[i], scratch_.paths[opened_[i].path]);
+      for (const auto& [path, prefix] : scratch_.additions) {
+        if (path == opened_[i].path) append(scratch_.encoded[i], prefix);
+      }
+    }
+    std::span<const Route> rest = scratch_.removals;
+    while (!rest.empty()) {
+      const auto is_other = [&](const Route& each) { return each.path != rest.front().path; };
+      const auto count = static_cast<size_t>(std::ranges::find_if(rest, is_other) - rest.begin());
+      remove_from_record(rest.first(count));
+      rest = rest.subspan(count);
+    }
+    for (size_t i = 0; i < opened_.size(); ++i)
+      table_.log_.put(LogKey(scratch_.paths[opened_[i].path].number).bytes(), scratch_.encoded[i]);
+  }
+
+ private:
+  // Paths are named by their places in Scratch::paths. The announced one has no record at first.
+  static constexpr size_t kAnnounced = 0;
+  using Candidates = absl::InlinedVector<size_t, 4>;
+
+  struct Route {
+    size_t path = 0;
+    Bytes prefix;
+  };
+
+  struct Opened {
+    size_t from = 0;
+    size_t path = 0;
+  };
+
+  // Kept from one edit to the next, to spare the allocations.
+  struct Scratch {
+    std::vector<Record> paths;
+    std::vector<Route> removals;
+    std::vector<Route> additions;
+    std::vector<Buffer> encoded;
+    Buffer differences;
+    Buffer value;
+  };
+
+  static Scratch& scratch() {
+    thread_local Scratch scratch;
+    return scratch;
+  }
+
+  size_t load(RecordNumber number) {
+    std::vector<Record>& paths = scratch_.paths;
+    const auto found = std::ranges::find(paths, number, &Record::number);
+    if (found != paths.end()) return static_cast<size_t>(found - paths.begin());
+    paths.push_back(read_record(number, table_.log_.find(LogKey(number).bytes()).value_or(Bytes())));
+    return paths.size() - 1;
+  }
+
+  const Path& decoded(size_t path) {
+    const auto [place, is_new] = decoded_.try_emplace(path);
+    if (is_new) place->second = table_.path_of(scratch_.paths[path]);
+    return place->second;
+  }
+
+  bool are_equal(size_t a, size_t b) {
+    const std::vector<Record>& paths = scratch_.paths;
+    if (paths[a].source == paths[b].source)
+      return std::ranges::equal(paths[a].difference, paths[b].difference);
+    return decoded(a) == decoded(b);
+  }
+
+  // Leaves the prefix's paths in `candidates`, the best first.
+  void decide(Bytes prefix, Candidates& candidates) {
+    if (candidates.empty()) {
+      if (announces_) candidates.push_back(add(kAnnounced, Rank::best, prefix));
+      return;
+    }
+    const size_t old_best = candidates.front();
+    if (!replace_own(prefix, candidates)) return;
+    const Record old = scratch_.paths[old_best];
+    BestChange change{
+        .prefix = prefix, .old_source = old.source, .old_number = old.number, .old_since = old.since};
+    if (candidates.empty()) return changes_.push_back(change);
+
+    // Of equal paths the first stays the best, so a second reflector's copy changes nothing.
+    std::iter_swap(candidates.begin(), std::ranges::min_element(candidates, [&](size_t a, size_t b) {
+                     return compare(decoded(a), decoded(b)) < 0;
+                   }));
+    for (size_t& other : std::span(candidates).subspan(1)) {
+      if (other == old_best || is_announced(other)) other = move(other, Rank::alternate, prefix);
+    }
+    size_t& best = candidates.front();
+    if (best == old_best) return;
+    change.is_repeated = are_equal(best, old_best);
+    best = move(best, change.is_repeated ? Rank::repeated : Rank::best, prefix);
+    Record& record = scratch_.paths[best];
+    record.since = std::min(record.since, old.since);
+    change.new_source = record.source;
+    changes_.push_back(change);
+  }
+
+  // False if the peer's path stays as it is.
+  bool replace_own(Bytes prefix, Candidates& candidates) {
+    auto* const own = std::ranges::find_if(candidates, [&](size_t each) {
+      return table_.source(scratch_.paths[each].source).kind.peer == peer_;
+    });
+    if (own == candidates.end()) {
+      if (announces_) candidates.push_back(kAnnounced);
+      return announces_;
+    }
+    if (announces_ && scratch_.paths[*own].source == scratch_.paths[kAnnounced].source &&
+        are_equal(*own, kAnnounced))
+      return false;
+    remove(*own, prefix);
+    if (announces_) {
+      *own = kAnnounced;
+    } else {
+      candidates.erase(own);
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool is_announced(size_t path) const { return announces_ && path == kAnnounced; }
+
+  size_t move(size_t path, Rank rank, Bytes prefix) {
+    if (!is_announced(path)) remove(path, prefix);
+    return add(path, rank, prefix);
+  }
+
+  // To a new record with the same path. Returns that.
+  size_t add(size_t from, Rank rank, Bytes prefix) {
+    std::vector<Record>& paths = scratch_.paths;
+    const auto* open = std::ranges::find_if(
+        opened_, [&](const Opened& each) { return each.from == from && paths[each.path].rank == rank; });
+    if (open == opened_.end()) {
+      const RecordNumber number = table_.end_++;
+      paths.push_back({number, number, paths[from].source, rank, paths[from].difference});
+      open = &opened_.emplace_back(Opened{from, paths.size() - 1});
+    }
+    scratch_.additions.push_back({open->path, prefix});
+    count(paths[open->path], 1);
+    return open->path;
+  }
+
+  void remove(size_t path, Bytes prefix) {
+    scratch_.removals.push_back({path, prefix});
+    count(scratch_.paths[path], -1);
+  }
+
+  void count(const Record& record, int routes) {
+    if (record.source >= table_.sources_.size()) return;
+    Source& source = table_.sources_[record.source];
+    source.routes += routes;
+    if (record.rank != Rank::alternate) source.best_routes += routes;
+  }
+
+  void remove_from_record(std::span<const Route> removals) {
+    const RecordNumber number = scratch_.paths[removals.front().path].number;
+    table_.log_.update(LogKey(number).bytes(), [&](PackedMap::Value before) -> PackedMap::Value {
+      const Record record = read_record(number, before.value_or(Bytes()));
+      Buffer& value = scratch_.value;
+      write_record_head(value, record);
+      const size_t head_bytes = value.size();
+      for (Reader in(record.prefixes); !in.empty();) {
+        const Bytes prefix = take_packed(in);
+        const auto is_it = [&](const Route& each) { return std::ranges::equal(each.prefix, prefix); };
+        // As a rule they go in the order in which they came.
+        if (!removals.empty() && is_it(removals.front())) {
+          removals = removals.subspan(1);
+        } else if (std::ranges::none_of(removals, is_it)) {
+          append(value, prefix);
+        }
+      }
+      return value.size() == head_bytes ? std::nullopt : PackedMap::Value(value);
+    });
+  }
+
+  RdTable& table_;
+  Ipv4Address peer_;
+  BestChanges& changes_;
+  bool announces_;
+  Scratch& scratch_ = scratch();
+  absl::InlinedVector<Opened, 4> opened_;
+  std::map<size_t, Path> decoded_;
+};
+
+void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes) {
+  Edit edit(*this, kind, path, changes);
+  for (Reader in(prefixes); !in.empty();) {
+    const Bytes prefix = take_packed(in);
+    if (in.ok() && prefix.size() <= routing::kMostPackedBytes) edit.change(prefix);
+  }
+  edit.commit();
+}
+
+uint32_t RdTable::find_or_add_source(const Source::Kind& kind, const Path& path) {
+  auto found = std::ranges::find_if(
+      sources_, [&](const Source& each) { return each.routes != 0 && each.kind == kind; });
+  if (found == sources_.end()) {
+    found = std::ranges::find(sources_, 0U, &Source::routes);
+    if (found == sources_.end()) found = sources_.emplace(found);
+    *found = {.kind = kind, .first = path};
+  }
+  return static_cast<uint32_t>(found - sources_.begin());
+}
+
+bool RdTable::visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> visitor) const {
+  return log_.visit(LogKey(from).bytes(), [&](Bytes key, Bytes value) {
+    RecordNumber number = 0;
+    for (const uint8_t byte : key) number = number << 8 | byte;
+    return visitor(read_record(number, value));
+  });
+}
+
+Path RdTable::path_of(const Record& record) const {
+  return decode_difference(record.difference, source(record.source).first);
+}
+
+// A copy is not read through when it is loaded, so its records may name anything.
+const Source& RdTable::source(uint32_t index) const {
+  static const Source kNone;
+  return index < sources_.size() ? sources_[index] : kNone;
+}
+
+uint64_t RdTable::routes() const {
+  uint64_t routes = 0;
+  for (const Source& source : sources_) routes += source.routes;
+  return routes;
+}
+
+uint64_t RdTable::memory_bytes() const {
+  uint64_t bytes = index_.memory_bytes() + log_.memory_bytes();
+  for (const Source& source : sources_) bytes += sizeof(Source) + source.first.attributes.size();
+  return bytes;
+}
+
+}  // namespace perch::border

@@ -1,0 +1,114 @@
+#pragma once
+
+// The routes of one route distinguisher and family, from all the peers that send them.
+//
+// They are kept as they came: in a log of numbered *records*, each a path and its prefixes. A prefix that
+// changes leaves its record for a new one at the end. So the log is both the table and the queue of every
+// peer, which needs only a cursor in it, and it holds a prefix once however often that changes. An index
+// leads from each prefix to its records, the best first.
+//
+// What a border decides by (whose a path is, its targets, whether it is stale) is kept in a few `Source`s, so
+// marking a million routes stale changes one flag.
+
+#include "border/packed_map.h"
+#include "border/path.h"
+#include "routing/packed_prefixes.h"
+
+namespace perch::border {
+
+using RecordNumber = uint64_t;
+
+// The next of some packed prefixes, with its length.
+inline Bytes take_packed(Reader& in) { return in.take(1 + routing::leading_bytes(Reader(in).u8())); }
+
+// What a group of paths has in common.
+struct Source {
+  // What a sweep of the table is to do with them.
+  enum class Action : uint8_t { keep, tag_stale, flush };
+
+  struct Kind {
+    Ipv4Address peer;
+    bool from_client = false;
+    bool external = false;          // the client wants them sent to the operator's reflectors too
+    bool stale = false;             // the peer has not sent them since its session ended
+    bool long_lived_stale = false;  // they carry LLGR_STALE
+    Action action = Action::keep;
+    Targets targets;
+
+    bool operator==(const Kind&) const = default;
+  };
+
+  Kind kind;
+  uint32_t routes = 0;  // none, in a free place
+  uint32_t best_routes = 0;
+  Path first;  // the others are stored as their differences from it
+};
+
+// It points into the table, until the next change.
+struct Record {
+  enum class Rank : uint8_t {
+    best,
+    repeated,   // best, and equal to the best paths that its prefixes had before
+    alternate,  // another peer's path is better
+  };
+
+  RecordNumber number = 0;
+  RecordNumber since = 0;  // a peer that has not read this record has none of the prefixes, by any path
+  uint32_t source = 0;
+  Rank rank = Rank::best;
+  Bytes difference;  // see path_codec.h
+  Bytes prefixes;    // packed
+};
+
+// A change of a prefix's best route.
+struct BestChange {
+  static constexpr uint32_t kNone = UINT32_MAX;
+
+  Bytes prefix;
+  uint32_t old_source = kNone;
+  uint32_t new_source = kNone;
+  RecordNumber old_number = 0;
+  RecordNumber old_since = 0;
+  bool is_repeated = false;
+};
+
+class RdTable {
+ public:
+  static constexpr size_t kMostPrefixesInARecord = 64;  // as taking one out rewrites the record
+
+  using BestChanges = absl::InlinedVector<BestChange, kMostPrefixesInARecord>;
+
+  // Makes `path`, which may be null, the path of `kind.peer` for some packed prefixes, which must not lie in
+  // this table. Lists the changes of the prefixes that had a best route. Their sources keep their kinds until
+  // the next call.
+  void change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes);
+
+  // In order, until the visitor returns false. Returns whether it reached the end.
+  bool visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> visitor) const;
+
+  [[nodiscard]] RecordNumber end() const { return end_; }
+  [[nodiscard]] Path path_of(const Record& record) const;
+  [[nodiscard]] const Source& source(uint32_t index) const;
+  [[nodiscard]] std::span<Source> sources() { return sources_; }
+  [[nodiscard]] std::span<const Source> sources() const { return sources_; }
+  [[nodiscard]] bool empty() const { return index_.empty(); }
+  [[nodiscard]] uint64_t routes() const;
+  [[nodiscard]] uint64_t memory_bytes() const;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(index_, log_, sources_, end_);
+  }
+
+ private:
+  class Edit;
+
+  uint32_t find_or_add_source(const Source::Kind& kind, const Path& path);
+
+  PackedMap index_;  // from a packed prefix to the numbers of its records
+  PackedMap log_;    // from a number to its record
+  std::vector<Source> sources_;
+  RecordNumber end_ = 0;
+};
+
+}  // namespace perch::border

@@ -1,0 +1,109 @@
+// What a border tells its host and the operator. docs/bgp.md lists the keys of `perch show peers`.
+
+#include <nlohmann/json.hpp>
+
+#include "border/border.h"
+#include "config/text.h"
+#include "wire/session_digest.h"
+
+namespace perch::border {
+
+nlohmann::json Peer::describe(Time now, const Rib& rib) const {
+  constexpr std::array kRoles{"reflector", "site", "internet"};
+  const RouteCounts counts = rib.counts(address());
+  nlohmann::json row = bgp::describe_session(now, session_, counters_);
+  row.update({{"role", role_ ? kRoles[raw(*role_) % kRoles.size()] : "client"},
+              {"received", counts.received},
+              {"accepted", counts.received},
+              {"stale", counts.stale},
+              {"advertised", counts.advertised}});
+  if (session_.settings().shutdown) row["options"]["shutdown"] = true;
+  if (!session_.settings().md5_password->empty()) row["options"]["md5"] = true;
+  if (const bgp::Channel* channel = session_.established()) {
+    row["session"]["end_of_rib_received"] = awaited_.empty();
+    row["session"]["end_of_rib_sent"] = !owes_end_of_rib_;
+    if (channel->families().has(bgp::AfiSafi::rt_constraint))
+      row["session"]["targets_wanted"] = memberships_.size();
+  }
+  if (stale_.deadline() != kNever) row["stale_timer_s"] = to_seconds(stale_.deadline() - now);
+  constexpr size_t kMostListed = 16;
+  for (const Target target : rib.lacking_targets(address())) {
+    row["incomplete_targets"].push_back(config::to_string(target));
+    if (row["incomplete_targets"].size() == kMostListed) break;
+  }
+  return row;
+}
+
+bgp::Summary Border::summary() const {
+  return {.revision = config_->outline().revision,
+          .sessions = static_cast<uint32_t>(outside_.size()),
+          .established = established_,
+          .sessions_lost = sessions_lost_,
+          .memory_bytes = rib_.memory_bytes() + buffered_bytes_ + peers_.size() * sizeof(Entry),
+          .recovering = restart_.active()};
+}
+
+uint32_t Border::resets() const {
+  uint32_t resets = earlier_resets_;
+  for (const Ipv4Address address : outside_) resets += peers_.at(address).peer.session().resets();
+  return resets;
+}
+
+bgp::SessionStates Border::session_states() const {
+  bgp::SessionStates states;
+  for (const Ipv4Address address : outside_) {
+    const bgp::Session& session = peers_.at(address).peer.session();
+    if (const bgp::Channel* channel = session.established()) {
+      const auto hold_s = static_cast<uint32_t>(channel->hold_time().count());
+      if (states.shortest_hold_s == 0 || hold_s < states.shortest_hold_s) states.shortest_hold_s = hold_s;
+    } else if (!session.settings().shutdown && config_of(address) != nullptr) {
+      states.reflectors_down.push_back(address);
+      states.has_reflector_fallen |= session.resets() > 0;
+    }
+  }
+  return states;
+}
+
+std::vector<uint32_t> Border::session_digests() const {
+  std::vector<uint32_t> digests;
+  for (const Ipv4Address address : outside_) {
+    const bgp::Channel* channel = peers_.at(address).peer.session().established();
+    if (channel == nullptr) continue;
+    const tcp::Tuple& tuple = channel->tcp().tuple();
+    digests.push_back(
+        wire::session_digest(site().core.vni, tuple.remote, tuple.remote_port, tuple.local_port));
+  }
+  return digests;
+}
+
+// The peers outside come first. A cursor among the clients names the core circuit, and any other none.
+nlohmann::json Border::describe_peers(Time now, const bgp::PeerSelection& selection) const {
+  nlohmann::json page{{"peers", nlohmann::json::array()}};
+  const auto add = [&](Ipv4Address address, Vni section) {
+    if (page["peers"].size() == selection.count) {
+      page["next"] = bgp::PeerKey{section, IpAddress::from(address)}.cursor();
+      return false;
+    }
+    page["peers"].push_back(peers_.at(address).peer.describe(now, rib_));
+    page["peers"].back()["vni"] = raw(site().core.vni);
+    return true;
+  };
+  if (selection.address) {
+    if (selection.address->family == Family::ipv4 && peers_.contains(selection.address->v4()))
+      add(selection.address->v4(), {});
+    return page;
+  }
+  Ipv4Address first = selection.first.address.v4();
+  if (selection.first.circuit == Vni{}) {
+    for (auto each = outside_.lower_bound(first); each != outside_.end(); ++each) {
+      if (!add(*each, {})) return page;
+    }
+    first = {};
+  }
+  for (auto each = peers_.lower_bound(first); each != peers_.end(); ++each) {
+    if (each->second.peer.is_client() && !add(each->first, site().core.vni)) break;
+  }
+  return page;
+}
+
+}  // namespace perch::border

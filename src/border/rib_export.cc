@@ -1,0 +1,142 @@
+// Which tables each peer subscribes to, and their turns at being sent.
+
+#include "border/rib.h"
+
+namespace perch::border {
+namespace {
+
+constexpr Cost kSubscribeCost = 500;
+constexpr size_t kPrefixesInATurn = 256;
+
+}  // namespace
+
+void Rib::start_export(Ipv4Address address, ExportRules rules) {
+  Peer& peer = peers_.at(address);
+  if (peer.rules == rules) return;
+  peer.rules = rules;
+  for (const auto& [target, count] : peer.interests) review_subscriptions(address, target);
+}
+
+void Rib::stop_export(Ipv4Address address) {
+  Peer& peer = peers_.at(address);
+  while (!peer.subscribed.empty()) {
+    const TableKey key = *peer.subscribed.begin();
+    unsubscribe(address, key);
+    settle(key, tables_.at(key));
+  }
+  peer.rules.reset();
+}
+
+void Rib::refresh(Ipv4Address address, Family family) {
+  Peer& peer = peers_.at(address);
+  for (const TableKey key : peer.subscribed) {
+    if (key.family != family) continue;
+    // A refresh waits for the pass that is under way, or a peer that asks often would never see one end.
+    if (peer.feeding.contains(key)) {
+      peer.to_refresh.insert(key);
+    } else {
+      begin_refresh(address, key);
+    }
+  }
+}
+
+void Rib::begin_refresh(Ipv4Address address, TableKey key) {
+  Peer& peer = peers_.at(address);
+  tables_.at(key).subscribers.at(address).refresh();
+  peer.to_send.insert(key);
+  peer.feeding.insert(key);
+}
+
+// With no targets, so that it passes nothing.
+Filter Rib::empty_filter(Ipv4Address address, const Peer& peer) {
+  return {address, peer.is_client, peer.rules->takes_long_lived_stale, peer.rules->only_external};
+}
+
+// Null if the peer is not sent that family.
+Subscription* Rib::subscribe(Ipv4Address address, TableKey key, Table& table) {
+  Peer& peer = peers_.at(address);
+  if (!peer.rules || !peer.rules->families.has(bgp::vpn(key.family))) return nullptr;
+  spent_ += kSubscribeCost;
+  const auto [place, is_new] =
+      table.subscribers.try_emplace(address, empty_filter(address, peer), table.routes);
+  if (is_new) {
+    peer.subscribed.insert(key);
+    memory_bytes_ += place->second.memory_bytes();
+  }
+  return &place->second;
+}
+
+void Rib::unsubscribe(Ipv4Address address, TableKey key) {
+  memory_bytes_ -= tables_.at(key).subscribers.extract(address).mapped().memory_bytes();
+  Peer& peer = peers_.at(address);
+  for (std::set<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
+    set->erase(key);
+  news_.peers.insert(address);
+}
+
+// The peer has begun or ceased to want the target.
+void Rib::review_subscriptions(Ipv4Address address, Target target) {
+  Peer& peer = peers_.at(address);
+  for (const TableKey key : targets_.at(target).tables) {
+    Table& table = tables_.at(key);
+    Subscription* subscription = subscribe(address, key, table);
+    if (subscription == nullptr) continue;
+    Filter filter = empty_filter(address, peer);
+    for (const Target each : table.targets) {
+      if (peer.interests.contains(each)) filter.targets.push_back(each);
+    }
+    subscription->set_filter(std::move(filter), table.routes);
+    peer.to_send.insert(key);
+    peer.feeding.insert(key);
+  }
+}
+
+// `old_end` is where the table's log ended before the changes.
+void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end,
+                           std::span<const BestChange> changes) {
+  for (auto& [address, subscription] : table.subscribers) {
+    const bool was_idle = !subscription.has_updates(old_end);
+    memory_bytes_ -= subscription.memory_bytes();
+    subscription.on_changes(table.routes, changes);
+    memory_bytes_ += subscription.memory_bytes();
+    if (!was_idle || !subscription.has_updates(table.routes.end())) continue;
+    peers_.at(address).to_send.insert(key);
+    news_.peers.insert(address);
+  }
+}
+
+void Rib::count_pending_as_feed(Ipv4Address address) {
+  Peer& peer = peers_.at(address);
+  peer.feeding = peer.to_send;
+}
+
+// Tables take turns, so a small VPN's change does not wait behind a large one's.
+size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
+  Peer& peer = peers_.at(address);
+  const Cost until = spent_ + limit.cost;
+  size_t prefixes = 0;
+  while (!peer.to_send.empty() && prefixes < limit.prefixes && out.size() < limit.bytes && spent_ < until) {
+    const TableKey key = next_in_turn(peer.to_send, peer.last_sent);
+    Table& table = tables_.at(key);
+    Subscription& subscription = table.subscribers.at(address);
+    memory_bytes_ -= subscription.memory_bytes();
+    const Sent sent = subscription.send(
+        key, table.routes, std::min(kPrefixesInATurn, limit.prefixes - prefixes), limit.bytes, out);
+    memory_bytes_ += subscription.memory_bytes();
+    prefixes += sent.prefixes;
+    spent_ += sent.cost;
+    if (!subscription.has_updates(table.routes.end())) on_caught_up(address, key, table);
+  }
+  return prefixes;
+}
+
+void Rib::on_caught_up(Ipv4Address address, TableKey key, Table& table) {
+  Peer& peer = peers_.at(address);
+  peer.to_send.erase(key);
+  peer.feeding.erase(key);
+  if (table.subscribers.at(address).filter().targets.empty()) unsubscribe(address, key);
+  if (peer.to_refresh.erase(key) != 0) begin_refresh(address, key);
+  if (table.routes.empty()) settle(key, table);
+}
+
+}  // namespace perch::border

@@ -1,0 +1,179 @@
+#include "border/subscription.h"
+
+#include "bgp/update_writer.h"
+
+namespace perch::border {
+namespace {
+
+constexpr Cost kStepCost = 500;
+constexpr Cost kReadRecordCost = 40;
+constexpr Cost kSentPathCost = 200;
+constexpr Cost kSentByteCost = 3;  // with TCP's work on it
+constexpr size_t kMostRecordsInATurn = 256;
+
+constexpr uint64_t kSubscriptionBytes = 300;  // with its entries in the sets that name it
+
+size_t count_packed(Bytes prefixes) {
+  size_t count = 0;
+  for (Reader in(prefixes); !in.empty(); ++count) take_packed(in);
+  return count;
+}
+
+void withdraw(TableKey key, Bytes prefixes, Buffer& out) {
+  bgp::UpdateWriter(out, bgp::vpn(key.family), {}, {key.rd}).withdraw(prefixes);
+}
+
+// Joins neighbouring records that have one path into the same UPDATEs.
+class UpdatePacker {
+ public:
+  UpdatePacker(TableKey key, const RdTable& table, Buffer& out) : key_(key), table_(table), out_(out) {}
+
+  void add(const Record& record) {
+    if (record.source != first_.source || !std::ranges::equal(record.difference, first_.difference)) finish();
+    if (first_.prefixes.empty()) {
+      first_ = record;
+      return;
+    }
+    if (joined_.empty()) append(joined_, first_.prefixes);
+    append(joined_, record.prefixes);
+  }
+
+  void finish() {
+    if (first_.prefixes.empty()) return;
+    const Path path = table_.path_of(first_);
+    bgp::UpdateWriter(out_, bgp::vpn(key_.family), IpAddress::from(path.next_hop), {key_.rd, path.label})
+        .announce(path.attributes, joined_.empty() ? first_.prefixes : joined_);
+    first_ = {};
+    joined_.clear();
+    ++paths_;
+  }
+
+  [[nodiscard]] size_t paths() const { return paths_; }
+
+ private:
+  TableKey key_;
+  const RdTable& table_;
+  Buffer& out_;
+  Record first_;
+  Buffer joined_;
+  size_t paths_ = 0;
+};
+
+}  // namespace
+
+// Routes go from a client to all other peers, and from any other peer to clients (RFC 4456, 6).
+bool Filter::passes(const Source::Kind& kind) const {
+  if (kind.peer == peer || (!kind.from_client && !is_client) || targets.empty()) return false;
+  if ((only_external && !kind.external) || (kind.long_lived_stale && !takes_long_lived_stale)) return false;
+  return targets.front() == kEveryTarget || std::ranges::any_of(kind.targets, [&](Target target) {
+           return std::ranges::binary_search(targets, target);
+         });
+}
+
+void Filter::add(Target target) {
+  if (!std::ranges::binary_search(targets, target))
+    targets.insert(std::ranges::lower_bound(targets, target), target);
+}
+
+uint64_t Subscription::memory_bytes() const { return kSubscriptionBytes + withdrawals_.size(); }
+
+void Subscription::set_filter(Filter filter, const RdTable& table) {
+  const auto differs = [&](const Source& source) {
+    return source.best_routes != 0 && filter.passes(source.kind) != filter_.passes(source.kind);
+  };
+  if (std::ranges::any_of(table.sources(), differs)) rewind();
+  filter_ = std::move(filter);
+}
+
+void Subscription::refresh() {
+  rewind();
+  earlier_->is_exact = false;
+}
+
+void Subscription::rewind() {
+  if (earlier_) {
+    for (const Target target : filter_.targets) earlier_->filter.add(target);
+    earlier_->filter.only_external &= filter_.only_external;
+    earlier_->cursor = std::max(earlier_->cursor, cursor_);
+    earlier_->is_exact = false;
+  } else {
+    // A peer that has been sent nothing is owed no withdrawal.
+    earlier_ = {filter_, filter_.targets.empty() ? 0 : cursor_};
+  }
+  cursor_ = 0;
+  sends_repeats_ = true;
+}
+
+// If this errs, the peer is sent a withdrawal that it ignores.
+bool Subscription::may_hold(const Source::Kind& kind, RecordNumber since) const {
+  if (!earlier_) return since < cursor_ && filter_.passes(kind);
+  return since < std::max(cursor_, earlier_->cursor) &&
+         (filter_.passes(kind) || earlier_->filter.passes(kind));
+}
+
+void Subscription::on_changes(const RdTable& table, std::span<const BestChange> changes) {
+  absl::InlinedVector<uint8_t, 512> withdrawn;
+  for (const BestChange& change : changes) {
+    if (change.old_source == change.new_source) continue;
+    const Source::Kind& before = table.source(change.old_source).kind;
+    if (change.new_source != BestChange::kNone && filter_.passes(table.source(change.new_source).kind)) {
+      sends_repeats_ |= change.is_repeated && (change.old_number >= cursor_ || !filter_.passes(before));
+    } else if (may_hold(before, change.old_since)) {
+      withdrawn.insert(withdrawn.end(), change.prefix.begin(), change.prefix.end());
+    }
+  }
+  if (!withdrawn.empty()) withdrawals_.put(withdrawals_.size(), withdrawn);
+}
+
+// For a record that passes the filter.
+bool Subscription::is_due(const Record& record, const Source::Kind& kind) const {
+  if (record.rank == Record::Rank::repeated && !sends_repeats_) return false;
+  return !earlier_ || !earlier_->is_exact || record.number >= earlier_->cursor ||
+         !earlier_->filter.passes(kind);
+}
+
+Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes,
+                        Buffer& out) {
+  if (owes_withdrawals()) return send_withdrawals(key, most_prefixes, out);
+  const size_t bytes_before = out.size();
+  UpdatePacker packer(key, table, out);
+  size_t prefixes = 0;
+  size_t records = 0;
+  const bool has_ended = table.visit(cursor_, [&](const Record& record) {
+    cursor_ = record.number;
+    if (prefixes >= most_prefixes || out.size() >= most_bytes || ++records > kMostRecordsInATurn)
+      return false;
+    if (record.rank == Record::Rank::alternate) return true;
+    const Source::Kind& kind = table.source(record.source).kind;
+    const bool passes = filter_.passes(kind);
+    if (passes ? !is_due(record, kind) : !may_hold(kind, record.since)) return true;
+    prefixes += count_packed(record.prefixes);
+    if (passes) {
+      packer.add(record);
+    } else {
+      withdraw(key, record.prefixes, out);
+    }
+    return true;
+  });
+  packer.finish();
+  if (has_ended) {
+    cursor_ = table.end();
+    earlier_.reset();
+    sends_repeats_ = false;
+  }
+  return {prefixes, kStepCost + kReadRecordCost * records + kSentPathCost * packer.paths() +
+                        kSentByteCost * (out.size() - bytes_before)};
+}
+
+Sent Subscription::send_withdrawals(TableKey key, size_t most_prefixes, Buffer& out) {
+  const size_t bytes_before = out.size();
+  Reader in(withdrawals_.bytes());
+  size_t prefixes = 0;
+  for (; !in.empty() && prefixes < most_prefixes; ++prefixes) take_packed(in);
+  const size_t taken = withdrawals_.size() - in.remaining();
+  withdraw(key, withdrawals_.bytes().first(taken), out);
+  withdrawals_.drop(taken);
+  return {prefixes, kStepCost + kSentByteCost * (out.size() - bytes_before)};
+}
+
+}  // namespace perch::border

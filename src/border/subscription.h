@@ -1,0 +1,87 @@
+#pragma once
+
+// What one peer has been sent of one table, and is still owed.
+//
+// No Adj-RIB-Out is stored. The peer holds the best routes before its cursor in the table's log that pass its
+// filter, and perhaps earlier paths for prefixes behind the cursor. When such a route goes, its prefix is
+// queued here. Those withdrawals leave before any more of the log, which may have the prefix again.
+
+#include "base/cost.h"
+#include "border/rd_table.h"
+#include "tcp/byte_queue.h"
+
+namespace perch::border {
+
+struct TableKey {
+  config::RouteDistinguisher rd{};
+  Family family{};
+
+  auto operator<=>(const TableKey&) const = default;
+};
+
+// Which of a table's routes a peer is sent.
+struct Filter {
+  Ipv4Address peer;
+  bool is_client = false;
+  bool takes_long_lived_stale = false;
+  bool only_external = false;
+  Targets targets;
+
+  [[nodiscard]] bool passes(const Source::Kind& kind) const;
+  void add(Target target);
+};
+
+struct Sent {
+  size_t prefixes = 0;
+  Cost cost = 0;
+};
+
+class Subscription {
+ public:
+  Subscription() = default;
+  // The filter must pass none of the routes that the table has now.
+  Subscription(Filter filter, const RdTable& table) : filter_(std::move(filter)), cursor_(table.end()) {}
+
+  // No route of the table has had the target yet.
+  void add_new_target(Target target) { filter_.add(target); }
+  // The log is read again, if that changes what the peer should hold.
+  void set_filter(Filter filter, const RdTable& table);
+  void refresh();
+
+  void on_changes(const RdTable& table, std::span<const BestChange> changes);
+  // Appends UPDATEs for about so many prefixes, or until `out` has about so many bytes.
+  Sent send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes, Buffer& out);
+
+  [[nodiscard]] bool has_updates(RecordNumber end_of_log) const {
+    return owes_withdrawals() || cursor_ < end_of_log || earlier_;
+  }
+  [[nodiscard]] bool owes_withdrawals() const { return withdrawals_.size() != 0; }
+  [[nodiscard]] const Filter& filter() const { return filter_; }
+  [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(filter_, earlier_, withdrawals_, cursor_, sends_repeats_);
+  }
+
+ private:
+  // From before the cursor was put back, until it has reached the end again.
+  struct EarlierPass {
+    Filter filter;
+    RecordNumber cursor = 0;
+    bool is_exact = true;  // the peer holds all that passed, so it need not be sent again
+  };
+
+  void rewind();
+  [[nodiscard]] bool may_hold(const Source::Kind& kind, RecordNumber since) const;
+  [[nodiscard]] bool is_due(const Record& record, const Source::Kind& kind) const;
+  Sent send_withdrawals(TableKey key, size_t most_prefixes, Buffer& out);
+
+  Filter filter_;
+  std::optional<EarlierPass> earlier_;
+  tcp::ByteQueue withdrawals_;  // packed prefixes
+  RecordNumber cursor_ = 0;
+  bool sends_repeats_ = false;  // some record ahead repeats a route that the peer has not been sent
+};
+
+}  // namespace perch::border

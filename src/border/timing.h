@@ -1,0 +1,42 @@
+#pragma once
+
+// How a border shares out the 120 s for which the backbone may hold a dead route. They must cover a sandbox
+// that is lost for good, and then its border too, just before that would have withdrawn the routes.
+//
+//   a client's last message          its routes are withdrawn
+//   |------------ patience ----------|
+//                                    |---- offer ----| the peer outside drops a silent border's routes
+//
+// Neither time can be short, so the two borders differ: A outlasts a slow replacement of a sandbox, and B a
+// blackout. See journal/borders-and-the-120-seconds.md.
+
+#include "base/time.h"
+#include "config/borders.h"
+
+namespace perch::border {
+
+// Of the promise's 120 s. The rest is for peers' timers to be late and for withdrawals to spread.
+inline constexpr std::chrono::seconds kRetention = 110s;
+
+// The hold time and the restart time together, toward peers outside the site.
+constexpr std::chrono::seconds offer_of(config::BorderId id) { return id == config::BorderId::a ? 30s : 85s; }
+constexpr Duration patience_of(config::BorderId id) { return kRetention - offer_of(id); }
+
+// What a replacement offers while the peer holds its predecessor's routes: its own loss would start the
+// peer's timers again.
+inline constexpr std::chrono::seconds kReplacementsOffer = 30s;
+inline constexpr std::chrono::seconds kLongestHold = 15s;
+
+// Clients keep the promise by their own timers and probes (bgp/peer.cc), whatever they are offered. A border
+// remembers for as long what a lost client imports, so that its return asks nothing of the backbone.
+inline constexpr std::chrono::seconds kOfferToClients = 120s;
+
+// A peer that is connected again keeps our old routes until End-of-RIB. That is forced so long after the
+// oldest of them can have died, and has kDeliveryTime to get past what was queued before it.
+inline constexpr Duration kEndOfRibAfter = kRetention - kReplacementsOffer;
+inline constexpr Duration kDeliveryTime = 5s;
+
+static_assert(patience_of(config::BorderId::b) > kLongestHold &&
+              offer_of(config::BorderId::a) > kLongestHold);
+
+}  // namespace perch::border

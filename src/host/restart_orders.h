@@ -1,0 +1,41 @@
+#pragma once
+
+// What the leader knows of a sandbox's peers, for a replacement that has no copy to know it by. See
+// bgp/told_peers.h.
+
+#include <optional>
+
+#include "bgp/told_peers.h"
+#include "proto/customers.pb.h"
+
+namespace perch::host {
+
+class RestartOrders {
+ public:
+  void take(Time now, const proto::Assign& order) {
+    if (order.outage_at_ns() == 0 && !order.has_untold()) return;
+    dated_at_ = std::clamp(Time{order.outage_at_ns() * 1ns}, now - 24h, now);
+    bgp::ToldPeers& told = told_.emplace(bgp::ToldPeers{.outage = order.told_outage_ms() * 1ms});
+    told.but_for.assign(order.untold().digests().begin(), order.untold().digests().end());
+    for (int i = 0; i < std::min(order.client_addresses_size(), order.client_outages_ms_size()); ++i)
+      told.clients.push_back({{order.client_addresses(i)}, order.client_outages_ms(i) * 1ms});
+  }
+
+  // With its outages counted up to `now`.
+  [[nodiscard]] std::optional<bgp::ToldPeers> told_peers(Time now) const {
+    std::optional<bgp::ToldPeers> told = told_;
+    if (!told) return told;
+    told->outage += now - dated_at_;
+    for (bgp::KnownClient& client : told->clients) client.outage += now - dated_at_;
+    return told;
+  }
+
+  // When a sandbox that was serving had told all peers but those of `but_for`.
+  [[nodiscard]] Time told_at() const { return told_ ? dated_at_ - told_->outage : Time{}; }
+
+ private:
+  std::optional<bgp::ToldPeers> told_;
+  Time dated_at_{};
+};
+
+}  // namespace perch::host

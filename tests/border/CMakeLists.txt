@@ -1,0 +1,1 @@
+perch_tests(border USES border sandbox_net)

@@ -1,0 +1,323 @@
+// The RIB against a slow and obvious model, judged by the UPDATEs that each peer is sent.
+
+#include "border/rib.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "bgp/update.h"
+#include "paths.h"
+
+namespace perch::border {
+namespace {
+
+using bgp::AfiSafi;
+using RouteKey = std::pair<config::RouteDistinguisher, Prefix>;
+using View = std::map<RouteKey, Path>;
+
+constexpr bgp::AfiSafiSet kBothFamilies{AfiSafi::vpnv4, AfiSafi::vpnv6};
+constexpr Rib::PullLimit kEverything{SIZE_MAX, SIZE_MAX, kUnlimited};
+
+Prefix prefix_number(Family family, uint32_t number) {
+  Prefix prefix{IpAddress{family, {10}}, static_cast<uint8_t>(family == Family::ipv4 ? 32 : 64)};
+  store_be(&prefix.address.octets[family == Family::ipv4 ? 0 : 4], 0x0a000000 + number);
+  return prefix;
+}
+
+struct Heard {
+  size_t messages = 0;
+  size_t prefixes = 0;
+};
+
+Heard apply_updates(Bytes messages, View& view) {
+  Heard heard;
+  bgp::Update update;
+  for (Reader in(messages); !in.empty(); ++heard.messages) {
+    const Bytes body = in.take(bgp::decode_header(in.rest())->length).subspan(bgp::kHeaderBytes);
+    EXPECT_FALSE(decode_update(body, {kBothFamilies, true, true}, update));
+    heard.prefixes += update.prefixes();
+    update.withdrawn[1].for_each_run([&](bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+      for (const Prefix& prefix : prefixes) view.erase({tag.rd, prefix});
+    });
+    Path path{update.announced[1].next_hop.v4()};
+    for_each_attribute(attributes_of(body), [&](const bgp::Attribute& attribute, Bytes encoded) {
+      if (attribute.type != bgp::AttributeType::mp_reach) append(path.attributes, encoded);
+    });
+    update.announced[1].nlri.for_each_run([&](bgp::VpnTag tag, std::span<const Prefix> prefixes) {
+      path.label = tag.label;
+      for (const Prefix& prefix : prefixes) view[{tag.rd, prefix}] = path;
+    });
+  }
+  return heard;
+}
+
+Heard pull(Rib& rib, Ipv4Address peer, View& view, Rib::PullLimit limit = kEverything) {
+  Buffer messages;
+  rib.pull(peer, limit, messages);
+  return apply_updates(messages, view);
+}
+
+class Trial {
+ public:
+  explicit Trial(uint64_t seed) : random_{seed}, keeps_unimported_(seed % 2 == 0) {
+    rib_.set_memory_limits(1 << 30, keeps_unimported_ ? 1 << 30 : 0);
+    for (uint32_t number = 1; number <= 5; ++number) {
+      peers_[{number}] = {.is_client = number <= 3, .takes_stale = number != 5};
+      rib_.add_peer({number}, number <= 3);
+    }
+  }
+
+  void step() {
+    const Ipv4Address address{1 + static_cast<uint32_t>(random_.below(peers_.size()))};
+    ModelPeer& peer = peers_.at(address);
+    const Family family = random_.chance(0.8) ? Family::ipv4 : Family::ipv6;
+    const uint64_t choice = random_.below(100);
+    if (choice < 40) return change_routes(address, family);
+    if (choice < 70) return void(pull(rib_, address, peer.view, {1 + random_.below(100), 2000, 30'000}));
+    if (choice < 80) return rib_.sweep(20'000);
+    if (choice < 86) return toggle_interest(address);
+    if (choice < 88) return toggle_export(address);
+    if (choice < 90) return rib_.refresh(address, family);
+    if (choice < 91) return void(rib_ = load<Rib>(save(rib_)).value());
+    if (choice < 95) return age_routes(address, family);
+    if (choice == 99) return send_again(address);
+    if (choice < 96) return rib_.count_pending_as_feed(address);
+    if (choice < 98 && !peer.is_client) {
+      peer.only_external = !peer.only_external;
+      if (peer.exporting) rib_.start_export(address, {kBothFamilies, peer.takes_stale, peer.only_external});
+    }
+  }
+
+  void settle_and_check() {
+    for (auto& [address, peer] : peers_) {
+      if (rib_.lacks_routes_of(address)) send_again(address);
+    }
+    rib_.sweep(kUnlimited);
+    for (auto& [address, peer] : peers_) {
+      pull(rib_, address, peer.view);
+      ASSERT_FALSE(rib_.has_updates(address));
+      ASSERT_TRUE(peer.view == expected_at(address)) << "at peer " << address.value;
+      ASSERT_EQ(rib_.counts(address).advertised, peer.view.size());
+    }
+  }
+
+  void check_nothing_is_left() {
+    for (auto& [address, peer] : peers_) {
+      rib_.stop_export(address);
+      for (const Target each : peer.interests) rib_.remove_interest(address, each);
+    }
+    for (auto& [address, peer] : peers_) rib_.remove_peer(address);
+    rib_.sweep(kUnlimited);
+    EXPECT_EQ(rib_.memory_bytes(), 0);
+    EXPECT_EQ(rib_.routes(), 0);
+  }
+
+ private:
+  struct ModelPeer {
+    bool is_client = false;
+    bool takes_stale = false;
+    bool only_external = false;
+    bool exporting = false;
+    std::set<Target> interests;
+    View sent;
+    std::set<RouteKey> stale;
+    View view;
+  };
+
+  void change_routes(Ipv4Address address, Family family) {
+    ModelPeer& peer = peers_.at(address);
+    const TableKey key{config::RouteDistinguisher{1 + random_.below(3)}, family};
+    std::vector<Prefix> prefixes(1 + random_.below(random_.chance(0.1) ? 100 : 30));
+    for (Prefix& prefix : prefixes) prefix = prefix_number(family, static_cast<uint32_t>(random_.below(400)));
+    // No two peers have equally good paths, of which the RIB would keep whichever came first.
+    PathShape shape{.targets = {random_target()},
+                    .as_path = std::vector<config::Asn>(address.value + 5 * random_.below(3), 65001),
+                    .label = 16 + static_cast<uint32_t>(random_.below(2))};
+    if (random_.chance(0.2)) shape.targets.push_back(random_target());
+    if (random_.chance(0.1)) shape.communities = {routing::kNoLlgr};
+    const bool announces = random_.chance(0.7);
+    announces ? rib_.announce(address, key, path_of(shape), prefixes, is_external(path_of(shape)))
+              : rib_.withdraw(address, key, prefixes);
+    for (const Prefix& prefix : prefixes) {
+      peer.stale.erase({key.rd, prefix});
+      peer.sent.erase({key.rd, prefix});
+      if (announces) peer.sent[{key.rd, prefix}] = path_of(shape);
+    }
+  }
+
+  void age_routes(Ipv4Address address, Family family) {
+    ModelPeer& peer = peers_.at(address);
+    const uint64_t choice = random_.below(4);
+    constexpr std::array kCalls{&Rib::mark_stale, &Rib::retain_stale, &Rib::flush_stale, &Rib::flush};
+    (rib_.*kCalls.at(choice))(address, family);
+    for (const auto& [key, path] : View(peer.sent)) {
+      if (key.second.family() != family) continue;
+      if (choice == 0) peer.stale.insert(key);
+      if (choice == 0 || (choice != 3 && !peer.stale.contains(key))) continue;
+      if (choice == 1 && has_community(path, routing::kLlgrStale)) continue;
+      const auto kept = choice == 1 ? as_long_lived_stale(path) : std::nullopt;
+      kept ? void(peer.sent[key] = *kept) : void(peer.sent.erase(key));
+    }
+  }
+
+  // A peer that can answer a ROUTE-REFRESH has no stale routes.
+  void send_again(Ipv4Address address) {
+    ModelPeer& peer = peers_.at(address);
+    rib_.forget_discarded(address);
+    peer.stale.clear();
+    for (const auto& [key, path] : peer.sent)
+      rib_.announce(address, {key.first, key.second.family()}, path, {&key.second, 1}, is_external(path));
+  }
+
+  Target random_target() { return target(1 + static_cast<uint32_t>(random_.below(4))); }
+
+  void toggle_interest(Ipv4Address address) {
+    ModelPeer& peer = peers_.at(address);
+    const Target chosen = !peer.is_client && random_.chance(0.3) ? kEveryTarget : random_target();
+    if (peer.interests.erase(chosen) != 0) return rib_.remove_interest(address, chosen);
+    peer.interests.insert(chosen);
+    rib_.add_interest(address, chosen);
+  }
+
+  void toggle_export(Ipv4Address address) {
+    ModelPeer& peer = peers_.at(address);
+    peer.exporting = !peer.exporting;
+    peer.view.clear();
+    peer.exporting ? rib_.start_export(address, {kBothFamilies, peer.takes_stale, peer.only_external})
+                   : rib_.stop_export(address);
+  }
+
+  static bool is_external(const Path& path) { return raw(path.label) % 2 == 1; }
+
+  static bool wants(const ModelPeer& peer, const Path& path) {
+    return peer.interests.contains(kEveryTarget) ||
+           std::ranges::any_of(targets_of(path), [&](Target each) { return peer.interests.contains(each); });
+  }
+
+  [[nodiscard]] View expected_at(Ipv4Address address) const {
+    std::map<RouteKey, std::pair<Ipv4Address, Path>> best;
+    for (const auto& [source, peer] : peers_) {
+      for (const auto& [key, path] : peer.sent) {
+        const auto imports = [&, &path = path](const auto& each) {
+          return each.second.is_client && wants(each.second, path);
+        };
+        if (!peer.is_client && !keeps_unimported_ && std::ranges::none_of(peers_, imports)) continue;
+        if (!best.contains(key) || compare(path, best.at(key).second) < 0) best[key] = {source, path};
+      }
+    }
+    const ModelPeer& peer = peers_.at(address);
+    View view;
+    for (const auto& [key, route] : best) {
+      const auto& [source, path] = route;
+      if (peer.exporting && source != address && (peer.is_client || peers_.at(source).is_client) &&
+          wants(peer, path) && (!peer.only_external || is_external(path)) &&
+          (peer.takes_stale || !has_community(path, routing::kLlgrStale))) {
+        view[key] = path;
+      }
+    }
+    return view;
+  }
+
+  Random random_;
+  bool keeps_unimported_;
+  Rib rib_;
+  std::map<Ipv4Address, ModelPeer> peers_;
+};
+
+TEST(Rib, SendsEachPeerWhatAModelSaysThroughAnyMixOfChanges) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Trial trial(seed);
+    for (int round = 0; round < 8; ++round) {
+      for (int step = 0; step < 300; ++step) trial.step();
+      ASSERT_NO_FATAL_FAILURE(trial.settle_and_check());
+    }
+    trial.check_nothing_is_left();
+  }
+}
+
+class OneClient : public testing::Test {
+ protected:
+  static constexpr Ipv4Address kClient{1};
+  static constexpr Ipv4Address kOutside{2};
+  static constexpr TableKey kTable{config::RouteDistinguisher{1}, Family::ipv4};
+
+  OneClient() {
+    rib.add_peer(kClient, true);
+    rib.add_peer(kOutside, false);
+    rib.add_interest(kOutside, kEveryTarget);
+    rib.start_export(kOutside, {kBothFamilies});
+  }
+
+  // One at a time, with the routes of each path scattered among the others'.
+  void announce(uint32_t routes, uint32_t paths, TableKey table = kTable, Ipv4Address from = kClient) {
+    for (uint32_t number = 0; number < routes; ++number) {
+      const Prefix prefix = prefix_number(Family::ipv4, number);
+      rib.announce(from, table, path_of({.targets = {target(1)}, .as_path = {1 + number % paths}}),
+                   {&prefix, 1});
+    }
+  }
+
+  Rib rib;
+  View view;
+};
+
+TEST_F(OneClient, ANewSessionGetsNeighbouringRoutesOfOnePathTogether) {
+  announce(6000, 1);
+  rib.stop_export(kOutside);
+  rib.start_export(kOutside, {kBothFamilies});
+  const Heard heard = pull(rib, kOutside, view);
+  EXPECT_EQ(view.size(), 6000);
+  EXPECT_LT(heard.messages, 60);
+}
+
+TEST_F(OneClient, ItsGracefulRestartTellsOthersOnlyWhatChanged) {
+  announce(1000, 100);
+  pull(rib, kOutside, view);
+  rib.mark_stale(kClient, Family::ipv4);
+  announce(999, 100);
+  rib.flush_stale(kClient, Family::ipv4);
+  rib.sweep(kUnlimited);
+  EXPECT_EQ(pull(rib, kOutside, view).prefixes, 1);
+  EXPECT_EQ(view.size(), 999);
+}
+
+TEST_F(OneClient, ChurnThatASlowPeerNeverSawCostsNoMemory) {
+  announce(1, 1);
+  const uint64_t before = rib.memory_bytes();
+  for (uint32_t number = 1; number < 10'000; ++number) {
+    const Prefix prefix = prefix_number(Family::ipv4, number);
+    rib.announce(kClient, kTable, path_of({.targets = {target(1)}, .as_path = {number}}), {&prefix, 1});
+    rib.withdraw(kClient, kTable, {&prefix, 1});
+  }
+  EXPECT_EQ(rib.memory_bytes(), before);
+  EXPECT_EQ(pull(rib, kOutside, view).prefixes, 1);
+}
+
+TEST_F(OneClient, AnotherClientsChangeDoesNotWaitBehindItsTable) {
+  announce(50'000, 100);
+  constexpr TableKey kOther{config::RouteDistinguisher{2}, Family::ipv4};
+  rib.add_peer({3}, true);
+  announce(1, 1, kOther, {3});
+  pull(rib, kOutside, view, {1000, SIZE_MAX, kUnlimited});
+  EXPECT_TRUE(view.contains({kOther.rd, prefix_number(Family::ipv4, 0)}));
+}
+
+TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
+  const auto cost_of_a_table = [&](uint64_t rd) {
+    const Cost before = rib.spent();
+    announce(1000, 10, {config::RouteDistinguisher{rd}, Family::ipv4});
+    pull(rib, kOutside, view);
+    return static_cast<double>(rib.spent() - before);
+  };
+  const double alone = cost_of_a_table(1);
+  for (uint32_t number = 10; number < 2510; ++number) {
+    rib.add_peer({number}, true);
+    rib.add_interest({number}, target(number));
+    rib.start_export({number}, {kBothFamilies});
+  }
+  EXPECT_NEAR(cost_of_a_table(2), alone, alone / 100);
+}
+
+}  // namespace
+}  // namespace perch::border
