@@ -205,11 +205,13 @@ Counts Circuits::take_counts(Entry& entry) {
     for (uint32_t lane = 0; lane < fib_.arena_.lanes(); ++lane)
       sum += once(account_.at<Traffic>(circuit.traffic + lane * kLaneStride).*counter);
     counts.traffic.*counter = sum - entry.taken.*counter;
+    fib_.totals_.traffic.*counter += counts.traffic.*counter;
     entry.taken.*counter = sum;
   }
   for (size_t i = 0; i < kDropSlots; ++i) {
     if (once(circuit.drops[i]) != 0)
       counts.drops[i] = __atomic_exchange_n(&circuit.drops[i], 0, __ATOMIC_RELAXED);
+    fib_.totals_.drops[i] += counts.drops[i];
   }
   return counts;
 }

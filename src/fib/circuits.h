@@ -10,13 +10,6 @@
 
 namespace perch::fib {
 
-// What the fast path has counted on a circuit. Every packet that it has sent is one that it has forwarded.
-struct Counts {
-  Vni circuit{};
-  Traffic traffic{};
-  std::array<uint64_t, kDropSlots> drops{};  // from kFirstDrop on
-};
-
 class Circuits {
  public:
   Circuits(Fib& fib, CustomerId customer);

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "fib/arena.h"
+#include "fib/counts.h"
 #include "wire/switch_mtus.h"
 
 namespace perch::fib {
@@ -54,6 +55,9 @@ class Fib {
   // Sweeps or frees tables for a fraction of a millisecond. Returns whether there is more to do.
   bool poll();
 
+  // Of all that Vrf::take_counts() has given.
+  [[nodiscard]] const Counts& totals() const { return totals_; }
+
   [[nodiscard]] Memory memory() const { return arena_; }
   [[nodiscard]] size_t used_bytes() const { return arena_.used(); }
   [[nodiscard]] size_t capacity_bytes() const { return arena_.size(); }
@@ -73,6 +77,7 @@ class Fib {
   Arena arena_;
   Account shared_{arena_};
   wire::SwitchMtus mtus_;
+  Counts totals_;
   std::vector<Ref> free_traffic_;
   std::vector<Grantor> free_grantors_;
   uint16_t last_grantor_ = 0;

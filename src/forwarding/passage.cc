@@ -60,6 +60,8 @@ Passage::Outcome Passage::receive() {
     case wire::EtherType::mpls:
     case wire::EtherType::mpls_multicast:
       return Drop::labelled;
+    case wire::EtherType::loopback:
+      if (ethernet->payload.empty()) return std::nullopt;
   }
   return Drop::unsupported;
 }

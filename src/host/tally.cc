@@ -11,7 +11,7 @@ void Tally::add(const sandbox::Counts& before, const sandbox::Counts& after) {
 }
 
 void Tally::measure(Metrics& metrics) const {
-  metrics.add({"packets_forwarded_total", "Packets that sandboxes forwarded."}, counts.forwarded);
+  metrics.add(node::kPacketsForwarded, counts.forwarded);
   metrics.add({"bgp_session_resets_total", "Established sessions that ended, for any cause."},
               counts.sessions_lost);
   for (size_t i = 0; i < counts.drops.size(); ++i)

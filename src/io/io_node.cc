@@ -43,7 +43,7 @@ class IoNode final : public node::Member {
  public:
   IoNode(const node::Settings& settings, runtime::Network& network)
       : Member(settings, proto::ROLE_IO, network),
-        outbound_(network, settings.bundle_bytes, reachability_.mtus(), dispatcher_, drops_) {}
+        egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {}
 
  private:
   void on_outside(Time now, const Datagram& datagram) override { inbound_.on_datagram(now, datagram); }
@@ -84,11 +84,13 @@ class IoNode final : public node::Member {
 
   Drops drops_;
   Classifier classifier_;
-  Dispatcher dispatcher_{fabric(), network(), drops_};
+  fib::Fib fib_;
   Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
   PathComparison comparison_{reachability_, fabric()};
+  Egress egress_;
+  Dispatcher dispatcher_{fabric(), network(), fib_, egress_, drops_};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
-  Outbound outbound_;
+  Outbound outbound_{egress_, dispatcher_, drops_};
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   Captures captures_;
   SiteClock clock_;
@@ -322,6 +324,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
     customer.counters.configure(*config, clock_.unix_ms(now));
+    configure_vrf(fib_, customer, *config);
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
@@ -386,6 +389,7 @@ void IoNode::read_counters(const proto::Query& query) {
   const auto found = customers_.find(CustomerId{query.customer()});
   if (found != customers_.end() && found->second->counter_transfer.is_readable()) {
     proto::Counts counts;
+    collect_counts(*found->second);
     found->second->counters.write(counts);
     message.mutable_answer()->set_counts(counts.SerializeAsString());
   }
@@ -403,7 +407,10 @@ Time IoNode::work(Time now, bool liveness_changed) {
   const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
   const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
-  if (reachability_.take_change_of_mtus()) fabric().set_switch_mtus(reachability_.mtus());
+  if (reachability_.take_change_of_mtus()) {
+    fabric().set_switch_mtus(reachability_.mtus());
+    fib_.set_switch_mtus(reachability_.mtus());
+  }
   follow_paths(now);
   if (liveness_changed) wake_watchers();
   if (std::exchange(is_leaderless_, is_leaderless(now)) != is_leaderless(now)) agenda_.wake(held_);
@@ -413,8 +420,9 @@ Time IoNode::work(Time now, bool liveness_changed) {
   }
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  return std::min({inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now), probe_at,
-                   broadcast_at});
+  const Time fib_at = fib_.poll() ? now : kNever;
+  return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
+                   probe_at, broadcast_at});
 }
 
 // Only a customer whose path is impaired has something to do at once. The others see a change when they are
@@ -476,6 +484,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) {
+    collect_counts(customer);  // before they are cleared, or become final
     const bool has_promoted = ownership::term_of(customer.gate.epoch()) == customer.logged_epoch;
     customer.fault_at = has_promoted ? std::optional(now - customer.gate.last_failover()) : std::nullopt;
     log_new_epoch(customer);
@@ -483,6 +492,7 @@ void IoNode::attend(Time now, Customer& customer) {
   }
   watch_peers(now, customer);
   follow_steering(now, customer);
+  dispatcher_.review(customer);
   const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
   if (bypass_at == kNever || !customer.is_gate()) customer.bypass.reset();
   customer.counter_transfer.follow_gate(now, customer.gate.epoch(),
@@ -578,6 +588,7 @@ Time IoNode::retire(Time now, Customer& customer) {
     const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
     if (!quiet)
       customer.drop_at = std::min(now + kQuiet, std::max(customer.drop_by, customer.unheeded_until));
+    collect_counts(customer);
     customer.packets = 0;
   }
   if (now < customer.drop_at) return customer.drop_at;
@@ -587,6 +598,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   classifier_.remove(customer);
   labels_.let_go(now, customer.id);
   customer.attachment = {};
+  customer.remove_vrf();
   customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
@@ -601,7 +613,8 @@ void IoNode::measure(Metrics& metrics) {
   dropped_.measure(metrics);
   dispatcher_.measure(metrics);
   reachability_.measure(metrics);
-  metrics.add_each(node::kPacketsDropped, drops_.counts(), "reason", kDropNames);
+  for (const CustomerId id : held_) collect_counts(*customers_.at(id));
+  measure_tables(fib_, drops_, metrics);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."},
               inbound_.admitted());
   metrics.add({"gates", "Customers that this I/O node holds, as their gate or their standby."}, held_.size());
@@ -629,6 +642,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
       entry.mutable_term()->ParseFromString(customer.term);
     if (customer.fault_at && entry.recovering() && customer.gate.epoch() == customer.logged_epoch)
       entry.set_fault_ms_ago(static_cast<uint32_t>(std::min<Duration>(now - *customer.fault_at, 24h) / 1ms));
+    collect_counts(customer);
     customer.counter_transfer.report_counts(now, entry);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
   }

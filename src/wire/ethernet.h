@@ -14,6 +14,7 @@ enum class EtherType : uint16_t {
   ipv6 = 0x86dd,
   mpls = 0x8847,
   mpls_multicast = 0x8848,
+  loopback = 0x9000,  // with no payload, a gate's word that the sender is behind that switch
 };
 
 constexpr EtherType ether_type(Family family) {

@@ -27,6 +27,10 @@ class FrameQueue final : public FrameSink {
     for (Reader in(buffer); !in.empty();) visit(next(in));
   }
 
+  void for_each(auto visit) const {
+    for (Reader in(buffer_); !in.empty();) visit(next(in));
+  }
+
   [[nodiscard]] bool all_of(auto holds) const {
     for (Reader in(buffer_); !in.empty();) {
       if (!holds(next(in))) return false;

@@ -8,13 +8,14 @@ namespace {
 class EgressTest : public ::testing::Test, runtime::Network {
  protected:
   void add(size_t frames) {
-    for (size_t i = 0; i < frames; ++i) egress.batch().add_datagram(Endpoint{}, 64);
+    for (size_t i = 0; i < frames; ++i) egress.add_frame(config::Framing::plain, Endpoint{}, Vni{}, 64, 0);
   }
 
   Time clock = Time{} + 1h;
   size_t sent = 0;
   Drops drops;
-  Egress egress{*this, 1400, drops};
+  wire::SwitchMtus mtus;
+  Egress egress{*this, 1400, mtus, drops};
 
  private:
   [[nodiscard]] Time now() const override { return clock; }

@@ -33,7 +33,9 @@ class Window : public testing::Test {
   }
 
   void offer(Customer& customer, size_t frames) {
-    while (frames-- > 0) dispatcher.steer(network.time, customer, Plane::data, packet.frame());
+    while (frames-- > 0)
+      dispatcher.steer(network.time, customer, *customer.attachment.find_circuit(kCircuit), Plane::data,
+                       packet.frame());
   }
 
   // The host answers all that it has been sent. Returns how many that were.
@@ -55,7 +57,10 @@ class Window : public testing::Test {
   node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
   node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
   Drops drops;
-  Dispatcher dispatcher{fabric, network, drops};
+  fib::Fib fib;
+  wire::SwitchMtus mtus;
+  Egress egress{network, 9000, mtus, drops};
+  Dispatcher dispatcher{fabric, network, fib, egress, drops};
   std::deque<Customer> customers;
   std::map<CustomerId, uint32_t> next_ticket;
 };
@@ -182,7 +187,9 @@ TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
     heavy.data = heavy.control = light.data = light.control = {host.get(), Epoch{2}};
     light.steering = round < 16 ? ownership::Steering::Kind::hold : ownership::Steering::Kind::open;
     offer(heavy, 1000);
-    for (int i = 0; i < 10; ++i, ++offered) dispatcher.steer(network.time, light, Plane::data, large.frame());
+    for (int i = 0; i < 10; ++i, ++offered)
+      dispatcher.steer(network.time, light, *light.attachment.find_circuit(kCircuit), Plane::data,
+                       large.frame());
     dispatcher.poll(network.time += 25ms);
     answer(heavy);
     answer(light);

@@ -64,6 +64,7 @@ Attachment::Attachment(const config::Router& config)
            core.framing,
            true,
            0,
+           0,
            {core.switches.begin(), core.switches.end()},
            {IpAddress::from(config.customer.identity.address.value_or(Ipv4Address{}))}};
   core_neighbours_ = core.gateways;
@@ -71,7 +72,7 @@ Attachment::Attachment(const config::Router& config)
   if (config.site.bmp) core_neighbours_.push_back(config.site.bmp->address);
   for (const config::Circuit& from : config.customer.circuits) {
     Circuit& circuit = circuits_.emplace_back(
-        Circuit{from.vni, from.framing, false, 0, {from.switches.begin(), from.switches.end()}});
+        Circuit{from.vni, from.framing, false, 0, 0, {from.switches.begin(), from.switches.end()}});
     circuit.is_filtered = from.urpf != config::Urpf::off || !from.acl_in.empty() || from.rate_kbps != 0;
     for (const Prefix& address : from.addresses) circuit.addresses.push_back(address.address);
   }
@@ -82,6 +83,11 @@ Attachment::Attachment(const config::Router& config)
   }
   for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
   std::ranges::sort(peers_);
+}
+
+void Attachment::link_to(const fib::Vrf& vrf) {
+  core_.in_fib = vrf.find_circuit(core_.vni);
+  for (Circuit& circuit : circuits_) circuit.in_fib = vrf.find_circuit(circuit.vni);
 }
 
 [[gnu::flatten]] Result<Plane, Drop> Attachment::admit(const Circuit& circuit,

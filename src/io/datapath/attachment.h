@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/search.h"
 #include "config/site.h"
+#include "fib/vrf.h"
 #include "io/datapath/drops.h"
 #include "wire/frame.h"
 
@@ -19,7 +20,8 @@ struct Circuit {
   Vni vni{};
   config::Framing framing{};
   bool is_core = false;
-  uint16_t index = 0;  // among its customer's: the core, and then the others by VNI
+  uint16_t index = 0;   // among its customer's: the core, and then the others by VNI
+  fib::Ref in_fib = 0;  // if its customer has a Vrf
   absl::InlinedVector<Endpoint, 2> switches;
   absl::InlinedVector<IpAddress, 2> addresses;  // the sandbox's own
   bool is_filtered = false;                     // by uRPF, an inbound ACL or a policer
@@ -36,6 +38,9 @@ class Attachment {
  public:
   Attachment() = default;
   explicit Attachment(const config::Router& config);
+
+  // Which has the same config.
+  void link_to(const fib::Vrf& vrf);
 
   [[nodiscard]] const Circuit* find_circuit(Vni vni) const {
     if (vni == core_.vni) return &core_;

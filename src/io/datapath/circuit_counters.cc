@@ -33,6 +33,19 @@ void CircuitCounters::count_drop(std::optional<size_t> circuit, wire::Verdict re
   if (circuit) ++details_[*circuit].drops[raw(reason)];
 }
 
+void CircuitCounters::add(std::optional<size_t> circuit, const fib::Counts& counts) {
+  forwarded_ += counts.traffic.sent_packets;
+  if (circuit) {
+    traffic_[*circuit].received.add(counts.traffic.received_packets, counts.traffic.received_bytes);
+    traffic_[*circuit].sent.add(counts.traffic.sent_packets, counts.traffic.sent_bytes);
+  }
+  for (uint32_t slot = 0; slot < fib::kDropSlots; ++slot) {
+    if (counts.drops[slot] == 0) continue;
+    drops_[fib::kFirstDrop + slot] += counts.drops[slot];
+    if (circuit) details_[*circuit].drops[fib::kFirstDrop + slot] += counts.drops[slot];
+  }
+}
+
 CircuitCounters::Traffic CircuitCounters::received(size_t circuit) const {
   const Traffic& counted = traffic_[circuit].received;
   const Traffic& least = details_[circuit].least_received;

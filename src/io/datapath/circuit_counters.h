@@ -6,6 +6,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "config/site.h"
+#include "fib/counts.h"
 #include "proto/control.pb.h"
 #include "wire/frame.h"
 
@@ -22,6 +23,7 @@ class CircuitCounters {
   void count_sent(size_t circuit, size_t bytes) { traffic_[circuit].sent.add(1, bytes); }
   void count_forwarded() { ++forwarded_; }
   void count_drop(std::optional<size_t> circuit, wire::Verdict reason);
+  void add(std::optional<size_t> circuit, const fib::Counts& counts);
   void prefetch(size_t circuit) const { __builtin_prefetch(&traffic_[circuit], 1); }
 
   // A frame that was counted is about to be counted again. The figures that are read do not fall meanwhile.

@@ -12,6 +12,7 @@ constexpr size_t kMaxQueuedBytes = kMaxHeldBytes / 8 * 5;
 constexpr size_t kPlentyBytes = kMaxHeldBytes / 2;
 constexpr size_t kMaxHeldBytesEach = 32 << 20;
 constexpr size_t kMaxBytesBehindWindow = kMaxHeldBytesEach / 8 * 3;  // so that can_hold()
+constexpr size_t kMaxPuntedBytesEach = kMaxHeldBytesEach / 2;
 constexpr size_t kModestBytes = 256 << 10;
 constexpr int kBlocksInRound = 32;
 constexpr Duration kLongestHold = 1s;
@@ -47,6 +48,15 @@ void watch_backlog(Time now, Customer& customer) {
 
 bool goes_to_owner(const Customer& customer) {
   return customer.steering == Kind::open && customer.data.link == customer.control.link;
+}
+
+bool has_way(const Customer& customer) {
+  return customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
+}
+
+// Of the queue's first block.
+bool is_useless(Time now, const Customer& customer, const Backlog& queue) {
+  return now - queue.since() > kLongestHold || customer.state == Customer::State::dropped;
 }
 
 bool awaits_answer(Time now, const Customer& customer) {
@@ -109,13 +119,109 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   pool_ = std::min<Cost>(kLargestPool, all / std::max(count, 1u));
 }
 
-[[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+[[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, const Circuit& circuit, Plane plane,
+                                        const wire::Frame& frame) {
+  if (!customer.goes_by_table && customer.vrf) choose_path(now, customer);
+  if (customer.goes_by_table) {
+    if (plane == Plane::control) return punt(now, customer, plane, frame);
+    if (!customer.may_use_kernel) [[unlikely]]
+      review(customer);
+    const bool must_wait = !customer.backlog.empty() || (load_.is_overloaded && has_had_its_share(customer));
+    return must_wait ? hold(now, customer, frame) : tables_.add(now, customer, circuit, frame);
+  }
+  if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
   const bool must_wait =
       customer.steering == Kind::hold ||
       (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested() ||
                                 (load_.is_overloaded && has_had_its_share(customer))));
   if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
+}
+
+[[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
+  if (customer.goes_by_table == customer.has_table_in_force(now)) return;
+  customer.goes_by_table = !customer.goes_by_table;
+  customer.set_kernel_forwarding(false);
+  if (customer.goes_by_table) reclaim(now, customer);
+}
+
+[[gnu::noinline]] void Dispatcher::review(Customer& customer) {
+  if (customer.awaits_review || !customer.vrf) return;
+  customer.awaits_review = true;
+  in_review_.push_back(&customer);
+}
+
+// A frame that the kernel forwards would overtake those that wait here or in the socket. But a gate that is
+// overloaded may never get to their end without the kernel.
+void Dispatcher::finish_reviews(Time now) {
+  if (load_.is_behind && !load_.is_overloaded) return;
+  for (Customer* customer : in_review_) {
+    const bool is_inspected =
+        customer->capture || customer->bypass || customer->merge || now < customer->inspected_until;
+    if (customer->goes_by_table && !is_inspected && (customer->backlog.empty() || load_.is_overloaded))
+      customer->set_kernel_forwarding(true);
+    customer->awaits_review = false;
+  }
+  in_review_.clear();
+}
+
+// Without a lease the frame takes the host's path like any other, so that the table can take it back.
+void Dispatcher::on_punted(Time now, Customer& customer, const wire::Frame& frame) {
+  choose_path(now, customer);
+  if (customer.goes_by_table) return punt(now, customer, Plane::data, frame);
+  hold(now, customer, frame);
+}
+
+void Dispatcher::on_sender_moved(Time /*now*/, Customer& customer, const wire::Frame& frame) {
+  if (customer.steering != Kind::open) return;
+  std::array<uint8_t, wire::kEthernetHeaderBytes> header{};
+  Writer out(header);
+  wire::write_ethernet(
+      out, {customer.attachment.mac(), wire::parse_ethernet(frame.bytes)->source, wire::EtherType::loopback});
+  send_whole(customer, Plane::control, {frame.port, header});
+}
+
+[[gnu::noinline]] void Dispatcher::punt(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering == Kind::closed) return drop(Drop::no_term);
+  const bool must_wait =
+      customer.steering == Kind::hold ||
+      (plane == Plane::data && (!customer.punted.empty() || customer.data.link->is_congested()));
+  if (!must_wait) return send_unparked(customer, plane, frame);
+  // Half of the room is kept for control frames.
+  const size_t before = customer.punted.bytes();
+  const size_t share = plane == Plane::data ? 2 : 1;
+  if (before >= kMaxPuntedBytesEach / share || held_bytes_ >= kMaxHeldBytes / share)
+    return drop(Drop::hold_overflow);
+  if (before == 0) punting_.push_back(&customer);
+  customer.punted.push(now, frame);
+  held_bytes_ += customer.punted.bytes() - before;
+}
+
+// The config may have changed while the frames waited.
+void Dispatcher::readmit(Customer& customer, const wire::FrameQueue& frames, auto visit) {
+  frames.for_each([&](const wire::Frame& frame) {
+    const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+    const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
+    if (!plane) return drop(plane.error());
+    visit(*circuit, *plane, frame);
+  });
+}
+
+void Dispatcher::release_punted(Time now) {
+  std::erase_if(punting_, [&](Customer* customer) {
+    while (!customer->punted.empty()) {
+      const bool useless = is_useless(now, *customer, customer->punted);
+      if (!useless && (!has_way(*customer) || customer->data.link->is_congested())) return false;
+      const Backlog::Block block = customer->punted.pop();
+      held_bytes_ -= block.frames.bytes();
+      readmit(*customer, block.frames,
+              [&](const Circuit& /*circuit*/, Plane plane, const wire::Frame& frame) {
+                if (useless) return drop(Drop::hold_overflow);
+                send_unparked(*customer, plane, frame);
+              });
+    }
+    return true;
+  });
 }
 
 bool Dispatcher::has_had_its_share(Customer& customer) const {
@@ -129,17 +235,23 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
     if (awaits_window(now, customer)) return false;
     if (park(now, customer, frame)) return true;
     if (awaits_answer(now, customer)) return false;
-    // A frame that is not parked gets no answer, so only the link's window can count it.
-    if (customer.steering == Kind::open) customer.data.link->add_work(customer.attachment.acl_cost());
   }
-  if (customer.steering == Kind::open) customer.count_received(frame);
-  send_whole(customer, plane, frame);
+  send_unparked(customer, plane, frame);
   return true;
+}
+
+void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (customer.steering == Kind::open) {
+    // The frame gets no answer, so only the link's window can count its work.
+    if (plane == Plane::data) customer.data.link->add_work(customer.attachment.acl_cost());
+    customer.count_received(frame);
+  }
+  send_whole(customer, plane, frame);
 }
 
 void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {
   if (customer.steering == Kind::open) return send_whole(customer, Plane::control, frame);
-  steer(now, customer, Plane::control, frame);
+  steer(now, customer, *customer.attachment.find_circuit(frame.port.vni), Plane::control, frame);
 }
 
 void Dispatcher::send_whole(const Customer& customer, Plane plane, const wire::Frame& frame) {
@@ -172,7 +284,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
 [[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
-  const bool is_handover = customer.steering == Kind::hold;
+  const bool is_handover = customer.steering == Kind::hold && !customer.goes_by_table;
   customer.offered = std::clamp(customer.offered, allowance(), allowance() + kLongestSurplus) + 1;
   if (!load_.is_overloaded || before == 0 || is_handover) {
     customer.is_shed = false;
@@ -283,8 +395,12 @@ Time Dispatcher::poll(Time now) {
   if (!load_.is_behind) ++spell_;
   count_pools();
   release_deferred(now);
+  for (Customer* customer : in_review_) choose_path(now, *customer);
+  release_punted(now);
   const Time release_at = release(now);
-  return std::min(release_at, sweep(now));
+  egress_.flush();
+  finish_reviews(now);
+  return std::min({release_at, sweep(now), punting_.empty() ? kNever : now + kLongestHold});
 }
 
 // The dynamic threshold of a shared-buffer switch: a customer may use as much as the pool has left.
@@ -351,27 +467,26 @@ Time Dispatcher::release(Time now) {
 }
 
 bool Dispatcher::release_block(Time now, Customer& customer) {
-  const bool useless =
-      now - customer.backlog.since() > kLongestHold || customer.state == Customer::State::dropped;
-  const bool has_way =
-      customer.steering == Kind::open || customer.steering == Kind::relay || customer.relays_backlog;
-  if (!useless && (!has_way || customer.data.link->is_congested() || awaits_answer(now, customer) ||
-                   awaits_window(now, customer))) {
+  if (customer.vrf) choose_path(now, customer);
+  const bool useless = is_useless(now, customer, customer.backlog);
+  if (!useless && !customer.goes_by_table &&
+      (!has_way(customer) || customer.data.link->is_congested() || awaits_answer(now, customer) ||
+       awaits_window(now, customer))) {
     watch_backlog(now, customer);
     return false;
   }
 
-  Backlog::Block block = customer.backlog.pop();
+  const Backlog::Block block = customer.backlog.pop();
   held_bytes_ -= block.frames.bytes();
   Backlog kept;
-  block.frames.drain([&](const wire::Frame& frame) {
+  readmit(customer, block.frames, [&](const Circuit& circuit, Plane plane, const wire::Frame& frame) {
     if (useless) return drop(Drop::hold_overflow);
-    // Asked again, as the config may have changed meanwhile.
-    const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
-    const auto plane = circuit != nullptr ? customer.attachment.admit(*circuit, frame) : Drop::wrong_circuit;
-    if (!plane) return drop(plane.error());
-    if (!pass_on(now, customer, *plane, frame)) kept.push(block.since, frame);
+    if (customer.goes_by_table)
+      return plane == Plane::data ? tables_.add(now, customer, circuit, frame)
+                                  : punt(now, customer, plane, frame);
+    if (!pass_on(now, customer, plane, frame)) kept.push(block.since, frame);
   });
+  tables_.run(now);
   held_bytes_ += kept.bytes();
   customer.backlog.put_before(std::move(kept));
   return true;

@@ -1,6 +1,12 @@
 #pragma once
 
-// Sends admitted frames on to whoever is to have them: the owner, its stand-in or the next gate.
+// Sends admitted frames on to whoever is to have them: the gate's own table, the owner, its stand-in or the
+// next gate.
+//
+// While a customer *goes by its table*, its data frames never wait for a host. Only its control frames and
+// those that the table punts do, in a queue of their own. When it changes to the table, that is first given
+// the frames which the host has not answered, so none is overtaken. Kernel programs join in once nothing
+// waits here.
 //
 // A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
@@ -27,21 +33,27 @@
 
 #include "io/customer.h"
 #include "io/datapath/granted_frames.h"
+#include "io/datapath/table_forwarder.h"
 
 namespace perch::io {
 
-class Dispatcher {
+class Dispatcher final : private TableForwarder::Listener {
  public:
-  Dispatcher(node::Fabric& fabric, const runtime::Network& network, Drops& drops)
-      : fabric_(fabric), network_(network), drops_(drops) {}
-
-  // The site's, which says what heads every host understands.
+  Dispatcher(node::Fabric& fabric, const runtime::Network& network, const fib::Fib& fib, Egress& egress,
+             Drops& drops)
+      : fabric_(fabric), network_(network), egress_(egress), drops_(drops), tables_(fib, egress, *this) {}
 
   // Of the site, as each of them may be filling its pool at the same host.
   void set_io_nodes(uint32_t count);
 
-  void steer(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  // The frame's bytes must last until finish_group().
+  void steer(Time now, Customer& customer, const Circuit& circuit, Plane plane, const wire::Frame& frame);
+  void finish_group(Time now) { tables_.run(now); }
+
   void hold(Time now, Customer& customer, const wire::Frame& frame);
+
+  // The customer's table or lease may have come or gone. Its next frame would show that too.
+  void review(Customer& customer);
 
   // For a frame that this node has made up, and that no circuit has received.
   void send_prompt(Time now, Customer& customer, const wire::Frame& frame);
@@ -82,8 +94,8 @@ class Dispatcher {
   Time poll(Time now);
 
   [[nodiscard]] bool refers_to(const Customer& customer) const {
-    return !customer.backlog.empty() || customer.parked.is_in_use() || customer.draws_on_pool ||
-           deferred_.contains(customer.id);
+    return !customer.backlog.empty() || !customer.punted.empty() || customer.awaits_review ||
+           customer.parked.is_in_use() || customer.draws_on_pool || deferred_.contains(customer.id);
   }
 
   [[nodiscard]] uint64_t recalls() const { return recalls_; }
@@ -112,8 +124,16 @@ class Dispatcher {
     std::map<wire::Port, size_t> bytes_for_next_hop;
   };
 
+  void on_punted(Time now, Customer& customer, const wire::Frame& frame) override;
+  void on_sender_moved(Time now, Customer& customer, const wire::Frame& frame) override;
+  void choose_path(Time now, Customer& customer);
+  void punt(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void release_punted(Time now);
+  void finish_reviews(Time now);
+  void readmit(Customer& customer, const wire::FrameQueue& frames, auto visit);
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void send_unparked(Customer& customer, Plane plane, const wire::Frame& frame);
   void send_whole(const Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket);
@@ -133,7 +153,12 @@ class Dispatcher {
 
   node::Fabric& fabric_;
   const runtime::Network& network_;
+  Egress& egress_;
   Drops& drops_;
+
+  TableForwarder tables_;
+  std::vector<Customer*> punting_;    // those with punted frames that wait
+  std::vector<Customer*> in_review_;  // those whose path may be about to change
 
   runtime::Load load_;  // as of the last round
   uint32_t spell_ = 0;

@@ -4,8 +4,9 @@
 
 namespace perch::io {
 
-Egress::Egress(runtime::Network& network, size_t bundle_bytes, Drops& drops)
+Egress::Egress(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus, Drops& drops)
     : network_(network),
+      mtus_(mtus),
       drops_(drops),
       batch_(bundle_bytes, [this](std::span<const Datagram> datagrams) { send(datagrams); }) {}
 

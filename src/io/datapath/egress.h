@@ -3,15 +3,19 @@
 // The frames that have passed the gate's checks and wait to leave together. A node can be paused while it
 // gathers them, so the clock is read once more just before they go (rule 4 of docs/ownership.md).
 
+#include "config/circuit.h"
 #include "io/datapath/drops.h"
 #include "runtime/node.h"
-#include "wire/batcher.h"
+#include "wire/ecn.h"
+#include "wire/ethernet.h"
+#include "wire/switch_mtus.h"
+#include "wire/vxlan.h"
 
 namespace perch::io {
 
 class Egress {
  public:
-  Egress(runtime::Network& network, size_t bundle_bytes, Drops& drops);
+  Egress(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus, Drops& drops);
   Egress(const Egress&) = delete;
   Egress& operator=(const Egress&) = delete;
 
@@ -21,7 +25,20 @@ class Egress {
     first_check_ = std::min(first_check_, at);
   }
 
-  wire::Batcher& batch() { return batch_; }
+  // Returns the room for the frame. A bundle holds many flows, of which some would not understand a
+  // congestion mark. So it is not ECN-capable (RFC 6040's compatibility mode), and leaves by the socket's own
+  // port.
+  MutableBytes add_frame(config::Framing framing, Endpoint to, Vni vni, size_t size, uint8_t traffic_class) {
+    if (framing == config::Framing::plain) return wire::add_plain_frame(batch_, to, vni, size, traffic_class);
+    const size_t mtu = mtus_.toward(to.address);
+    const size_t limit =
+        mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
+    const uint8_t dscp = wire::with_ecn(traffic_class, wire::Ecn::not_ect);
+    return wire::add_bundled_frame_within(limit, batch_, to, vni, size, dscp);
+  }
+
+  // For the plain frame that has just been added.
+  void set_flow_port(uint8_t flow_port) { batch_.set_flow_port(flow_port); }
 
   void flush() {
     batch_.flush();
@@ -32,6 +49,7 @@ class Egress {
   void send(std::span<const Datagram> datagrams);
 
   runtime::Network& network_;
+  const wire::SwitchMtus& mtus_;
   Drops& drops_;
   wire::Batcher batch_;
   Time first_check_ = kNever;  // of the frames in the batch

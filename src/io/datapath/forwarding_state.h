@@ -40,6 +40,23 @@ struct ForwardingState {
     return steering == ownership::Steering::Kind::open || steering == ownership::Steering::Kind::hold;
   }
 
+  [[nodiscard]] bool has_table_in_force(Time now) const { return vrf && vrf->forwards(now); }
+
+  // The I/O node must see each of the customer's frames, so kernel programs leave them alone.
+  void inspect_frames(Time until) {
+    inspected_until = std::max(inspected_until, until);
+    set_kernel_forwarding(false);
+  }
+  void set_kernel_forwarding(bool is_allowed) {
+    if (std::exchange(may_use_kernel, is_allowed) != is_allowed && vrf) vrf->allow_kernel(is_allowed);
+  }
+
+  void remove_vrf() {
+    vrf.reset();
+    goes_by_table = may_use_kernel = false;
+    decided_in_user_space = 0;
+  }
+
   // For a frame that no host will be sent again.
   void count_received(const wire::Frame& frame) {
     if (const auto index = attachment.index_of(frame.port.vni))
@@ -49,15 +66,20 @@ struct ForwardingState {
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
-  bool relays_backlog = false;  // to `data`, although the steering is closed
-  bool draws_on_pool = false;   // see dispatcher.h
-  bool is_shed = false;         // likewise
+  bool relays_backlog = false;    // to `data`, although the steering is closed
+  bool draws_on_pool = false;     // see dispatcher.h
+  bool is_shed = false;           // likewise
+  bool goes_by_table = false;     // likewise
+  bool may_use_kernel = false;    // likewise
+  bool awaits_review = false;     // likewise
+  std::unique_ptr<fib::Vrf> vrf;  // null if the site forwards on hosts
   Target data;
   Target control;
   Backlog backlog;
   Parked parked;
   uint64_t packets = 0;
-  uint32_t spell = 0;  // see dispatcher.h
+  uint64_t decided_in_user_space = 0;  // by its Vrf, which counts them too; see collect_counts()
+  uint32_t spell = 0;                  // see dispatcher.h
   uint32_t passed_in_spell = 0;
   uint64_t offered = 0;    // to its backlog, on the scale of Dispatcher::allowance()
   Time backlog_seen_at{};  // since then it has waited for nothing but the gate's time
@@ -70,6 +92,8 @@ struct ForwardingState {
   DataPolicer data_policer;
   ControlPolicer control_policer;
   KnownSessions sessions;
+  Backlog punted;  // see dispatcher.h
+  Time inspected_until{};
 };
 
 }  // namespace perch::io

@@ -145,6 +145,7 @@ void Inbound::on_datagram(Time now, const Datagram& datagram) {
       drop_stray(now, frame, Drop::not_our_customer);
     }
   }
+  dispatcher_.finish_group(now);
 }
 
 // A gratuitous ARP on the core is for no customer in particular. If it comes from a neighbour that they all
@@ -199,7 +200,10 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   }
   ++customer.packets;
   ++admitted_;
-  if (!customer.is_gate() && !is_multicast(frame)) [[unlikely]]
+  // With no host left the gate runs no term, but may still have a lease for its table.
+  if (!customer.is_gate() && *plane == Plane::data && customer.has_table_in_force(now)) [[unlikely]]
+    return dispatcher_.steer(now, customer, circuit, *plane, frame);
+  if (!customer.is_gate() && !customer.goes_by_table && !is_multicast(frame)) [[unlikely]]
     strays_.note(frame.port, customer.attachment.mac());
   // A flooded copy reaches the gate by itself, and counts only there.
   if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_multicast(frame))) {
@@ -209,16 +213,16 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (customer.steering == Kind::relay) [[unlikely]]
     on_straggler(now, customer, frame);
   if (now < customer.relayed_until) [[unlikely]]
-    return admit_after_move(now, customer, *plane, frame);
-  dispatcher_.steer(now, customer, *plane, frame);
+    return admit_after_move(now, customer, circuit, *plane, frame);
+  dispatcher_.steer(now, customer, circuit, *plane, frame);
 }
 
-[[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, Plane plane,
-                                                 const wire::Frame& frame) {
+[[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, const Circuit& circuit,
+                                                 Plane plane, const wire::Frame& frame) {
   if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame.port);
   if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
-  may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, plane, frame);
+  may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, circuit, plane, frame);
 }
 
 void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term) {
@@ -234,10 +238,13 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
   if (is_for_earlier_turn && flooding_.floods(now, frame.port, customer.attachment.mac()))
     return drop(Drop::not_our_customer);
   if (is_duplicate(now, customer, frame, by.peer().endpoint.address)) return drop(Drop::not_our_customer);
+  if (flooding_.floods(now, frame.port, customer.attachment.mac()))
+    customer.inspect_frames(customer.relayed_until);
   if (customer.merge && *plane == Plane::data) customer.merge->on_relayed();
   // The word that the old gate has left may have been lost, and will come again.
   customer.steering == Kind::closed ? dispatcher_.hold(now, customer, frame)
-                                    : dispatcher_.steer(now, customer, *plane, frame);
+                                    : dispatcher_.steer(now, customer, *circuit, *plane, frame);
+  dispatcher_.finish_group(now);
 }
 
 // A frame that this node relayed may come back if the customer does, and is then no copy of itself.
@@ -298,6 +305,7 @@ void Inbound::on_opened(Time now, Customer& customer) {
   // An old gate that cannot reach this one holds its copies, and may send them at any time until it stops.
   const bool has_copies = !flooded_ports(now, customer).empty();
   customer.relayed_until = now + kRelayMayResume + (has_copies ? ownership::kLongestRelay : Duration{});
+  if (has_copies) customer.inspect_frames(customer.relayed_until);
 }
 
 void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveAck& ack) {
@@ -309,6 +317,7 @@ void Inbound::on_leave_ack(Time now, Customer& customer, const ownership::LeaveA
   customer.inherited_at = now;
   if (customer.merge) return;
   customer.merge = std::make_unique<Merge>(now, fabric_.watch(*old_gate));
+  customer.inspect_frames(now);
   merging_.push_back(&customer);
 }
 
@@ -322,8 +331,12 @@ Time Inbound::merge(Time now) {
   std::erase_if(merging_, [&](Customer* customer) {
     Merge& merge = *customer->merge;
     if (merge.is_over(now)) {
-      merge.direct().drain(
-          [&](const wire::Frame& frame) { dispatcher_.steer(now, *customer, Plane::data, frame); });
+      merge.direct().for_each([&](const wire::Frame& frame) {
+        const Circuit* circuit = customer->attachment.find_circuit(frame.port.vni);
+        if (circuit == nullptr) return drop(Drop::wrong_circuit);
+        dispatcher_.steer(now, *customer, *circuit, Plane::data, frame);
+      });
+      dispatcher_.finish_group(now);
       customer->merge.reset();
       return true;
     }

@@ -79,7 +79,8 @@ class Inbound {
   bool take_congestion_mark(uint8_t outer_class, size_t arrival);
   void admit_group(Time now, std::span<Arrival> group);
   void admit(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
-  void admit_after_move(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
+  void admit_after_move(Time now, Customer& customer, const Circuit& circuit, Plane plane,
+                        const wire::Frame& frame);
   bool spread_announcement(Time now, const wire::Frame& frame);
   void drop_stray(Time now, const wire::Frame& frame, Drop reason);
   bool is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way);

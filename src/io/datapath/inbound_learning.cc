@@ -41,6 +41,7 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   Customer::Straggling& seen = customer.straggling[key_of(port)];
   if (now < seen.reminded_at + kReminderGap) return;
   seen.reminded_at = now;
+  customer.inspect_frames(now + 2 * kReminderGap);
   customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
   // The switch may have begun to flood only since the move, when neither gate takes a frame for a stray.
   seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
@@ -61,6 +62,7 @@ void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
         now < customer->opened_at + kAnnouncingTakes || !customer->attachment.admit(*circuit, frame))
       continue;
     if (!customer->bypass) customer->bypass = std::make_unique<BypassWatch>();
+    customer->inspect_frames(now);
     if (customer->bypass->on_stray(now, frame.port)) remind_switch(now, *customer, *circuit, frame.port.via);
     unheeded_.push_back(customer->id);
   }

@@ -44,10 +44,6 @@ bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
 
 }  // namespace
 
-Outbound::Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
-                   Dispatcher& dispatcher, Drops& drops)
-    : egress_(network, bundle_bytes, drops), mtus_(mtus), dispatcher_(dispatcher), drops_(drops) {}
-
 [[gnu::flatten]] void Outbound::let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group) {
   for (auto& [record, customer, circuit] : group) {
     circuit = customer->attachment.find_circuit(record.header.port.vni);
@@ -204,24 +200,11 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
 
 void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
   const size_t size = start.size() + rest.size();
-  const uint8_t traffic_class = outer_traffic_class(start);
-  const bool is_bundled = circuit.framing == config::Framing::bundled;
-  Writer out(is_bundled ? add_to_bundle(circuit, to, size, traffic_class)
-                        : wire::add_plain_frame(egress_.batch(), to, circuit.vni, size, traffic_class));
+  Writer out(egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start)));
   out.bytes(start);
   out.bytes(rest);
-  if (!is_bundled) egress_.batch().set_flow_port(outer_flow_port(circuit.vni, out.written()));
-}
-
-// A bundle holds many flows, of which some would not understand a congestion mark. So it is not ECN-capable
-// (RFC 6040's compatibility mode), and leaves by the socket's own port.
-MutableBytes Outbound::add_to_bundle(const Circuit& circuit, Endpoint to, size_t size,
-                                     uint8_t traffic_class) {
-  const size_t mtu = mtus_.toward(to.address);
-  const size_t limit =
-      mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
-  const uint8_t dscp = wire::with_ecn(traffic_class, wire::Ecn::not_ect);
-  return wire::add_bundled_frame_within(limit, egress_.batch(), to, circuit.vni, size, dscp);
+  if (circuit.framing == config::Framing::plain)
+    egress_.set_flow_port(outer_flow_port(circuit.vni, out.written()));
 }
 
 }  // namespace perch::io

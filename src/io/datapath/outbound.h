@@ -15,8 +15,8 @@ class Outbound {
  public:
   static constexpr size_t kGroup = 32;
 
-  Outbound(runtime::Network& network, size_t bundle_bytes, const wire::SwitchMtus& mtus,
-           Dispatcher& dispatcher, Drops& drops);
+  Outbound(Egress& egress, Dispatcher& dispatcher, Drops& drops)
+      : egress_(egress), dispatcher_(dispatcher), drops_(drops) {}
 
   // A host's record, and whose it is. The circuit is found here.
   struct Leaver {
@@ -44,12 +44,10 @@ class Outbound {
   void count_verdict(const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
   void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
-  MutableBytes add_to_bundle(const Circuit& circuit, Endpoint to, size_t size, uint8_t traffic_class);
   void drop(Drop reason) { drops_.count(reason); }
 
-  Egress egress_;
+  Egress& egress_;
   Broadcasts broadcasts_;
-  const wire::SwitchMtus& mtus_;
   Dispatcher& dispatcher_;
   Drops& drops_;
 };

@@ -6,6 +6,7 @@ bool Captures::keep(Time now, Customer& customer) {
   if (!customer.capture) {
     if (captured_.size() == kMost) return false;
     customer.capture = std::make_unique<Capture>(now);
+    customer.inspect_frames(now);
     captured_.push_back(&customer);
   }
   customer.capture->renew(now);

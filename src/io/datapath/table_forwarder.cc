@@ -1,0 +1,90 @@
+#include "io/datapath/table_forwarder.h"
+
+#include <spdlog/spdlog.h>
+
+#include "fib/rewrite.h"
+#include "node/metrics.h"
+
+namespace perch::io {
+
+void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
+  customers_[size_] = &customer;
+  frames_[size_] = {frame.bytes};
+  packets_[size_] = {.now = now.time_since_epoch().count(),
+                     .vni = raw(frame.port.vni),
+                     .via = frame.port.via.value,
+                     .frame_bytes = static_cast<uint32_t>(frame.bytes.size()),
+                     .in = circuit.in_fib};
+  if (++size_ == fib::kMaxBatch) run(now);
+}
+
+[[gnu::noinline]] void TableForwarder::run(Time now) {
+  const size_t size = std::exchange(size_, 0);
+  if (size == 0) return;
+  fib::decide_batch(memory_, std::span(frames_).first(size), std::span(packets_).first(size));
+  egress_.note_check(now);
+  for (size_t i = 0; i < size; ++i) {
+    const fib::Packet& packet = packets_[i];
+    Customer& customer = *customers_[i];
+    const wire::Frame frame{{Vni{packet.vni}, {packet.via}}, frames_[i].bytes};
+    if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
+      listener_.on_punted(now, customer, frame);
+      continue;
+    }
+    ++customer.decided_in_user_space;
+    if (packet.verdict == fib::Verdict::send) send(now, customer, frames_[i], packet);
+    if (packet.has_sender_moved != 0) [[unlikely]]
+      listener_.on_sender_moved(now, customer, frame);
+  }
+}
+
+[[gnu::flatten]] void TableForwarder::send(Time now, Customer& customer, fib::UserFrame frame,
+                                           const fib::Packet& packet) {
+  const Endpoint to{{packet.switch_address}, packet.switch_port};
+  const Vni vni{packet.out_vni};
+  const auto framing = packet.is_bundled != 0 ? config::Framing::bundled : config::Framing::plain;
+  const MutableBytes room =
+      egress_.add_frame(framing, to, vni, fib::sent_frame_bytes(packet), fib::outer_traffic_class(packet));
+  fib::write_sent_frame(frame, packet, room);
+  if (framing == config::Framing::plain && packet.is_fragment == 0)
+    egress_.set_flow_port(Datagram::flow_port_for(fib::outer_flow_hash(packet)));
+  if (customer.capture) [[unlikely]]
+    customer.capture->add(now, Capture::Direction::out, {{vni, to.address}, room});
+}
+
+void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
+  const bool is_wanted = config.site.forwarding == config::Forwarding::gate;
+  if (!customer.vrf) {
+    if (is_wanted) customer.vrf = fib::Vrf::create(fib, config);
+  } else if (!is_wanted || !customer.vrf->configure(config)) {
+    customer.vrf->clear();
+    collect_counts(customer);
+    customer.remove_vrf();
+  }
+  if (customer.vrf) {
+    customer.attachment.link_to(*customer.vrf);
+  } else if (is_wanted) {
+    spdlog::warn("event=fib_full customer={} used_bytes={}", raw(customer.id), fib.used_bytes());
+  }
+}
+
+void collect_counts(Customer& customer) {
+  if (!customer.vrf) return;
+  customer.vrf->take_counts([&customer](const fib::Counts& counts) {
+    customer.counters.add(customer.attachment.index_of(counts.circuit), counts);
+    customer.packets += counts.traffic.received_packets;
+  });
+  customer.packets -= std::exchange(customer.decided_in_user_space, 0);
+}
+
+void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics) {
+  metrics.add({"fib_bytes", "Of the forwarding tables at this I/O node."}, fib.used_bytes());
+  metrics.add(node::kPacketsForwarded, fib.totals().traffic.sent_packets);
+  std::map<std::string_view, uint64_t> by_reason;
+  for (size_t i = 0; i < kDropNames.size(); ++i) by_reason[kDropNames[i]] += drops.counts()[i];
+  for (size_t i = 0; i < fib::kDropSlots; ++i) by_reason[fib::kDropNames[i]] += fib.totals().drops[i];
+  by_reason.erase("");
+  for (const auto& [reason, count] : by_reason) metrics.add(node::kPacketsDropped, count, "reason", reason);
+}
+
+}  // namespace perch::io

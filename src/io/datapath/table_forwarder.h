@@ -1,0 +1,52 @@
+#pragma once
+
+// Forwards data frames by the gate's own tables (src/fib), in user space, a group at a time.
+
+#include "fib/batch.h"
+#include "io/customer.h"
+#include "io/datapath/egress.h"
+
+namespace perch::io {
+
+class TableForwarder {
+ public:
+  // Takes the frames that the tables leave to the sandbox.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_punted(Time now, Customer& customer, const wire::Frame& frame) = 0;
+
+    // The frame has been dealt with, but came by another switch than the sandbox knows its sender behind.
+    virtual void on_sender_moved(Time now, Customer& customer, const wire::Frame& frame) = 0;
+  };
+
+  TableForwarder(const fib::Fib& fib, Egress& egress, Listener& listener)
+      : memory_(fib.memory()), egress_(egress), listener_(listener) {}
+
+  // The frame's bytes must last until run().
+  void add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame);
+  void run(Time now);
+
+ private:
+  void send(Time now, Customer& customer, fib::UserFrame frame, const fib::Packet& packet);
+
+  fib::Memory memory_;
+  Egress& egress_;
+  Listener& listener_;
+  size_t size_ = 0;
+  std::array<Customer*, fib::kMaxBatch> customers_{};
+  std::array<fib::UserFrame, fib::kMaxBatch> frames_{};
+  std::array<fib::Packet, fib::kMaxBatch> packets_{};
+};
+
+// Gives the customer a Vrf with that config, or takes it away if the site forwards on hosts or there is no
+// room. Its attachment and counters must have the config already.
+void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config);
+
+// Brings the customer's counters up to date with what its Vrf has counted.
+void collect_counts(Customer& customer);
+
+// With the node's other `drops`, as some reasons are the same.
+void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics);
+
+}  // namespace perch::io
