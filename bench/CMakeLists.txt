@@ -14,6 +14,10 @@ target_link_libraries(sample_table PUBLIC routing benchmark::benchmark)
 add_executable(routing_bench routing_bench.cc)
 target_link_libraries(routing_bench PRIVATE sample_table bgp runtime benchmark::benchmark_main)
 
+add_executable(fib_bench fib_bench.cc)
+target_link_libraries(fib_bench PRIVATE sample_table fib benchmark::benchmark_main)
+target_compile_options(fib_bench PRIVATE ${PERCH_PARSER_OPTIONS})
+
 add_executable(print_table print_table.cc)
 target_link_libraries(print_table PRIVATE sample_table)
 set_target_properties(print_table PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)

@@ -1,0 +1,1 @@
+perch_tests(fib USES fib)
