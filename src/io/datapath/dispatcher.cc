@@ -59,6 +59,12 @@ bool is_useless(Time now, const Customer& customer, const Backlog& queue) {
   return now - queue.since() > kLongestHold || customer.state == Customer::State::dropped;
 }
 
+// A lease is renewed without a word to its customers, so those whose frames it would take on keep looking.
+bool awaits_lease(const Customer& customer) {
+  return !customer.goes_by_table && customer.vrf && customer.vrf->is_usable() &&
+         (!customer.backlog.empty() || customer.parked.unanswered() != 0);
+}
+
 bool awaits_answer(Time now, const Customer& customer) {
   return customer.parked.awaits_answer(now) && goes_to_owner(customer);
 }
@@ -139,6 +145,7 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 }
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
+  if (customer.vrf && customer.vrf->is_usable()) review(customer);
   if (customer.goes_by_table == customer.has_table_in_force(now)) return;
   customer.goes_by_table = !customer.goes_by_table;
   customer.set_kernel_forwarding(false);
@@ -155,14 +162,14 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 // overloaded may never get to their end without the kernel.
 void Dispatcher::finish_reviews(Time now) {
   if (load_.is_behind && !load_.is_overloaded) return;
-  for (Customer* customer : in_review_) {
+  std::erase_if(in_review_, [&](Customer* customer) {
     const bool is_inspected =
         customer->capture || customer->bypass || customer->merge || now < customer->inspected_until;
     if (customer->goes_by_table && !is_inspected && (customer->backlog.empty() || load_.is_overloaded))
       customer->set_kernel_forwarding(true);
-    customer->awaits_review = false;
-  }
-  in_review_.clear();
+    customer->awaits_review = awaits_lease(*customer);
+    return !customer->awaits_review;
+  });
 }
 
 // Without a lease the frame takes the host's path like any other, so that the table can take it back.

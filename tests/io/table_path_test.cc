@@ -1,0 +1,132 @@
+// How a customer's frames change between the host's path and the gate's table.
+
+#include <gmock/gmock.h>
+
+#include "../fib/gate.h"
+#include "../node/wiretap.h"
+#include "io/datapath/dispatcher.h"
+
+namespace perch::io {
+namespace {
+
+using Kind = ownership::Steering::Kind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class TablePath : public testing::Test {
+ protected:
+  TablePath() {
+    const config::Router config = fib::config_of(1);
+    customer.attachment = Attachment(config);
+    customer.counters.configure(config, 0);
+    configure_vrf(fib, customer, config);
+    customer.state = Customer::State::assigned;
+    customer.steering = Kind::open;
+    customer.data = customer.control = {host.get(), Epoch{2}};
+    customer.vrf->begin_overlay();
+    EXPECT_TRUE(customer.vrf->apply(network.time, fib::table_of(1)));
+    customer.vrf->set_usable(true);
+    customer.vrf->set_lease({{{{owner, owner}}}});
+  }
+
+  void steer(const test::Sent& frame, Plane plane = Plane::data) {
+    dispatcher.steer(network.time, customer, *customer.attachment.find_circuit(fib::kWest), plane,
+                     frame.frame());
+    dispatcher.finish_group(network.time);
+  }
+  void offer(uint16_t number) { steer(fib::from_west({"10.1.0.1", "10.2.0.1", number})); }
+
+  // The numbers of the packets that have left by the end of the round.
+  std::vector<uint16_t> end_round() {
+    while (dispatcher.poll(network.time) <= network.time) {
+    }
+    std::vector<uint16_t> numbers;
+    for (const auto& [socket, to, bytes] : std::exchange(network.sent, {})) {
+      if (socket != runtime::Socket::outside) continue;
+      const test::Sent frame{{}, copy_of(Bytes(bytes).subspan(wire::kVxlanHeaderBytes))};
+      numbers.push_back(wire::parse_udp(frame.packet().payload)->destination_port);
+    }
+    return numbers;
+  }
+
+  proto::Counts counts() {
+    collect_counts(customer);
+    proto::Counts counts;
+    customer.counters.write(counts);
+    return counts;
+  }
+
+  node::Wiretap network;
+  node::Fabric fabric{{"io", Incarnation{1}, {{1}, 7400}}, 9000, network, nullptr};
+  node::Watch host = fabric.watch({"host", Incarnation{2}, {{2}, 7400}});
+  Drops drops;
+  fib::Fib fib;
+  fib::Grantor owner = fib.add_grantor();
+  wire::SwitchMtus mtus;
+  Egress egress{network, 9000, mtus, drops};
+  Dispatcher dispatcher{fabric, network, fib, egress, drops};
+  Customer customer{Incarnation{1}, CustomerId{1}, fabric, nullptr};
+};
+
+TEST_F(TablePath, TakesOverWhatTheHostHasNotAnsweredFirstAndCountsEachOnce) {
+  offer(1);
+  offer(2);
+  customer.steering = Kind::hold;
+  offer(3);
+  EXPECT_THAT(end_round(), IsEmpty());
+  fib.renew(owner, kNever);
+  offer(4);
+  EXPECT_THAT(end_round(), ElementsAre(1, 2, 3, 4));
+  EXPECT_EQ(customer.parked.find(wire::Ticket{0}), nullptr) << "so the host's late answer sends nothing";
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 4U);
+  EXPECT_EQ(counts().forwarded_packets(), 4U);
+}
+
+TEST_F(TablePath, LosesNothingToALapseOfTheLeaseWhileNoHostAnswers) {
+  fib.renew(owner, network.time + 10ms);
+  offer(1);
+  network.time += 10ms;
+  offer(2);
+  offer(3);
+  EXPECT_THAT(end_round(), ElementsAre(1));
+  EXPECT_FALSE(customer.vrf->allows_kernel());
+  fib.renew(owner, kNever);
+  EXPECT_THAT(end_round(), ElementsAre(2, 3)) << "though no further frame has come";
+}
+
+TEST_F(TablePath, GoesOnWhileAHandoverHoldsControlAndPuntedFrames) {
+  fib.renew(owner, kNever);
+  customer.steering = Kind::hold;
+  steer(fib::from_west({"192.0.2.2", "192.0.2.1"}), Plane::control);
+  steer(fib::from_west({"10.1.0.1", "10.7.0.1"}));
+  offer(1);
+  EXPECT_THAT(end_round(), ElementsAre(1));
+  EXPECT_TRUE(customer.vrf->allows_kernel());
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 1U);
+  customer.steering = Kind::open;
+  EXPECT_THAT(end_round(), IsEmpty());
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 3U);
+}
+
+TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {
+  fib.renew(owner, kNever);
+  network.present_load.is_behind = true;
+  offer(1);
+  end_round();
+  EXPECT_FALSE(customer.vrf->allows_kernel());
+  network.present_load.is_behind = false;
+  end_round();
+  EXPECT_TRUE(customer.vrf->allows_kernel());
+
+  customer.inspect_frames(network.time + 1s);
+  offer(2);
+  EXPECT_THAT(end_round(), ElementsAre(2));
+  EXPECT_FALSE(customer.vrf->allows_kernel());
+  network.time += 1s;
+  offer(3);
+  end_round();
+  EXPECT_TRUE(customer.vrf->allows_kernel());
+}
+
+}  // namespace
+}  // namespace perch::io
