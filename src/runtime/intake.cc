@@ -99,7 +99,7 @@ void Intake::read_batch(Node& node, size_t index) {
   Source& source = sources_[index];
   const Time now = clock_();
   const auto datagrams = source.port->receive();
-  has_read_ |= !datagrams.empty();
+  datagrams_read_ += datagrams.size();
   source.has_more = !source.port->drained();
   source.wait = source.has_more ? source.port->waited(datagrams.size() - 1) : Duration{};
 

@@ -49,8 +49,10 @@ class Intake {
   // Ends a round. The node has `more_work` if it will not sleep.
   void end_round(Time now, bool more_work);
 
-  // Whether any datagram has been read since the last call.
-  bool take_activity() { return std::exchange(has_read_, false); }
+  // How many datagrams have been read since the last call.
+  size_t take_activity() { return std::exchange(datagrams_read_, 0); }
+
+  [[nodiscard]] bool faces_outside() const { return sources_[kData].port != nullptr; }
 
   [[nodiscard]] bool is_drained() const;
   [[nodiscard]] bool is_fabric_drained() const { return !sources_[kFabric].has_more; }
@@ -88,7 +90,7 @@ class Intake {
 
   std::function<Time()> clock_;
   std::array<Source, kSources> sources_;
-  bool has_read_ = false;
+  size_t datagrams_read_ = 0;
   bool has_more_work_ = false;
   uint64_t rounds_ = 0;
   Time overloaded_since_ = kNever;

@@ -10,11 +10,13 @@ constexpr Duration kLongestBatch = 1ms;
 }  // namespace
 
 Duration Gathering::pause(Intake& intake, Duration linger, Time round_at, Time now, Time deadline) {
-  if (intake.take_activity()) {
+  const size_t datagrams = intake.take_activity();
+  if (datagrams != 0) {
     if (round_at - read_at_ < 2 * linger) dense_until_ = round_at + 2 * linger;
     read_at_ = round_at;
   }
   if (now >= dense_until_ || !intake.is_drained() || deadline <= now) return {};
+  if (intake.faces_outside() && datagrams <= 1) return {};
   const Duration cost = std::min(now - round_at, kCostlyRound);
   return std::max(round_at + linger * cost.count() / kCostlyRound.count() - now, Duration{});
 }

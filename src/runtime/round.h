@@ -12,7 +12,8 @@ inline constexpr Duration kStall = 5ms;  // between two polls, after which the l
 // To be woken costs a process and its waker more than forwarding several packets, and a round with few
 // packets sends bundles that are nearly empty. So while datagrams come thick and fast they are left to
 // gather, and messages and timers with them, the longer the more the last round cost. A lone packet waits
-// for nothing, and nor does work that is left over.
+// for nothing, and nor does work that is left over. Nor does an I/O node wait while datagrams come one at a
+// time: the next may be the answer to the last, which no pause would find company for.
 class Gathering {
  public:
   // For how long to pause after the round that began at `round_at`, which is `linger` at most.
