@@ -1,1 +1,1 @@
-perch_library(forwarding HEADERS plain_parser USES base config wire routing tcp)
+perch_library(forwarding HEADERS plain_parser USES base config wire fib routing tcp)

@@ -28,6 +28,8 @@ class Links {
 
   void configure(Time now, std::shared_ptr<const config::Packed> config);
 
+  void set_fib_log(routing::FibLog* log) { neighbours_.set_fib_log(log); }
+
   // A frame that the Forwarder has referred to the control plane, or the Ethernet header of a data frame
   // whose sender has moved.
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener);

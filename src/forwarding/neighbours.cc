@@ -66,6 +66,11 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   ++version_;
   liveness_changed_ = true;
   announce_changes(now, interfaces);
+  for (const Interface& interface : interfaces_->all()) {
+    for (const Neighbour& neighbour : on(interface)) {
+      if (neighbour.resolved) log_change(interface, neighbour);
+    }
+  }
   interfaces.carry_over(*std::exchange(interfaces_, &interfaces), tables_);
   for (const Interface& interface : interfaces.all()) review(now, interface);
 
@@ -174,6 +179,17 @@ void Neighbours::schedule(Neighbour& neighbour, Time at) {
   ask_at_ = std::min(ask_at_, at);
 }
 
+void Neighbours::log_change(const Interface& on, const Neighbour& neighbour) {
+  if (fib_log_ != nullptr) fib_log_->add_neighbour(on.vni, neighbour.address);
+}
+
+// Forwarding heeds only the silence of a gateway.
+void Neighbours::set_unanswered(const Interface& on, Neighbour& neighbour, uint8_t requests) {
+  const bool was_silent = neighbour.is_silent();
+  neighbour.unanswered = requests;
+  if (on.core && neighbour.resolved && neighbour.is_silent() != was_silent) log_change(on, neighbour);
+}
+
 Duration Neighbours::refresh_interval(const Interface& on, const Neighbour& neighbour) const {
   // Such as the IPv6 next hop of a router whose session runs over IPv4.
   const auto has_configured_alias = [&] {
@@ -190,7 +206,7 @@ Duration Neighbours::refresh_interval(const Interface& on, const Neighbour& neig
 void Neighbours::ask_for_addresses_of(Time now, const Interface& on, MacAddress old_mac) {
   for (Neighbour& neighbour : tables_[on.index]) {
     if (neighbour.mac != old_mac || neighbour.unanswered >= kTries) continue;
-    neighbour.unanswered = kTries;  // so by broadcast
+    set_unanswered(on, neighbour, kTries);  // so by broadcast
     schedule(neighbour, now);
   }
 }
@@ -200,10 +216,11 @@ std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighb
   if (neighbour == nullptr) return std::nullopt;
   if (neighbour->resolved && neighbour->mac != mac) ask_for_addresses_of(now, on, neighbour->mac);
   follow(on, neighbour->address, mac, via);
+  if (!neighbour->resolved || neighbour->mac != mac || neighbour->via != via) log_change(on, *neighbour);
   neighbour->mac = mac;
   neighbour->via = via;
   mark_alive(now, *neighbour);
-  neighbour->unanswered = 0;
+  set_unanswered(on, *neighbour, 0);
   const Duration refresh = refresh_interval(on, *neighbour);
   schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
   if (std::exchange(neighbour->resolved, true)) return std::nullopt;
@@ -263,7 +280,9 @@ void Neighbours::follow(const Interface& in, const IpAddress& address, const Mac
 void Neighbours::follow(const Interface& in, const MacAddress& mac, Ipv4Address via) {
   if (!in.has_switch(via)) return;
   for (Neighbour& neighbour : tables_[in.index]) {
-    if (is_elsewhere(neighbour, mac, via)) neighbour.via = via;
+    if (!is_elsewhere(neighbour, mac, via)) continue;
+    neighbour.via = via;
+    log_change(in, neighbour);
   }
 }
 
@@ -285,7 +304,7 @@ void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address
 void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) {
   Neighbour* neighbour = find_mutable(on, address);
   if (neighbour == nullptr) return;
-  neighbour->unanswered = kTries + 1;
+  set_unanswered(on, *neighbour, kTries + 1);
   schedule(*neighbour, now);
 }
 
@@ -308,7 +327,7 @@ void Neighbours::verify_after_bfd_failure(Time now, const Interface& on, const I
   if (router == nullptr || !router->resolved) return;
   for (Neighbour& neighbour : tables_[on.index]) {
     if (neighbour.mac != router->mac || neighbour.is_dead()) continue;
-    neighbour.unanswered = kTries;
+    set_unanswered(on, neighbour, kTries);
     neighbour.missed = kTries - 1;
     schedule(neighbour, now + kTick);
   }
@@ -340,9 +359,9 @@ std::optional<std::vector<routing::DeadNextHop>> Neighbours::take_dead_next_hops
 }
 
 void Neighbours::restart(Time now) {
-  for (auto& table : tables_) {
-    for (Neighbour& neighbour : table) {
-      neighbour.unanswered = 0;
+  for (const Interface& interface : interfaces_->all()) {
+    for (Neighbour& neighbour : tables_[interface.index]) {
+      set_unanswered(interface, neighbour, 0);
       if (!neighbour.is_dead()) neighbour.missed = 0;
       schedule(neighbour, now);
     }
@@ -388,7 +407,7 @@ void Neighbours::ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_b
         if (!neighbour.configured)
           neighbour.is_next_hop = is_bgp_next_hop({interface.vni, neighbour.address});
         ask(interface, neighbour, out);
-        count_request(now, neighbour);
+        count_request(now, interface, neighbour);
       }
       ask_at_ = std::min(ask_at_, neighbour.ask_at);
     }
@@ -403,6 +422,7 @@ void Neighbours::forget_unanswering(Time now, const Interface& on, IsBgpNextHop 
         neighbour.unanswered < tries || is_bgp_next_hop({on.vni, neighbour.address}))
       return false;
     liveness_changed_ |= neighbour.is_dead();
+    if (neighbour.resolved) log_change(on, neighbour);
     return true;
   });
   learned_on_[on.index] -= static_cast<uint32_t>(forgotten);
@@ -412,7 +432,7 @@ void Neighbours::forget_unanswering(Time now, const Interface& on, IsBgpNextHop 
 
 // A sandbox that is cut off hears no answers either, and must not withdraw routes for that. So a request
 // counts against the neighbour only if some frame has come within the time that the direct requests took.
-void Neighbours::count_request(Time now, Neighbour& neighbour) {
+void Neighbours::count_request(Time now, const Interface& on, Neighbour& neighbour) {
   if (neighbour.missed == kTries && neighbour.is_silent()) {  // the last of them has had its time
     ++neighbour.missed;
     liveness_changed_ = true;
@@ -420,7 +440,7 @@ void Neighbours::count_request(Time now, Neighbour& neighbour) {
   const bool hears_others = now - last_frame_at_ < kTries * kRetry;
   if (hears_others && neighbour.unanswered >= kTries && neighbour.missed < kTries) ++neighbour.missed;
   const bool patient = neighbour.unanswered >= 2 * kTries;
-  if (!patient) ++neighbour.unanswered;
+  if (!patient) set_unanswered(on, neighbour, neighbour.unanswered + 1);
   const bool is_being_judged = neighbour.missed > 0 && !neighbour.is_dead();
   neighbour.ask_at = round_up(now + (patient && !is_being_judged ? kSlowRetry : kRetry));
 }

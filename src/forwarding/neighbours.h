@@ -13,6 +13,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "forwarding/interfaces.h"
+#include "routing/fib_log.h"
 #include "routing/route.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
@@ -43,6 +44,9 @@ class Neighbours {
   static constexpr size_t kMaxAskedPerPoll = 128;
 
   Neighbours(const Interfaces& interfaces, uint64_t seed);
+
+  // Where to note the entries whose MAC, switch or silence changes.
+  void set_fib_log(routing::FibLog* log) { fib_log_ = log; }
 
   // `interfaces` must outlive the next call.
   void configure(Time now, const Interfaces& interfaces);
@@ -146,7 +150,9 @@ class Neighbours {
   void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   void forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop);
   void mark_alive(Time now, Neighbour& neighbour);
-  void count_request(Time now, Neighbour& neighbour);
+  void count_request(Time now, const Interface& on, Neighbour& neighbour);
+  void set_unanswered(const Interface& on, Neighbour& neighbour, uint8_t requests);
+  void log_change(const Interface& on, const Neighbour& neighbour);
   [[nodiscard]] Duration refresh_interval(const Interface& on, const Neighbour& neighbour) const;
   void announce_changes(Time now, const Interfaces& after);
   void announce_slice(Time now, wire::FrameSink& out);
@@ -165,6 +171,7 @@ class Neighbours {
   Time last_frame_at_{};
   bool liveness_changed_ = false;  // since take_dead_next_hops()
   uint64_t version_ = 0;
+  routing::FibLog* fib_log_ = nullptr;
 };
 
 }  // namespace perch::forwarding

@@ -17,7 +17,7 @@
 
 #include <tuple>
 
-#include "routing/prefix_codec.h"
+#include "base/prefix_codec.h"
 #include "routing/state.h"
 
 namespace perch::routing {

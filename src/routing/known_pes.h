@@ -17,8 +17,12 @@ class KnownPes {
   // A PE that restarts, or has lost its reflectors, goes on forwarding by its last routes for this long.
   static constexpr Duration kGraceAfterWithdrawal = 120s;
 
-  [[nodiscard]] bool contains(Time now, Ipv4Address address) const {
-    return now < slots_[slot_of(address)].expiry;
+  [[nodiscard]] bool contains(Time now, Ipv4Address address) const { return now < expiry_of(address); }
+  [[nodiscard]] Time expiry_of(Ipv4Address address) const { return slots_[slot_of(address)].expiry; }
+  void for_each(auto visit) const {
+    for (const Slot& slot : slots_) {
+      if (slot.is_used()) visit(slot.address);
+    }
   }
   void prefetch(Ipv4Address address) const { prefetch_line(&slots_[first_slot_of(address)]); }
 

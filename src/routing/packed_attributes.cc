@@ -83,6 +83,23 @@ PackedAttributes::PackedAttributes(const Attributes& a) {
   bytes_.assign(room.begin(), room.begin() + out.size());
 }
 
+// Without unpacking, since it is asked of every route that is published.
+bool PackedAttributes::has(ExtendedCommunity community) const {
+  Reader in(bytes());
+  const uint64_t present = in.varint();
+  if ((present & kExtended) == 0) return false;
+  for (uint64_t segments = in.varint(); segments > 0; --segments) {
+    for (uint64_t asns = in.varint() >> 1; asns > 0; --asns) in.varint();
+  }
+  if (present & kMed) in.varint();
+  if (present & kLocalPref) in.varint();
+  if (present & kCommunities) in.take(in.varint() * sizeof(Community));
+  for (uint64_t count = in.varint(); count > 0; --count) {
+    if (ExtendedCommunity{in.u64()} == community) return true;
+  }
+  return false;
+}
+
 bool PackedAttributes::unpack(Attributes& a) const {
   Reader in(bytes());
   const uint64_t present = in.varint();

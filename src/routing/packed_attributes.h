@@ -21,6 +21,8 @@ class PackedAttributes {
   // Into attributes that are empty. False if the bytes were not made by packing.
   bool unpack(Attributes& attributes) const;
 
+  [[nodiscard]] bool has(ExtendedCommunity community) const;
+
   bool operator==(const PackedAttributes&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const PackedAttributes& a) {

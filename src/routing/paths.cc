@@ -208,7 +208,7 @@ void Paths::withhold_received() {
 
 bool Paths::carries_all(Entry entry, std::span<const ExtendedCommunity> targets) {
   const auto has_targets = [&](PathId path) {
-    const Attributes attributes = received(path);
+    const PackedAttributes& attributes = (*this)[(*this)[path].received];
     return std::ranges::all_of(targets, [&](ExtendedCommunity target) { return attributes.has(target); });
   };
   if (!entry.is_list()) return has_targets(entry.path());

@@ -286,6 +286,19 @@ class Paths {
     return {&kDiscard, hops.empty() ? 0u : 1u};
   }
 
+  [[nodiscard]] bool leads_to_backbone(Entry entry) const {
+    return !entry.hops().empty() && hops(entry.hops()).front().kind == NextHop::Kind::backbone;
+  }
+
+  // For an entry that does; see PathList.
+  [[nodiscard]] bool offers_own(Entry entry) const {
+    return entry.is_list() && (*this)[entry.list()].offers_own;
+  }
+  [[nodiscard]] HopsRef own_hops(Entry entry) const {
+    const PathId own = entry.is_list() ? (*this)[entry.list()].best_own : kNoPath;
+    return own != kNoPath ? (*this)[own].hops() : HopsRef();
+  }
+
   // The path that peers are offered, if any.
   [[nodiscard]] PathId offer_of(Entry entry) const;
 

@@ -35,6 +35,8 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
   step_.before = paths.offer_of(from);
   step_.after = paths.offer_of(*to);
   step_.is_news = !paths.same_offer(step_.before, step_.after);
+  // What a packet from the backbone does with a route of another PE depends on more than its next hops.
+  step_.changes_fib = from.hops().bits() != (*to).hops().bits() || paths.leads_to_backbone(from);
   step_.from = paths.hold(from);
   step_.to = std::move(to);
 }
@@ -62,6 +64,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
+  if (step_.changes_fib && table_.fib_log != nullptr) table_.fib_log->add_route(prefix);
 }
 
 void RouteWriter::count(Entry entry, Family family, int sign) {

@@ -26,6 +26,7 @@ class RouteWriter {
     PathId before = kNoPath;  // the offers; the entries keep them alive
     PathId after = kNoPath;
     bool is_news = false;
+    bool changes_fib = false;
   };
 
   void plan(Entry from, Held<Entry> to);

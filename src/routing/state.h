@@ -29,6 +29,7 @@ struct TableState : Ledger {
   size_t policy_bytes = 0;   // allocated for the policies and prefix lists that are in use
   RenderCache renderings;
   std::vector<CopyProgress*> copies;
+  FibLog* fib_log = nullptr;
 
   void note_change(MapName map, const Prefix& prefix, bool existed, bool exists) {
     for (CopyProgress* copy : copies) copy->note(map, prefix, existed, exists);

@@ -217,6 +217,7 @@ void Table::retain_stale(PeerId id, Family family) {
 
 void Table::withhold_received() {
   state_->paths.withhold_received();
+  if (state_->fib_log != nullptr) state_->fib_log->invalidate();
   for (CopyProgress* copy : state_->copies) copy->spoil();
 }
 
@@ -339,11 +340,13 @@ void TableState::count_next_hop(const Via& via, int64_t received, int64_t accept
   const Ipv4Address address = via.next_hop.address.v4();
   const auto place = remote_pes.try_emplace(address).first;
   RemotePe& pe = place->second;
+  const std::pair had(pe.paths != 0, pe.accepted_paths != 0);
   if (accepted > 0 && pe.accepted_paths == 0) spent += known_pes.add(address);
   pe.accepted_paths = static_cast<uint32_t>(pe.accepted_paths + accepted);
   if (accepted < 0 && pe.accepted_paths == 0) known_pes.withdraw(address);
   pe.paths = static_cast<uint32_t>(pe.paths + received);
   if (via.is_sandbox) pe.sandbox_paths = static_cast<uint32_t>(pe.sandbox_paths + received);
+  if (fib_log != nullptr && had != std::pair(pe.paths != 0, pe.accepted_paths != 0)) fib_log->add_pe(address);
   if (pe.paths == 0) remote_pes.erase(place);
 }
 
@@ -392,16 +395,13 @@ void Table::lookup(std::span<Lookup> lookups) {
 Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
                                   std::span<const ExtendedCommunity> targets) const {
   Paths& paths = state_->paths;
-  // A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
-  bool may_go_on = state_->remote_pes.contains(sender) && (!is_revising() || only_flushes_routers(*state_));
-  const auto next_hops_of = [&](Entry entry) -> std::span<const NextHop> {
-    const auto next_hops = paths.hops(entry.hops());
-    if (next_hops.empty() || next_hops.front().kind != NextHop::Kind::backbone) return next_hops;
+  bool may_go_on = state_->remote_pes.contains(sender) && allows_transit();
+  const auto next_hops_of = [&](Entry entry) {
+    if (!paths.leads_to_backbone(entry)) return paths.hops(entry.hops());
     // One of ours may be offered in the place of a withheld one. If so it is what drew the packet.
-    const bool offers_own = entry.is_list() && paths[entry.list()].offers_own;
-    if (!offers_own && std::exchange(may_go_on, false) && paths.carries_all(entry, targets)) return next_hops;
-    const PathId own = entry.is_list() ? paths[entry.list()].best_own : kNoPath;
-    return paths.hops(own != kNoPath ? paths[own].hops() : HopsRef());
+    const bool goes_on =
+        !paths.offers_own(entry) && std::exchange(may_go_on, false) && paths.carries_all(entry, targets);
+    return paths.hops(goes_on ? entry.hops() : paths.own_hops(entry));
   };
   Match match;
   state_->entries.visit_matches(destination, [&](uint8_t length, uint64_t value) {
@@ -411,6 +411,11 @@ Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address send
   });
   return match;
 }
+
+// A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
+bool Table::allows_transit() const { return !is_revising() || only_flushes_routers(*state_); }
+
+void Table::set_fib_log(FibLog* log) { state_->fib_log = log; }
 
 const RemotePes& Table::remote_pes() const { return state_->remote_pes; }
 

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "routing/export_view.h"
+#include "routing/fib_log.h"
 #include "routing/import_rules.h"
 #include "routing/known_pes.h"
 #include "routing/received_path.h"
@@ -56,6 +57,9 @@ class Table {
 
   // The time of the calls that follow, by which known_pes() dates withdrawals.
   void set_time(Time now);
+
+  // Where to note the routes and PEs that change. This is not copied.
+  void set_fib_log(FibLog* log);
 
   // --- Peers
 
@@ -162,6 +166,9 @@ class Table {
   [[nodiscard]] Match lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
                                            std::span<const ExtendedCommunity> targets) const;
 
+  // Whether that lets any packet go on to another PE at present.
+  [[nodiscard]] bool allows_transit() const;
+
   // In order, IPv4 first. Prefix{} is the start.
   [[nodiscard]] RoutePage read(const Prefix& from, size_t limit) const;
   // The first route that read() would give. `selection.from` counts only if that is `from` itself.
@@ -194,6 +201,7 @@ class Table {
   [[nodiscard]] uint64_t feed_index_bytes() const;  // that a feed would need
 
  private:
+  friend class FibReader;
   friend class TableSender;
   friend class TableReceiver;
   std::unique_ptr<TableState> state_;

@@ -50,6 +50,11 @@ class ControlPlane {
   [[nodiscard]] const routing::Table& table() const { return table_; }
   [[nodiscard]] routing::Table& table() { return table_; }
 
+  void set_fib_log(routing::FibLog* log) {
+    table_.set_fib_log(log);
+    links_.set_fib_log(log);
+  }
+
   // Everything but the config and the table.
   template <class Archive>
   void fields(Archive& a) {

@@ -33,10 +33,15 @@ routing::Table table_for(const config::Customer& customer) {
 
 uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
   forwarder.close_shortcuts();
+  // The targets decide which routes allow transit between PEs.
+  const auto* change = std::get_if<input::Configure>(&input);
+  if (change != nullptr &&
+      !std::ranges::equal(change->config->route_targets(), control.config()->route_targets()))
+    fib_log.invalidate();
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});
-  if (std::holds_alternative<input::Configure>(input)) forwarder.configure();
+  if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
     forwarder.set_waiting(time, passed->packets);
     has_packets_passed_on = true;
@@ -229,6 +234,12 @@ bool Sandbox::take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSi
 const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, forwarding::Express& express,
                                                    std::optional<size_t> missing) const {
   return express.add(state_->forwarder, frame, missing);
+}
+
+routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }
+
+forwarding::FibSource Sandbox::fib_source(Time now) const {
+  return {state_->control.table(), state_->control.links(), state_->fib_log, state_->clock(now)};
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

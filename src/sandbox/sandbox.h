@@ -21,6 +21,7 @@
 #include "config/packed.h"
 #include "forwarding/drop.h"
 #include "forwarding/express.h"
+#include "forwarding/fib_source.h"
 #include "forwarding/trace.h"
 #include "wire/frame.h"
 
@@ -143,6 +144,10 @@ class Sandbox {
   const forwarding::Shortcut* find_shortcut(const wire::Frame& frame, forwarding::Express& express,
                                             std::optional<size_t> missing = {}) const;
   [[nodiscard]] bool take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out);
+
+  // For a forwarding::Publisher. The log is disabled at first.
+  [[nodiscard]] routing::FibLog& fib_log();
+  [[nodiscard]] forwarding::FibSource fib_source(Time now) const;
 
   // Any number may be under way. Each must be destroyed before the sandbox.
   [[nodiscard]] std::unique_ptr<CopySender> start_copy();

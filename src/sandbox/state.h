@@ -7,7 +7,9 @@ namespace perch::sandbox {
 
 struct Sandbox::State {
   State(std::shared_ptr<const config::Packed> config, routing::Table table, uint64_t seed)
-      : control(std::move(config), std::move(table), seed), forwarder(control.links(), control.table()) {}
+      : control(std::move(config), std::move(table), seed), forwarder(control.links(), control.table()) {
+    control.set_fib_log(&fib_log);
+  }
 
   // The sandbox's time at the host's `now`.
   [[nodiscard]] Time clock(Time now) const { return std::max(now + clock_offset, control.progress().time); }
@@ -25,6 +27,7 @@ struct Sandbox::State {
   }
 
   Duration clock_offset{};
+  routing::FibLog fib_log;
   ControlPlane control;
   forwarding::Forwarder forwarder;
   JournalWriter journal;

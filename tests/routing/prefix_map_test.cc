@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/prefix_codec.h"
 #include "dice.h"
 #include "fixtures.h"
-#include "routing/prefix_codec.h"
 
 namespace perch::routing::testing {
 namespace {

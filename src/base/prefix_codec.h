@@ -1,6 +1,6 @@
 #pragma once
 
-// A series of prefixes in few bytes, for copies. Each starts with a code:
+// A series of prefixes in few bytes, for copies and for the gates' tables. Each starts with a code:
 //
 //   0 to 32      an IPv4 length, then the octets that it needs
 //   33 to 161    the same for IPv6
@@ -10,7 +10,7 @@
 #include "base/reader.h"
 #include "base/writer.h"
 
-namespace perch::routing {
+namespace perch {
 
 // It works on whole words, since a wide read that follows narrow writes stalls the processor.
 class PrefixCodec {
@@ -67,4 +67,4 @@ class PrefixCodec {
   uint8_t length_ = 0;
 };
 
-}  // namespace perch::routing
+}  // namespace perch

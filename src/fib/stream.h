@@ -1,0 +1,87 @@
+#pragma once
+
+// The messages by which an owner keeps one I/O node's table equal to its sandbox. They travel as records of
+// the fabric, so any may be lost, repeated or late. journal/table-stream.md has the reasons.
+//
+//   owner                       I/O node
+//   Offer        ------------>
+//                <------------  Answer: where the table stands, so that the owner can go on from there
+//   Chunk 1, 2...  ---------->
+//                <------------  Ack
+//                <------------  Reset: the node has lost the table, or has no room for it
+
+#include <variant>
+
+#include "base/bytes.h"
+#include "fib/update.h"
+
+namespace perch::fib {
+
+// Rises with each stream that a host opens.
+enum class StreamNumber : uint64_t {};
+
+// No more chunks of a stream may be on their way or waiting to be applied.
+inline constexpr size_t kWindowChunks = 32;
+
+// A stream numbers its groups from one up to this at most.
+inline constexpr uint32_t kMaxGroupId = 2048;
+
+struct Offer {
+  uint64_t prefixes = 0;
+};
+
+// A table, in terms of the customer's journal.
+struct Version {
+  Position complete;  // it has every change up to here; zero while a whole table is arriving
+  Position newest;    // and none from beyond here
+
+  bool operator==(const Version&) const = default;
+};
+
+struct Answer {
+  Version version;
+  bool is_in_use = false;
+  bool is_overlaid = false;  // it has entries that are from before a restart, and yet to be swept
+};
+
+// What holds once a chunk has been applied.
+struct TableState {
+  Version version;
+  bool is_synchronous =
+      false;  // the owner lets no segment overtake its changes, so the gate may use the table
+  bool is_recovering = false;  // the sandbox has yet to hear End-of-RIB
+
+  bool operator==(const TableState&) const = default;
+};
+
+struct Chunk {
+  // What the first chunk of a stream does to the table that the node has.
+  enum class Start : uint8_t { none, resume, replace, overlay };
+
+  uint64_t sequence = 0;  // from one
+  Start start = Start::none;
+  TableState state;
+  Buffer update;  // by encode(); it is decoded only when its turn comes
+};
+
+struct Ack {
+  uint64_t applied = 0;
+  uint32_t waiting = 0;  // a bit for each of the chunks after that one, if it has arrived
+};
+static_assert(kWindowChunks <= 8 * sizeof(Ack::waiting));
+
+struct Reset {};
+
+struct Message {
+  StreamNumber stream{};
+  std::variant<Offer, Answer, Chunk, Ack, Reset> body;
+};
+
+// An update must release no groups, or all from one up to some number. A sorted route takes about three
+// bytes.
+Buffer encode(const Update& update);
+
+// Nothing if it is malformed, or has a group above kMaxGroupId.
+std::optional<Update> decode(Bytes bytes);
+
+}  // namespace perch::fib

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "forwarding/links.h"
+#include "routing/fib_log.h"
+#include "routing/table.h"
+
+namespace perch::forwarding {
+
+// All of a sandbox that its forwarding entries come from.
+struct FibSource {
+  const routing::Table& table;
+  const Links& links;
+  const routing::FibLog& log;
+  Time now;  // by the sandbox's clock
+};
+
+}  // namespace perch::forwarding

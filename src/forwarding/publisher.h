@@ -1,0 +1,46 @@
+#pragma once
+
+// Turns one copy of a sandbox into the updates that keep one gate's table equal to it: a walk of the whole
+// table if need be, and then the entries that the FibLog names. It changes nothing in the sandbox, and keeps
+// no route.
+//
+// Every entry is read as it is at the time. So a gate that has applied all updates up to cursor() has each
+// entry as it was at that place in the log, or newer.
+
+#include <absl/container/flat_hash_map.h>
+
+#include "fib/update.h"
+#include "forwarding/fib_source.h"
+#include "routing/fib_reader.h"
+
+namespace perch::forwarding {
+
+class Publisher {
+ public:
+  // For an empty table, or an overlay.
+  explicit Publisher(const FibSource& source);
+  // For a table that has all changes before `cursor`, and no group defined.
+  explicit Publisher(uint64_t cursor) : cursor_(cursor) {}
+
+  // The log no longer has what it needs. Nothing more may be taken.
+  [[nodiscard]] bool has_gap(const FibSource& source) const { return cursor_ < source.log.begin(); }
+  [[nodiscard]] bool has_updates(const FibSource& source) const;
+
+  // The next update, of about so many bytes when encoded. Its groups are numbered from one, and are only ever
+  // released all together.
+  [[nodiscard]] fib::Update take(const FibSource& source, size_t bytes);
+
+  [[nodiscard]] bool is_walking() const { return walk_.has_value(); }
+  [[nodiscard]] uint64_t cursor() const { return cursor_; }
+
+ private:
+  class Slice;
+
+  uint64_t cursor_;
+  std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
+  std::optional<Prefix> walk_;           // the next route
+  absl::flat_hash_map<routing::FibEntry::Id, fib::GroupId> groups_;
+  std::optional<bool> allows_transit_;  // as last sent
+};
+
+}  // namespace perch::forwarding

@@ -1,0 +1,37 @@
+#include "routing/fib_reader.h"
+
+#include "routing/state.h"
+
+namespace perch::routing {
+namespace {
+
+// A pool reuses its ids, but not with the same serial number.
+uint64_t id_of(const Paths& paths, HopsRef hops) {
+  uint32_t serial = 0;
+  if (hops.one() != SourceId{}) serial = paths.serial(hops.one());
+  if (hops.several() != HopsId{}) serial = paths.serial(hops.several());
+  return uint64_t{hops.bits()} << 32 | serial;
+}
+
+}  // namespace
+
+FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }
+
+std::optional<Prefix> FibReader::visit(const Prefix& from, Visitor visitor) const {
+  return table_.entries.visit(
+      from, [&](const Prefix& prefix, uint64_t value) { return visitor(prefix, entry_of(value)); });
+}
+
+FibEntry FibReader::entry_of(uint64_t value) const {
+  Paths& paths = table_.paths;
+  const Entry entry(value);
+  const bool is_remote = paths.leads_to_backbone(entry);
+  const HopsRef own = is_remote ? paths.own_hops(entry) : HopsRef();
+  const bool allows_transit = is_remote && !paths.offers_own(entry) && paths.carries_all(entry, targets_);
+  return {paths.hops(entry.hops()),
+          paths.hops(own),
+          allows_transit,
+          {id_of(paths, entry.hops()), id_of(paths, own), allows_transit}};
+}
+
+}  // namespace perch::routing

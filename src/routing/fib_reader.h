@@ -1,0 +1,39 @@
+#pragma once
+
+// A table's routes as a gate needs them: what Table::lookup() and lookup_from_backbone() would make of each.
+
+#include "routing/table.h"
+
+namespace perch::routing {
+
+// Valid until the table next changes.
+struct FibEntry {
+  // Entries of one copy of a table that have the same id are equal, whenever they were read.
+  using Id = std::tuple<uint64_t, uint64_t, bool>;
+
+  std::span<const NextHop> next_hops;      // none if the prefix has no route
+  std::span<const NextHop> own_next_hops;  // the customer's own, if those lead to the backbone
+  bool allows_transit = false;             // a packet from the backbone may take `next_hops` back to it
+  Id id;
+};
+
+class FibReader {
+ public:
+  // `targets` are as for Table::lookup_from_backbone().
+  FibReader(const Table& table, std::span<const ExtendedCommunity> targets)
+      : table_(*table.state_), targets_(targets) {}
+
+  [[nodiscard]] FibEntry find(const Prefix& prefix) const;
+
+  // In order, until the visitor returns false. Returns the prefix that it refused.
+  using Visitor = absl::FunctionRef<bool(const Prefix&, const FibEntry&)>;
+  [[nodiscard]] std::optional<Prefix> visit(const Prefix& from, Visitor visitor) const;
+
+ private:
+  [[nodiscard]] FibEntry entry_of(uint64_t value) const;
+
+  TableState& table_;
+  std::span<const ExtendedCommunity> targets_;
+};
+
+}  // namespace perch::routing
