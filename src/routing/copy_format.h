@@ -2,9 +2,10 @@
 
 // The stream that copies a table: a series of records, none of which spans two chunks.
 //
-// The sender walks the routes and each backlog in order. A prefix that changes behind a walk is noted, once,
-// and sent again as it is by then. The log follows, and last the ledger, in the chunk that leaves nothing
-// unsent.
+// The sender first walks the pools of attributes, paths and lists in the order in which they lie in memory,
+// so that neither end waits for it. It then walks the routes and each backlog in order. A prefix that changes
+// behind a walk is noted, once, and sent again as it is by then. The log follows, and last the ledger, in the
+// chunk that leaves nothing unsent.
 //
 // Pool ids stay at home. Whatever a record points to is defined before its first use and given a *name*,
 // counted from 1 for each kind. A name is written as its distance back from the newest, plus one; zero is

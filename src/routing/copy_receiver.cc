@@ -1,3 +1,5 @@
+#include <boost/container/static_vector.hpp>
+
 #include "base/archive.h"
 #include "routing/backlog.h"
 #include "routing/copy.h"
@@ -19,6 +21,25 @@ struct WaitingRoute {
   Name<ListId>* list = nullptr;
 };
 constexpr size_t kMostWaiting = 32;
+
+// Definitions as they are read, with names for what they point to, and then with those resolved.
+
+struct AttributesRecord {
+  uint64_t reused = 0;
+  PackedAttributes attributes;
+};
+
+struct PathRecord {
+  uint64_t reused = 0;
+  const Name<AttributesId>* received = nullptr;
+  Path path;
+};
+
+struct ListRecord {
+  uint64_t reused = 0;
+  absl::InlinedVector<const Name<PathId>*, 4> parts;
+  PathList list;
+};
 
 bool is_well_formed(const Source& source) {
   const bool is_local = source.protocol <= Protocol::static_route;
@@ -81,15 +102,15 @@ class TableReceiver::Stream {
     if ((head & 1) != 0) return read_item(head >> 2, (head & 2) != 0);
     switch (static_cast<Record>(std::min<uint64_t>(head >> 1, UINT8_MAX))) {
       case Record::source:
-        return define(&Stream::read_source);
+        return read_source();
       case Record::attributes:
-        return define(&Stream::read_attributes);
+        return read_run<AttributesRecord>(head);
       case Record::edit:
-        return define(&Stream::read_edit);
+        return read_edit();
       case Record::path:
-        return define(&Stream::read_path);
+        return read_run<PathRecord>(head);
       case Record::list:
-        return define(&Stream::read_list);
+        return read_run<ListRecord>(head);
       case Record::select:
       case Record::select_early:
         selected_ = {in_.get<PeerId>(), head >> 1 == raw(Record::select_early)};
@@ -136,14 +157,14 @@ class TableReceiver::Stream {
   }
 
   template <class Id>
-  void define(Held<Id> (Stream::*read_value)()) {
-    Name<Id>* reused = find<Id>(in_.get<uint64_t>());
-    Held<Id> value = (this->*read_value)();
+  void define(uint64_t reused, Held<Id> value, const auto&... more) {
+    Name<Id>* old = find<Id>(reused);
     in_.require(*value != Id{});
     if (!in_.ok()) return;
-    if (reused == nullptr) return std::get<ReceivedNames<Id>>(names_).add(paths(), std::move(value).leak());
+    const Name<Id> name(paths(), std::move(value).leak(), more...);
+    if (old == nullptr) return std::get<ReceivedNames<Id>>(names_).add(name);
     add_waiting_routes();
-    std::exchange(*reused, Name<Id>(paths(), std::move(value).leak())).forget(paths(), tallies_);
+    std::exchange(*old, name).forget(paths(), tallies_);
   }
 
   void forget(size_t count) {
@@ -151,51 +172,88 @@ class TableReceiver::Stream {
     std::apply([&](auto&... kind) { (kind.forget(paths(), tallies_, count), ...); }, names_);
   }
 
-  // --- Definitions. Each gives nothing if it is malformed.
+  // --- Definitions
 
-  Held<SourceId> read_source() {
+  void read_source() {
+    const auto reused = in_.get<uint64_t>();
     const auto source = in_.get<Source>();
-    return is_well_formed(source) ? paths().intern(source) : Held<SourceId>();
+    define(reused, is_well_formed(source) ? paths().intern(source) : Held<SourceId>());
   }
 
-  // They are checked by the path that uses them.
-  Held<AttributesId> read_attributes() { return paths().intern(PackedAttributes(in_.get<Bytes>())); }
-
-  Held<EditId> read_edit() {
+  void read_edit() {
+    const auto reused = in_.get<uint64_t>();
     auto edit = in_.get<Edit>();
-    return in_.ok() ? paths().intern(std::move(edit)) : Held<EditId>();
+    if (in_.ok()) define(reused, paths().intern(std::move(edit)));
   }
 
-  Held<PathId> read_path() {
-    const Path path{read_name<SourceId>(), read_name<AttributesId>(), read_name<EditId>(),
-                    in_.get<Verdict>()};
-    if (path.source == SourceId{} || path.received == AttributesId{}) return {};
-    if (path.verdict.kind > Verdict::Kind::no_term_accepts) return {};
+  // Each definition waits for memory twice: for the names in it, and for the pool's index. Those of one kind
+  // come in long runs and never point to each other, so several wait side by side.
+  template <class Definition>
+  void read_run(uint64_t head) {
+    boost::container::static_vector<Definition, kMostWaiting> run;
+    do {
+      run.emplace_back().reused = in_.in().varint();
+      read(run.back());
+    } while (in_.ok() && run.size() < run.capacity() && skip_if_next(head));
+    if (!in_.ok()) return;
+    for (Definition& definition : run) resolve(definition);
+    for (Definition& definition : run) add(definition);
+  }
+
+  bool skip_if_next(uint64_t head) {
+    Reader rest = in_.in();
+    if (rest.empty() || rest.varint() != head) return false;
+    in_.in() = rest;
+    return true;
+  }
+
+  void read(AttributesRecord& record) { record.attributes = PackedAttributes(in_.get<Bytes>()); }
+  void resolve(AttributesRecord& record) { paths().prefetch_index<AttributesId>(record.attributes); }
+  void add(AttributesRecord& record) {
+    Attributes unpacked;
+    in_.require(record.attributes.unpack(unpacked));
+    define(record.reused, paths().intern(std::move(record.attributes)), merit_of(unpacked));
+  }
+
+  void read(PathRecord& record) {
+    Path& path = record.path;
+    path.source = read_name<SourceId>();
+    record.received = find<AttributesId>(in_.get<uint64_t>());
+    prefetch_line(record.received);
+    path.edit = read_name<EditId>();
+    in_(path.verdict);
     const bool needs_peer = !path.verdict.accepted() && path.verdict.kind != Verdict::Kind::dead_next_hop;
-    if (needs_peer && paths()[path.source].peer == kNoPeer) return {};
-    return unpack(path.received) ? paths().intern(path, *unpacked_) : Held<PathId>();
+    in_.require(path.source != SourceId{} && record.received != nullptr &&
+                path.verdict.kind <= Verdict::Kind::no_term_accepts &&
+                (!needs_peer || paths()[path.source].peer != kNoPeer));
+  }
+  void resolve(PathRecord& record) {
+    record.path.received = record.received->id();
+    paths().prefetch(record.path.received);
+    paths().prefetch_index<PathId>(record.path);
+  }
+  void add(PathRecord& record) {
+    define(record.reused, paths().intern(record.path, record.received->merit()));
   }
 
-  // The paths of a list mostly have the same.
-  bool unpack(AttributesId id) {
-    if (paths().serial(id) == unpacked_serial_) return true;
-    const bool sound = paths()[id].unpack(unpacked_.emplace());
-    unpacked_serial_ = sound ? paths().serial(id) : 0;
-    return sound;
-  }
-
-  Held<ListId> read_list() {
-    PathList list{.max_paths = in_.get<uint8_t>()};
-    for (auto count = in_.get<size_t>(); count > 0; --count) {
-      const PathId path = read_name<PathId>();
-      if (path == kNoPath) return {};
-      if (!list.paths.empty() &&
-          paths().source_of(path).name() <= paths().source_of(list.paths.back()).name()) {
-        return {};
-      }
-      list.paths.push_back(path);
+  void read(ListRecord& record) {
+    in_(record.list.max_paths);
+    for (auto count = in_.get<size_t>(); count > 0 && in_.ok(); --count) {
+      prefetch_line(record.parts.emplace_back(find<PathId>(in_.get<uint64_t>())));
+      in_.require(record.parts.back() != nullptr);
     }
-    return list.paths.size() > 1 && list.max_paths > 0 ? paths().intern(std::move(list)) : Held<ListId>();
+    in_.require(record.parts.size() > 1 && record.list.max_paths > 0);
+  }
+  void resolve(ListRecord& record) {
+    for (const Name<PathId>* part : record.parts)
+      paths().prefetch(record.list.paths.emplace_back(part->id()));
+    paths().prefetch_index<ListId>(record.list);
+  }
+  void add(ListRecord& record) {
+    const auto name_of = [this](PathId path) { return paths().source_of(path).name(); };
+    const PathIds& parts = record.list.paths;
+    in_.require(std::ranges::adjacent_find(parts, std::greater_equal(), name_of) == parts.end());
+    if (in_.ok()) define(record.reused, paths().intern(std::move(record.list)));
   }
 
   void read_prefix_list() {
@@ -372,8 +430,6 @@ class TableReceiver::Stream {
   Policies policies_;
   std::map<MapName, PrefixMap> backlogs_;  // until the ledger brings the peers
   Tallies tallies_;
-  std::optional<Attributes> unpacked_;
-  uint32_t unpacked_serial_ = 0;
   NamesOfEachKind<ReceivedNames> names_;
   std::vector<WaitingRoute> waiting_;
   PrefixCodec codec_;

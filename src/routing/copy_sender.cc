@@ -14,13 +14,14 @@ constexpr size_t kGrowBy = 4 << 10;
 
 // A chunk is full sooner if its records take long to receive: this much counts as one more byte.
 constexpr Cost kByteCost = 50;
+constexpr Cost kPathCost = 100;
 constexpr uint64_t kChangesDroppedAtOnce = 2048;
 
 template <class Id>
 struct Names {
   struct Given {
-    uint32_t serial = 0;  // tells whether the id still means what it meant then
-    uint32_t name = 0;
+    uint32_t name : 31 = 0;
+    uint32_t is_freed : 1 = 0;  // since then, so the id no longer means what the name does
   };
 
   Given& operator[](Id id) {
@@ -38,19 +39,27 @@ struct Names {
     return false;
   }
 
+  [[nodiscard]] bool is_known(const Given& id) const { return id.name > forgotten && !id.is_freed; }
   [[nodiscard]] uint32_t distance(uint32_t name) const { return name == 0 ? 0 : newest - name + 1; }
 
   std::vector<Given> given;
+  uint32_t walked = 0;  // the walk of the pool has passed this id
   uint32_t newest = 0;
   uint32_t forgotten = 0;  // up to and including this one
 };
 
 }  // namespace
 
-class TableSender::Stream {
+class TableSender::Stream final : FreeListener {
  public:
-  explicit Stream(TableState& table) : table_(table) { table_.copies.push_back(&progress_); }
-  ~Stream() { std::erase(table_.copies, &progress_); }
+  explicit Stream(TableState& table) : table_(table) {
+    table_.copies.push_back(&progress_);
+    table_.paths.add_listener(*this);
+  }
+  ~Stream() override {
+    std::erase(table_.copies, &progress_);
+    table_.paths.remove_listener(*this);
+  }
 
   [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
   [[nodiscard]] bool is_spoiled() const { return progress_.is_spoiled(); }
@@ -72,13 +81,24 @@ class TableSender::Stream {
   bool send() {
     if (!std::apply([&](auto&... kind) { return (kind.make_room(table_.paths) && ...); }, names_))
       return false;
-    if (!send_map(kRoutes, table_.entries)) return false;
+    has_sent_pools_ =
+        has_sent_pools_ || (send_pool<AttributesId>() && send_pool<PathId>() && send_pool<ListId>());
+    if (!has_sent_pools_ || !send_map(kRoutes, table_.entries)) return false;
     const bool forgot_enough = forget();
     if (!send_backlogs() || !have_order_gathered() || !send_log() || !forgot_enough || !send_policies())
       return false;
     send_feeds();
     send_ledger();
     return true;
+  }
+
+  void on_freed(AnyId any) override {
+    const auto mark = [this]<class Id>(Id id) {
+      if constexpr (!std::same_as<Id, HopsId>) {
+        if (raw(id) < names<Id>().given.size()) names<Id>()[id].is_freed = 1;
+      }
+    };
+    std::visit(mark, any);
   }
 
   [[nodiscard]] bool is_full() const { return written_ + weight_ >= full_at_; }
@@ -110,6 +130,24 @@ class TableSender::Stream {
   }
 
   // Each of these returns true if it has nothing left to send.
+
+  // In the order in which the values lie in memory. Whatever this walk misses is defined at its first use.
+  template <class Id>
+  bool send_pool() {
+    for (uint32_t& walked = names<Id>().walked; walked < table_.paths.highest_id<Id>(); ++walked) {
+      const Id id{walked + 1};
+      if (is_full()) return false;
+      if (!table_.paths.contains(id)) {
+        charge(walked % 16 == 0 ? kByteCost : 0);
+        continue;
+      }
+      if constexpr (std::same_as<Id, ListId>) {
+        if (!define_paths_of(id)) return false;
+      }
+      define(id);
+    }
+    return true;
+  }
 
   bool send_map(MapName name, const PrefixMap& map) {
     if (map.empty() && !progress_.has_begun(name)) return true;
@@ -236,33 +274,17 @@ class TableSender::Stream {
     put_bytes(ledger);
   }
 
-  // Paths lie in the order in which they came, not in that of their prefixes, so each is a cache miss.
   void prefetch(const PrefixMap::Slice& slice) {
     for (const auto& [prefix, value] : slice.items) {
       const Entry entry(value);
-      entry.is_list() ? prefetch(entry.list()) : prefetch(entry.path());
+      prefetch_line(entry.is_list() ? static_cast<void*>(&names<ListId>()[entry.list()])
+                                    : &names<PathId>()[entry.path()]);
     }
-    absl::InlinedVector<PathId, 2 * kItemsAtOnce> unnamed;
-    for (const auto& [prefix, value] : slice.items) {
-      const Entry entry(value);
-      if ((entry.is_list() ? names<ListId>()[entry.list()].name : names<PathId>()[entry.path()].name) != 0)
-        continue;
-      if (unnamed.size() >= 4 * kItemsAtOnce) break;
-      table_.paths.for_each_path(entry, [&](PathId path) { prefetch(unnamed.emplace_back(path)); });
-    }
-    for (const PathId path : unnamed) prefetch(table_.paths[path].received);
-  }
-
-  template <class Id>
-  void prefetch(Id id) {
-    table_.paths.prefetch(id);
-    prefetch_line(&names<Id>()[id]);
   }
 
   // A list's paths may take many chunks. False if some are left.
   bool define_paths_of(ListId list) {
-    const auto& given = names<ListId>()[list];
-    if (given.name > names<ListId>().forgotten && given.serial == table_.paths.serial(list)) return true;
+    if (names<ListId>().is_known(names<ListId>()[list])) return true;
     const size_t start = written_;
     return std::ranges::all_of(table_.paths[list].paths, [&](PathId path) {
       if (written_ > start + kGrowBy && is_full()) return false;
@@ -306,10 +328,10 @@ class TableSender::Stream {
     if (id == Id{}) return 0;
     Names<Id>& kind = names<Id>();
     auto& given = kind[id];
-    if (given.name <= kind.forgotten) given = {};
-    if (given.serial != table_.paths.serial(id)) {
-      send_definition(kind.distance(given.name), table_.paths[id]);
-      given = {table_.paths.serial(id), given.name != 0 ? given.name : ++kind.newest};
+    if (!kind.is_known(given)) [[unlikely]] {
+      const uint32_t reused = given.name > kind.forgotten ? given.name : 0;
+      send_definition(kind.distance(reused), table_.paths[id]);
+      given = {reused != 0 ? reused : ++kind.newest};
     }
     return given.name;
   }
@@ -321,12 +343,13 @@ class TableSender::Stream {
     put_bytes(attributes.bytes());
   }
   void send_definition(uint32_t reused, const Path& path) {
-    charge(2 * table_.paths[path.received].bytes().size());  // the receiver unpacks them
+    charge(kPathCost);
     put_numbers({head_of(Record::path), reused, refer_to(path.source), refer_to(path.received),
                  refer_to(path.edit), raw(path.verdict.kind), path.verdict.term});
   }
   void send_definition(uint32_t reused, const PathList& list) {
     longest_list_ = std::max(longest_list_, list.paths.size());
+    charge(kPathCost * list.paths.size());
     absl::InlinedVector<uint32_t, 4> parts;
     for (const PathId path : list.paths) parts.push_back(define(path));
     put_numbers({head_of(Record::list), reused, list.max_paths, parts.size()});
@@ -337,6 +360,7 @@ class TableSender::Stream {
   CopyProgress progress_;
   NamesOfEachKind<Names> names_;
   PrefixCodec codec_;
+  bool has_sent_pools_ = false;
   MapName selected_ = kRoutes;
   uint64_t log_begin_ = 0;  // as the receiver has it
   uint64_t log_end_ = 0;

@@ -26,16 +26,12 @@ size_t heap_bytes(const PathList& list) {
 }
 
 // A route that came LLGR_STALE stays least preferred even if a policy takes the community off.
-Merit merit_of(const Attributes& received, const config::Set& edit) {
-  return {
-      .local_pref = edit.local_pref.value_or(received.local_pref.value_or(kDefaultLocalPref)),
-      .med = edit.med.value_or(received.med.value_or(0)),
-      .neighbour = received.as_path.neighbour(),
-      .as_path_length = static_cast<uint16_t>(
-          std::min<size_t>(received.as_path.length() + edit.prepend.size(), UINT16_MAX)),
-      .origin = received.origin,
-      .long_lived_stale = received.has(kLlgrStale) || carries(received, edit, kLlgrStale),
-  };
+Merit edited(Merit merit, const config::Set& edit) {
+  merit.local_pref = edit.local_pref.value_or(merit.local_pref);
+  merit.med = edit.med.value_or(merit.med);
+  merit.as_path_length = std::min<size_t>(merit.as_path_length + edit.prepend.size(), UINT16_MAX);
+  merit.long_lived_stale |= std::ranges::count(edit.add_communities.standard, kLlgrStale) != 0;
+  return merit;
 }
 
 bool is_own(const Source& source) { return source.via.next_hop.kind != NextHop::Kind::backbone; }
@@ -62,6 +58,17 @@ void choose_own(const Paths& paths, PathList& list) {
 const config::Set kNoEdit;
 
 }  // namespace
+
+Merit merit_of(const Attributes& received) {
+  return {
+      .local_pref = received.local_pref.value_or(kDefaultLocalPref),
+      .med = received.med.value_or(0),
+      .neighbour = received.as_path.neighbour(),
+      .as_path_length = static_cast<uint16_t>(std::min<size_t>(received.as_path.length(), UINT16_MAX)),
+      .origin = received.origin,
+      .long_lived_stale = received.has(kLlgrStale),
+  };
+}
 
 template <class Id, class T>
 Held<Id> Paths::add(T value, auto&& complete) {
@@ -98,13 +105,15 @@ Held<EditId> Paths::intern(Edit edit) {
   return add<EditId>(std::move(edit), [](Edit&) {});
 }
 
-Held<PathId> Paths::intern(Path path, const Attributes& received) {
+Held<PathId> Paths::intern(Path path, const Attributes& received) { return intern(path, merit_of(received)); }
+
+Held<PathId> Paths::intern(Path path, const Merit& as_received) {
   return add<PathId>(path, [&](Path& added) {
     retain(added.source);
     retain(added.received);
     retain(added.edit);
     count_for_peer(added, 1);
-    added.merit = merit_of(received, added.edit == EditId{} ? kNoEdit : (*this)[added.edit].set);
+    added.merit = added.edit == EditId{} ? as_received : edited(as_received, (*this)[added.edit].set);
   });
 }
 

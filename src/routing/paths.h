@@ -9,6 +9,8 @@
 // made to them, not the result: a policy makes few distinct edits, so routes before and after it cost one
 // copy.
 
+#include <variant>
+
 #include <boost/mp11/algorithm.hpp>
 
 #include "routing/packed_attributes.h"
@@ -89,6 +91,8 @@ struct Merit {
   Origin origin = Origin::igp;
   bool long_lived_stale = false;
 };
+
+Merit merit_of(const Attributes& received);
 
 // Names next hops in four bytes. Zero is none.
 class HopsRef {
@@ -206,6 +210,15 @@ class Held {
   Id id_{};
 };
 
+// Hears of each value as it is freed, after which its id may come to mean another.
+class FreeListener {
+ public:
+  using AnyId = std::variant<SourceId, AttributesId, EditId, HopsId, PathId, ListId>;
+
+  virtual ~FreeListener() = default;
+  virtual void on_freed(AnyId id) = 0;
+};
+
 class Paths {
   using Pools = std::tuple<Pool<SourceId, Source>, Pool<AttributesId, PackedAttributes>, Pool<EditId, Edit>,
                            Pool<HopsId, Hops>, Pool<PathId, Path>, Pool<ListId, PathList>>;
@@ -221,6 +234,7 @@ class Paths {
   Held<AttributesId> intern(PackedAttributes attributes);
   Held<EditId> intern(Edit edit);
   Held<PathId> intern(Path path, const Attributes& received);
+  Held<PathId> intern(Path path, const Merit& as_received);
   Held<ListId> intern(PathList list);
 
   // For any number of paths, in the order of their names.
@@ -242,6 +256,14 @@ class Paths {
     return pool<Id>().highest_id();
   }
   template <class Id>
+  [[nodiscard]] bool contains(Id id) const {
+    return pool<Id>().contains(id);
+  }
+  template <class Id>
+  void prefetch_index(const ValueOf<Id>& value) {
+    pool<Id>().prefetch_index(value);
+  }
+  template <class Id>
   void prefetch(Id id) const {
     if (id != Id{}) pool<Id>().prefetch(id);
   }
@@ -253,7 +275,11 @@ class Paths {
   }
   template <class Id>
   void release(Id id, uint32_t count = 1) {
-    if (id != Id{}) pool<Id>().release(id, count, [this](const auto& value) { this->on_free(value); });
+    if (id == Id{}) return;
+    pool<Id>().release(id, count, [this, id](const auto& value) {
+      for (FreeListener* listener : listeners_) listener->on_freed(id);
+      this->on_free(value);
+    });
   }
   void retain(Entry entry) { entry.is_list() ? retain(entry.list()) : retain(entry.path()); }
   void release(Entry entry) { entry.is_list() ? release(entry.list()) : release(entry.path()); }
@@ -312,6 +338,9 @@ class Paths {
   // No peer could tell the two apart.
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
 
+  void add_listener(FreeListener& listener) { listeners_.push_back(&listener); }
+  void remove_listener(FreeListener& listener) { std::erase(listeners_, &listener); }
+
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   // The part of that which a reference to the path may be all that keeps.
   [[nodiscard]] uint64_t pinned_bytes(PathId path) const;
@@ -346,6 +375,7 @@ class Paths {
   void on_free(const PathList& list);
 
   Pools pools_;
+  std::vector<FreeListener*> listeners_;
   uint64_t memory_bytes_ = 0;
   std::vector<uint64_t> bytes_by_peer_;
   std::vector<ExtendedCommunity> targets_;  // that the lists' `carries_targets` are about

@@ -32,6 +32,11 @@ class Pool {
     return pages_.empty() ? 0 : (pages_.size() - 1) * kPageSize + pages_.back().slots.size();
   }
 
+  [[nodiscard]] bool contains(Id id) const {
+    return page_of(id) < pages_.size() && place_of(id) < pages_[page_of(id)].slots.size() &&
+           slot(id).references > 0;
+  }
+
   // Lasts until the next intern().
   const T& operator[](Id id) const { return slot(id).value; }
 
@@ -68,6 +73,15 @@ class Pool {
   void prefetch(Id id) const {
     prefetch_line(&slot(id).value);
     prefetch_line(&slot(id).serial);
+  }
+
+  // Starts to fetch the part of the index that intern() will read. See prefetch_line() for why Abseil's call
+  // must be inlined next to an asm.
+  [[gnu::flatten]] void prefetch_index(const T& value) {
+    if (shards_.size() <= 1) return;
+    const Probe probe{hash_of(value), value, *this};
+    shard(probe.hash).prefetch(probe);
+    asm volatile("");
   }
 
   // Frees a slice; true when little is left. Only for a pool that will not be used again.

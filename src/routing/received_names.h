@@ -7,8 +7,6 @@
 // name holds all that a route needs, and some references in advance. Its uses are booked when those run out,
 // or when it is forgotten, which happens in order.
 
-#include <boost/container/deque.hpp>
-
 #include "routing/paths.h"
 #include "routing/peer.h"
 
@@ -42,6 +40,21 @@ class Name {
 
  private:
   Id id_;
+};
+
+// So that no path has to unpack its attributes.
+template <>
+class Name<AttributesId> {
+ public:
+  Name(Paths& /*paths*/, AttributesId adopted, const Merit& merit) : id_(adopted), merit_(merit) {}
+
+  [[nodiscard]] AttributesId id() const { return id_; }
+  [[nodiscard]] const Merit& merit() const { return merit_; }
+  void forget(Paths& paths, Tallies& /*tallies*/) { paths.release(id_); }
+
+ private:
+  AttributesId id_;
+  Merit merit_;
 };
 
 template <class Id>
@@ -91,20 +104,25 @@ class ReceivedNames {
  public:
   // Null if there is no such name.
   Name<Id>* at(uint64_t distance) {
-    return distance == 0 || distance > names_.size() - forgotten_ ? nullptr
-                                                                  : &names_[names_.size() - distance];
+    return distance == 0 || distance > size_ - forgotten_ ? nullptr : &name(size_ - distance);
   }
 
-  void add(Paths& paths, Id adopted) { names_.emplace_back(paths, adopted); }
+  void add(const Name<Id>& name) {
+    if (size_++ % kPageSize == 0) pages_.emplace_back().reserve(kPageSize);
+    pages_.back().push_back(name);
+  }
 
   void forget(Paths& paths, Tallies& tallies, size_t count) {
-    for (; count > 0 && forgotten_ < names_.size(); --count) names_[forgotten_++].forget(paths, tallies);
+    for (; count > 0 && forgotten_ < size_; --count) name(forgotten_++).forget(paths, tallies);
   }
 
  private:
-  using Blocks = boost::container::deque_options_t<boost::container::block_size<1024>>;
+  static constexpr size_t kPageSize = 1024;
 
-  boost::container::deque<Name<Id>, void, Blocks> names_;  // they never move
+  Name<Id>& name(size_t index) { return pages_[index / kPageSize][index % kPageSize]; }
+
+  std::vector<std::vector<Name<Id>>> pages_;  // so that names never move
+  size_t size_ = 0;
   size_t forgotten_ = 0;
 };
 
