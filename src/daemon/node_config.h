@@ -54,7 +54,7 @@ struct NodeConfig {
   uint32_t bundle_bytes = 8900;
   uint32_t linger_us = 300;
   uint32_t memory_mb = 0;  // zero is all that the machine has
-  uint32_t copy_mb_per_s = 40;
+  uint32_t copy_mb_per_s = 0;
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as

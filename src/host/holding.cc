@@ -40,7 +40,7 @@ void Holding::on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch) {
   if (fetch.first) {
     end_upload(stream);
     if (!journal_.has_history()) return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
-    uploads_.emplace_back(stream, fetch.request, *sandbox_);
+    uploads_.emplace_back(stream, fetch.request, *sandbox_, host_);
   }
   const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
   if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch(now, host_);

@@ -8,7 +8,19 @@ constexpr int kWindowChunks = 8;
 constexpr Duration kLongestTrust = 1s;
 constexpr Duration kLosingAfter = 3s;
 
+// `idle` is how many of the window's chunks are not on their way.
+size_t bytes_in_flight(size_t idle) {
+  return (kWindowChunks - std::min<size_t>(idle, kWindowChunks)) * kChunkBytes;
+}
+
 }  // namespace
+
+bool Upload::is_within_share() const { return share_.has_room(bytes_in_flight(credits_)); }
+
+Time Upload::due_at() const {
+  if (credits_ <= 0) return kNever;
+  return is_within_share() ? Time{} : paced_until_;
+}
 
 // A receiver that crawls or has stopped may not set the pace of routing, so each fetch earns only so much.
 void Upload::on_fetch(Time now, const Surroundings& host) {
@@ -27,7 +39,7 @@ bool Upload::send_chunk(Time now, CustomerId customer, Position position, Surrou
   if (!sender_->has_snapshot()) snapshot_at_ = position;
   // The pace bounds a copy's progress. If it also bounded what is sent again, heavy churn could use it all
   // up.
-  const bool is_paced = !is_outpaced();
+  const bool is_paced = !is_outpaced() && !is_within_share();
   const auto [bytes, last] = sender_->next(now, kChunkBytes, host.format);
   host.channels.send(stream_,
                      {customer, Chunk{request_, last ? std::optional(snapshot_at_) : std::nullopt, bytes}});
@@ -50,7 +62,15 @@ Download::~Download() {
   host_.scrapyard.add(std::move(receiver_));
 }
 
+bool Download::is_within_share() const { return share_.has_room(bytes_in_flight(chunks_.size())); }
+
+Time Download::due_at() const {
+  if (chunks_.empty()) return kNever;
+  return is_within_share() ? Time{} : paced_until_;
+}
+
 Result<Download::Built> Download::add_chunk(Time now) {
+  const bool is_paced = !is_within_share();
   const Queued chunk = std::move(chunks_.front());
   chunks_.pop_front();
   auto sandbox = receiver_->add(now, chunk.bytes, host_.spoken);
@@ -58,7 +78,7 @@ Result<Download::Built> Download::add_chunk(Time now) {
   if ((*sandbox != nullptr) != chunk.last.has_value()) return fail("the copy ended in the wrong place");
 
   // A larger chunk holds TCP buffers, which the brake has filled, and is no more work. Its source paces it.
-  paced_until_ = host_.downloads.after(now, std::min(chunk.bytes.size(), kChunkBytes));
+  if (is_paced) paced_until_ = host_.downloads.after(now, std::min(chunk.bytes.size(), kChunkBytes));
   if (!chunk.last) host_.channels.send(stream_, {customer_, Fetch{request_}});
   return Built{*std::move(sandbox), chunk.last.value_or(Position{})};
 }

@@ -11,14 +11,14 @@ namespace perch::host {
 
 class Upload {
  public:
-  Upload(runtime::StreamId stream, Request request, sandbox::Sandbox& source)
-      : stream_(stream), request_(request), sender_(source.start_copy()) {}
+  Upload(runtime::StreamId stream, Request request, sandbox::Sandbox& source, const Surroundings& host)
+      : stream_(stream), request_(request), sender_(source.start_copy()), share_(host.uploads) {}
 
   [[nodiscard]] runtime::StreamId stream() const { return stream_; }
   [[nodiscard]] Request request() const { return request_; }
 
   void on_fetch(Time now, const Surroundings& host);
-  [[nodiscard]] Time due_at() const { return credits_ > 0 ? paced_until_ : kNever; }
+  [[nodiscard]] Time due_at() const;
   [[nodiscard]] bool is_outpaced() const { return sender_->is_outpaced(); }
 
   // Until when the sandbox should change no routes, so that the copy gains on it.
@@ -31,10 +31,13 @@ class Upload {
   bool send_chunk(Time now, CustomerId customer, Position position, Surroundings& host);
 
  private:
+  [[nodiscard]] bool is_within_share() const;
+
   runtime::StreamId stream_;
   Request request_;
   std::unique_ptr<sandbox::CopySender> sender_;
   Position snapshot_at_;
+  Pacer::Share share_;
   int credits_ = 0;
   Time trusted_until_{};  // not to crawl
   Time kept_up_at_ = kNever;
@@ -51,7 +54,7 @@ class Download {
   [[nodiscard]] Request request() const { return request_; }
 
   void on_chunk(const Chunk& chunk) { chunks_.push_back({chunk.last, copy_of(chunk.bytes)}); }
-  [[nodiscard]] Time due_at() const { return chunks_.empty() ? kNever : paced_until_; }
+  [[nodiscard]] Time due_at() const;
 
   struct Built {
     std::unique_ptr<sandbox::Sandbox> sandbox;  // null until the copy is whole
@@ -65,8 +68,11 @@ class Download {
     Buffer bytes;
   };
 
+  [[nodiscard]] bool is_within_share() const;
+
   CustomerId customer_;
   Surroundings& host_;
+  Pacer::Share share_{host_.downloads};
   runtime::StreamId stream_;
   Request request_;
   std::unique_ptr<sandbox::CopyReceiver> receiver_ = std::make_unique<sandbox::CopyReceiver>();

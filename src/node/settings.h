@@ -29,7 +29,7 @@ struct Settings {
   size_t bundle_bytes = 8900;
   Duration linger{};                          // for which packets are left to gather
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
-  uint64_t copy_bytes_per_s = 40'000'000;     // hosts only, each way
+  uint64_t copy_bytes_per_s = 0;              // a host's limit each way, if any
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
 
   // Hosts only; see controller/site/memory_shares.h.
