@@ -29,7 +29,7 @@ etcd logs writes and does not apply them.
 
 Entries that the member did not know to be committed are applied too. Such an entry was either acknowledged, or its client was told that
 the outcome is unknown. A damaged log is read up to the damage, with a warning. A damaged database is refused, but bbolt has checksums
-only on its two first pages, so a flipped bit in a value can pass here as it would in etcd.
+only on its two first pages, so each record has [a checksum of its own](tagged-records.md).
 
 ## What a backup carries
 

@@ -193,6 +193,16 @@ def test_it_names_what_is_wrong_and_overwrites_nothing(site):
 
 
 @alone
+def test_a_flipped_bit_in_the_database_gives_no_backup(site):
+    site.add_customers("bakery")
+    lose_power_when_idle(site)
+    database, file = site[0].data / "etcd/member/snap/db", site.folder / "exported"
+    database.write_bytes(database.read_bytes().replace(b"bakery", b"cakery"))
+    result = export(site[0].data, file)
+    assert result.returncode == 1 and "is damaged" in result.stderr and not file.exists()
+
+
+@alone
 def test_a_backup_whose_records_are_damaged_is_refused(site):
     file = site.folder / "backup"
     site.add_customers("bakery")
@@ -224,7 +234,6 @@ def test_a_restore_to_an_empty_site_lasts_only_if_it_is_confirmed(site, confirme
 
 
 @alone
-@pytest.mark.known_bug("F12d", "the edit has outlasted the rollback")
 def test_a_rollback_past_the_restore_of_an_edited_backup_gives_that_revision_or_is_refused(site):
     site.add_customers("untouched")
     revision = site.perch("apply", "-f", "-", "--json", text=CUSTOMER.replace("CIRCUIT", "original"))["revision"]

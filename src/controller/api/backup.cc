@@ -15,7 +15,9 @@ using Records = std::map<std::string, std::string>;  // values, by their keys in
 
 // Of text: within the weight that a document may have beyond a site's.
 constexpr size_t kMaxRecordsBytes = 14 << 20;
-constexpr size_t kFramingBytes = 256;  // of the two keys in the document, and the checksum
+constexpr size_t kFramingBytes = 512;  // of the two keys in the document, the checksum and the digest
+
+constexpr char kConfigDigest[] = "config-sha256";  // among the records, but never in etcd
 
 // The most needed first. A backup that is short of room leaves out a group and all after it.
 std::vector<Records> record_groups(const Stored& stored) {
@@ -38,8 +40,8 @@ std::vector<Records> record_groups(const Stored& stored) {
   return groups;
 }
 
-std::string records_text(const Stored& stored, size_t max_bytes) {
-  Records records;
+std::string records_text(const Stored& stored, const std::string& digest, size_t max_bytes) {
+  Records records{{kConfigDigest, digest}};
   size_t bytes = 0;
   for (Records& group : record_groups(stored)) {
     bytes += (save(group).size() / 3 + 1) * 4;  // in Base64
@@ -50,20 +52,32 @@ std::string records_text(const Stored& stored, size_t max_bytes) {
 }
 
 // One at a time, as a JSON value of a whole site would take gigabytes.
-std::string customers_text(const std::vector<SharedCustomer>& customers, bool with_secrets) {
+std::string list_text(const auto& customers, const auto& json_of) {
   std::string text;
-  for (const auto& [id, record] : customers) {
+  for (const auto& customer : customers) {
     text += text.empty() ? R"(,"customers":[)" : ",";
-    text += to_text(config::to_json(with_secrets ? record->config : config::redacted(record->config)));
+    text += to_text(json_of(customer));
   }
   if (!text.empty()) text += ']';
   return text;
+}
+
+std::string customers_text(const std::vector<SharedCustomer>& customers, bool with_secrets) {
+  return list_text(customers, [&](const SharedCustomer& customer) {
+    const config::Customer& config = customer.record->config;
+    return config::to_json(with_secrets ? config : config::redacted(config));
+  });
 }
 
 std::string join(const config::Document& head, const std::string& customers) {
   std::string text = to_text(config::to_json(head));
   text.insert(text.size() - 1, customers);
   return text;
+}
+
+std::string digest_of(const std::optional<config::Site>& site, const std::string& customers) {
+  return security::hash_token((site ? to_text(config::to_json(*site)) : "") +
+                              security::hash_token(customers));
 }
 
 config::Backup describe_backup(const Stored& stored, const std::vector<SharedCustomer>& customers) {
@@ -103,21 +117,30 @@ std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& c
   // The backup of the largest site must still be small enough to be restored.
   const size_t used = join(head, "").size() + configs.size() + kFramingBytes;
   const size_t room = config::kMaxDocumentSize.bytes - std::min(used, config::kMaxDocumentSize.bytes);
-  backup.records = records_text(rest, std::min(room, kMaxRecordsBytes));
+  backup.records = records_text(rest, digest_of(head.site, configs), std::min(room, kMaxRecordsBytes));
   backup.records_sha256 = security::hash_token(backup.records);
   return join(head, configs);
 }
 
-Result<Stored> records_in(const config::Backup& backup) {
+std::string config_digest(const config::Document& backup) {
+  const auto json_of = [](const config::Customer& customer) { return config::to_json(customer); };
+  return digest_of(backup.site, list_text(backup.customers, json_of));
+}
+
+Result<Stored> records_in(const config::Backup& backup, const std::string& digest) {
   if (backup.records.empty()) return Stored{};
   std::string archive;
   const bool is_intact = security::hash_token(backup.records) == backup.records_sha256 &&
                          absl::Base64Unescape(backup.records, &archive);
   auto records = is_intact ? load<Records>(bytes_of(archive)) : std::nullopt;
   if (!records) return fail("is damaged");
+  const bool is_edited = (*records)[kConfigDigest] != digest;
+  records->erase(kConfigDigest);
   Listing listing;
   for (auto& [key, value] : *records) listing.entries.push_back({key, std::move(value)});
-  return decode_state(listing);
+  auto stored = decode_state(listing);
+  if (stored && is_edited) stored->undos.clear();
+  return stored;
 }
 
 }  // namespace perch::controller

@@ -282,7 +282,7 @@ Answer restore(const Call& call) {
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
   if (!is_backup(document)) return invalid({"backup", "this is not what `perch backup` wrote"});
-  auto records = records_in(*document.backup);
+  auto records = records_in(*document.backup, call.request.parsed->backup_digest);
   if (!records) return invalid({"backup.records", records.error().message});
   const Cell& cell = call.cell();
   if (cell.site && cell.site->name != document.site->name) {

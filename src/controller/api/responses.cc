@@ -1,5 +1,7 @@
 #include "controller/api/responses.h"
 
+#include "controller/api/backup.h"
+
 namespace perch::controller {
 namespace {
 
@@ -30,7 +32,9 @@ bool carries_config(const Request& request) {
 
 void parse_body(Request& request) {
   if (request.parsed || !carries_config(request)) return;
-  request.parsed = std::make_shared<ParsedBody>(ParsedBody{config::parse_document(request.body)});
+  ParsedBody parsed{config::parse_document(request.body)};
+  if (parsed.document && parsed.document->backup) parsed.backup_digest = config_digest(*parsed.document);
+  request.parsed = std::make_shared<ParsedBody>(std::move(parsed));
 }
 
 std::string to_text(const Json& json) { return json.dump(-1, ' ', false, Json::error_handler_t::replace); }

@@ -14,6 +14,7 @@ inline constexpr size_t kMaxSmallBodyBytes = 64 << 10;
 
 struct ParsedBody {
   Result<config::Document, config::Problem> document;
+  std::string backup_digest;  // see config_digest()
 };
 
 // Never throws, whatever bytes a client or a node has put into a string.

@@ -11,19 +11,18 @@ std::shared_ptr<const T> shared(std::optional<T>& value) {
   return value ? std::make_shared<T>(std::move(*value)) : nullptr;
 }
 
-// An UndoRecord, without a copy of the config for it.
+// Is stored as an UndoRecord is, and needs no copy of the config.
+struct SharedUndo {
+  bool has_site = false;
+  std::shared_ptr<const config::Site> site;
+  std::vector<std::pair<std::string, std::shared_ptr<const CustomerRecord>>> customers;
+};
+
 std::string encode_undo(const Changes& changes) {
-  Buffer archive;
-  Saver out(archive);
-  const auto add_optional = [&](const auto& pointer) { pointer ? out(true, *pointer) : out(false); };
-  out(changes.site.before || changes.site.after);
-  add_optional(changes.site.before);
-  out(changes.customers.size());
-  for (const auto& [before, after] : changes.customers) {
-    out((before ? before : after)->config.name);
-    add_optional(before);
-  }
-  return pack(archive);
+  SharedUndo undo{changes.site.before || changes.site.after, changes.site.before};
+  for (const auto& [before, after] : changes.customers)
+    undo.customers.emplace_back((before ? before : after)->config.name, before);
+  return encode(undo);
 }
 
 void for_each_name(const RevisionRecord& record, const auto& visit) {
@@ -110,7 +109,6 @@ void History::copy_to(Stored& stored) const {
 
 void History::restore(Stored earlier, Revision based_on) {
   if (earlier.revisions.empty() || earlier.revisions.rbegin()->first > based_on) return;
-  if (!open_trial()) join_restore_to_backup();
 
   bool can_undo_later = true;
   for (auto each = earlier.revisions.rbegin(); each != earlier.revisions.rend(); ++each) {
@@ -125,20 +123,26 @@ void History::restore(Stored earlier, Revision based_on) {
     cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(*earlier.deletions_since));
   for (auto& [revision, names] : earlier.deleted)
     remember_deletions({.revision = revision, .deleted = std::move(names)});
+  if (!open_trial()) join_restore_to_backup();
   trim();
 }
 
 // The restore now follows the revision whose config it brought, and so has changed nothing. With its own
-// undo, a rollback past it would delete every customer.
+// undo, a rollback past it would delete every customer. But an edited backup brings no undos: its restore may
+// have changed anything, and cannot be undone either.
 void History::join_restore_to_backup() {
   RevisionRecord& restored = revisions_.rbegin()->second;
-  restored = {.revision = restored.revision,
-              .signature = restored.signature,
-              .unchanged = restored.created.size(),
-              .trial = restored.trial};
-  cell_.ledger.put(keys::revision(restored.revision), restored);
+  std::vector<std::string> names = std::exchange(restored.created, {});
   erase_undo(restored.revision);
-  store_undo(restored.revision, encode_undo({}));
+  if (undos_.contains(std::next(revisions_.rbegin())->first)) {
+    restored.site = "unchanged";
+    restored.unchanged = names.size();
+    store_undo(restored.revision, encode_undo({}));
+  } else {
+    restored.site = "changed";
+    restored.changed = std::move(names);
+  }
+  cell_.ledger.put(keys::revision(restored.revision), restored);
 }
 
 // Only such a restore creates the site after a revision that has not deleted it.

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <memory>
 
+#include <xxhash.h>
 #include <zstd.h>
 
 #include "base/check.h"
@@ -23,8 +24,9 @@ constexpr std::string_view kAudit = "perch/state/audit/";
 constexpr std::string_view kReceipts = "perch/state/receipt/";
 
 constexpr uint8_t kCompressed = 0x80;  // in the format byte
+constexpr size_t kChecksumBytes = 4;
 constexpr size_t kMinCompressedBytes = 512;
-constexpr size_t kMaxCompressedBytes = 256 << 20;  // both before compression
+constexpr size_t kMaxCompressedBytes = 512 << 20;  // both before compression
 
 template <class Record>
 bool decode_into(std::string_view value, Record& record) {
@@ -71,33 +73,59 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
 }
 
-}  // namespace
-
-std::string pack(Bytes archive) {
-  if (archive.size() < kMinCompressedBytes || archive.size() > kMaxCompressedBytes) {
-    return static_cast<char>(kFormats.newest) + std::string(text_of(archive));
-  }
+std::string compress(Bytes archive) {
   thread_local const std::unique_ptr<ZSTD_CCtx, size_t (*)(ZSTD_CCtx*)> context(ZSTD_createCCtx(),
                                                                                 ZSTD_freeCCtx);
-  std::string value(1 + ZSTD_compressBound(archive.size()),
-                    static_cast<char>(raw(kFormats.newest) | kCompressed));
-  const size_t size =
-      ZSTD_compressCCtx(context.get(), &value[1], value.size() - 1, archive.data(), archive.size(), 1);
+  std::string compressed(ZSTD_compressBound(archive.size()), 0);
+  const size_t size = ZSTD_compressCCtx(context.get(), compressed.data(), compressed.size(), archive.data(),
+                                        archive.size(), 1);
   PERCH_CHECK(ZSTD_isError(size) == 0);
-  return value.substr(0, 1 + size);
+  return compressed.substr(0, size);
 }
 
-std::optional<Unpacked> unpack(std::string_view value) {
-  if (value.empty()) return std::nullopt;
-  const auto format = Format(value[0] & ~kCompressed);
-  if (!kStoredFormats.has(format)) return std::nullopt;
-  const Bytes rest = bytes_of(value.substr(1));
-  if ((value[0] & kCompressed) == 0) return Unpacked{format, copy_of(rest)};
-  const auto size = ZSTD_getFrameContentSize(rest.data(), rest.size());  // its errors are huge
+std::optional<Buffer> decompress(Bytes compressed) {
+  const auto size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());  // its errors are huge
   if (size > kMaxCompressedBytes) return std::nullopt;
   Buffer archive(size);
-  if (ZSTD_decompress(archive.data(), archive.size(), rest.data(), rest.size()) != size) return std::nullopt;
-  return Unpacked{format, std::move(archive)};
+  if (ZSTD_decompress(archive.data(), size, compressed.data(), compressed.size()) != size)
+    return std::nullopt;
+  return archive;
+}
+
+std::string checksum_of(std::string_view content) {
+  std::array<uint8_t, kChecksumBytes> checksum{};
+  Writer(checksum).u32(static_cast<uint32_t>(XXH3_64bits(content.data(), content.size())));
+  return std::string(text_of(checksum));
+}
+
+}  // namespace
+
+std::string pack(Bytes archive, Format needed) {
+  const bool is_compressed = archive.size() >= kMinCompressedBytes && archive.size() <= kMaxCompressedBytes;
+  std::string value(1, static_cast<char>(raw(needed) | (is_compressed ? kCompressed : 0)));
+  value += is_compressed ? compress(archive) : std::string(text_of(archive));
+  return value += checksum_of(value);
+}
+
+Result<Unpacked> unpack(std::string_view value) {
+  if (value.empty()) return fail("is damaged");
+  const auto format = Format(value[0] & ~kCompressed);
+  if (format >= kTenantFormat) {
+    const std::string_view content = value.substr(0, value.size() - std::min(value.size(), kChecksumBytes));
+    if (content.empty() || !value.ends_with(checksum_of(content))) return fail("is damaged");
+    value = content;
+  }
+  if (!kStoredFormats.has(format)) return fail("is not in a format that this release knows");
+  const Bytes rest = bytes_of(value.substr(1));
+  auto archive = (value[0] & kCompressed) == 0 ? copy_of(rest) : decompress(rest);
+  if (!archive) return fail("is damaged");
+  return Unpacked{format, *std::move(archive)};
+}
+
+Error unreadable(const Entry& entry) {
+  const auto unpacked = unpack(entry.value);
+  return fail("{} {}", entry.key,
+              unpacked ? "is not in a format that this release knows" : unpacked.error().message);
 }
 
 std::string keys::revision(Revision revision) { return fmt::format("{}{}", kRevisions, raw(revision)); }
@@ -119,7 +147,7 @@ std::string keys::node(std::string_view name) { return fmt::format("{}{}", kNode
 Result<Stored> decode_state(const Listing& listing) {
   Stored stored;
   for (const Entry& entry : listing.entries) {
-    if (!decode_entry(entry, stored)) return fail("{} is not in a format that this release knows", entry.key);
+    if (!decode_entry(entry, stored)) return unreadable(entry);
   }
   if (!stored.customers.empty() && !stored.catalog.site) return fail("there are customers but no site");
   return stored;

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "base/time.h"
 #include "config/route_targets.h"
 #include "config/site.h"
@@ -245,24 +245,33 @@ std::string receipt(Ticket ticket, std::string_view by);
 
 }  // namespace keys
 
-// The format leads every value, and must rise with any record above, the config model included.
-//
-// Between an archive and a value. A large one is compressed, as a transaction of megabytes can cost etcd its
-// leader; see journal/revisions.md.
-std::string pack(Bytes archive);
+// A value in etcd is the oldest format that may read it, an archive, and a checksum. A large archive is
+// compressed, as a transaction of megabytes can cost etcd its leader; see journal/revisions.md. Values of
+// format 4 have no checksum, and their fields no tags.
+std::string pack(Bytes archive, Format needed);
 struct Unpacked {
   Format format{};
   Buffer archive;
 };
-std::optional<Unpacked> unpack(std::string_view value);
+Result<Unpacked> unpack(std::string_view value);
 
-std::string encode(const auto& record) { return pack(save(record)); }
+std::string encode(const auto& record) {
+  Buffer archive;
+  TaggedSaver saver(archive);
+  saver(record);
+  return pack(archive, saver.needed());
+}
 
 template <class Record>
 std::optional<Record> decode(std::string_view value) {
   const auto unpacked = unpack(value);
-  return unpacked ? load<Record>(unpacked->archive, unpacked->format) : std::nullopt;
+  if (!unpacked) return std::nullopt;
+  return unpacked->format < kTenantFormat ? load<Record>(unpacked->archive, unpacked->format)
+                                          : load_tagged<Record>(unpacked->archive);
 }
+
+// Says why decode() has refused the entry's value.
+Error unreadable(const Entry& entry);
 
 struct Stored {
   CatalogRecord catalog;

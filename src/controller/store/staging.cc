@@ -50,7 +50,7 @@ Result<std::vector<Writes>> finish_staging(Listing& listing) {
   for (const Entry& entry : listing.entries) {
     if (!entry.key.starts_with(kStaged)) continue;  // the mark comes last, in the order of keys
     auto part = is_whole && entry.key != kMark ? decode<Writes>(entry.value) : Writes{};
-    if (!part) return fail("{} is not in a format that this release knows", entry.key);
+    if (!part) return unreadable(entry);
     remaining.emplace_back(std::move(*part))[entry.key] = std::nullopt;
   }
   for (const Writes& part : remaining) {
