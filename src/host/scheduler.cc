@@ -6,13 +6,28 @@ namespace perch::host {
 namespace {
 
 constexpr Duration kCpuBurst = 100ms;
+constexpr Duration kShortestSlice = 1us;  // so that queues take turns by a clock that stands still, too
 
 }  // namespace
 
-void Scheduler::add(CustomerId customer) {
+void Scheduler::add(CustomerId customer, Work work) {
   Account& account = accounts_[customer];
-  if (std::exchange(account.queued, true)) return;
-  (account.hurried ? hurried_ : queue_).push_back(customer);
+  if (account.queued && *account.queued <= work) return;
+  dequeue(customer, account);
+  account.queued = work;
+  if (account.hurried) return hurried_.push_back(customer);
+  Queue& queue = queues_[raw(work)];
+  queue.virtual_time = std::max(queue.virtual_time, virtual_time_);  // an idle queue saves up nothing
+  queue.customers.push_back(customer);
+}
+
+bool Scheduler::has_unhurried() const {
+  return std::ranges::any_of(queues_, [](const Queue& queue) { return !queue.customers.empty(); });
+}
+
+void Scheduler::dequeue(CustomerId customer, Account& account) {
+  if (const auto work = std::exchange(account.queued, std::nullopt))
+    std::erase(account.hurried ? hurried_ : queues_[raw(*work)].customers, customer);
 }
 
 void Scheduler::hurry(CustomerId customer) {
@@ -26,28 +41,38 @@ void Scheduler::stop_hurrying(CustomerId customer) {
 }
 
 void Scheduler::set_hurried(CustomerId customer, Account& account, bool hurried) {
-  const bool was_hurried = std::exchange(account.hurried, hurried);
-  if (!std::exchange(account.queued, false)) return;
-  std::erase(was_hurried ? hurried_ : queue_, customer);
-  add(customer);
+  const std::optional<Work> work = account.queued;
+  dequeue(customer, account);
+  account.hurried = hurried;
+  if (work) add(customer, *work);
+}
+
+Scheduler::Queue& Scheduler::choose_queue() {
+  Queue& queue = *std::ranges::min_element(
+      queues_, {}, [](const Queue& each) { return std::pair(each.customers.empty(), each.virtual_time); });
+  virtual_time_ = queue.virtual_time;
+  return queue;
 }
 
 std::optional<CustomerId> Scheduler::next(Time now) {
   if (empty()) return std::nullopt;
-  chose_hurried_ = !hurried_.empty() && (queue_.empty() || lead_ < ownership::kLongestHandover);
-  std::deque<CustomerId>& queue = chose_hurried_ ? hurried_ : queue_;
+  const bool hurries = !hurried_.empty() && (!has_unhurried() || lead_ < ownership::kLongestHandover);
+  chosen_ = hurries ? nullptr : &choose_queue();
+  std::deque<CustomerId>& queue = hurries ? hurried_ : chosen_->customers;
   auto chosen = std::ranges::find_if(queue, [&](CustomerId customer) {
-    return chose_hurried_ || now >= accounts_.at(customer).cpu.ready_at({.burst = kCpuBurst});
+    return hurries || now >= accounts_.at(customer).cpu.ready_at({.burst = kCpuBurst});
   });
   if (chosen == queue.end()) chosen = queue.begin();
   const CustomerId customer = *chosen;
   queue.erase(chosen);
-  accounts_.at(customer).queued = false;
+  accounts_.at(customer).queued.reset();
   return customer;
 }
 
 void Scheduler::charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent) {
-  lead_ = queue_.empty() ? Duration{} : std::max(chose_hurried_ ? lead_ + used : lead_ - used, Duration{});
+  if (chosen_ != nullptr) chosen_->virtual_time += std::max(used, kShortestSlice) / chosen_->weight;
+  lead_ =
+      has_unhurried() ? std::max(chosen_ == nullptr ? lead_ + used : lead_ - used, Duration{}) : Duration{};
   TokenBucket& cpu = accounts_[customer].cpu;
   cpu.charge(now, {uint64_t{limit_percent} * 10'000}, used / 1us);
   // Time that nobody else wanted is not held against it for long.
@@ -55,8 +80,7 @@ void Scheduler::charge(Time now, CustomerId customer, Duration used, uint8_t lim
 }
 
 void Scheduler::forget(CustomerId customer) {
-  std::erase(queue_, customer);
-  std::erase(hurried_, customer);
+  dequeue(customer, accounts_[customer]);
   accounts_.erase(customer);
 }
 

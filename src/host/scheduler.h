@@ -1,7 +1,12 @@
 #pragma once
 
 // Shares out the time that packets leave over. Customers with long work take turns, a slice each.
+//
+// Replay for shadows gets most of the time that is contested. Each input is replayed once, so that is more
+// than replay needs while hosts are alike: a shortage of CPU then slows the owners and closes their peers'
+// TCP windows, and shadows stay in step. See journal/replay-before-new-work.md.
 
+#include <array>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -15,7 +20,10 @@ namespace perch::host {
 
 class Scheduler {
  public:
-  void add(CustomerId customer);
+  enum class Work : uint8_t { replay, copy, routing };
+
+  // A customer waits in one queue, for the earliest listed kind of work that it has.
+  void add(CustomerId customer, Work work = Work::routing);
 
   // It goes first, as its packets are being held. Those that do not catch up get half the time at most.
   void hurry(CustomerId customer);
@@ -26,21 +34,31 @@ class Scheduler {
   void charge(Time now, CustomerId customer, Duration used, uint8_t limit_percent);
 
   void forget(CustomerId customer);
-  [[nodiscard]] bool empty() const { return queue_.empty() && hurried_.empty(); }
+  [[nodiscard]] bool empty() const { return !has_unhurried() && hurried_.empty(); }
 
  private:
   struct Account {
     TokenBucket cpu;
-    bool queued = false;
+    std::optional<Work> queued;
     bool hurried = false;
   };
 
-  void set_hurried(CustomerId customer, Account& account, bool hurried);
+  struct Queue {
+    int weight = 1;
+    Duration virtual_time{};  // what it has used, over its weight; the lowest goes next
+    std::deque<CustomerId> customers;
+  };
 
-  std::deque<CustomerId> queue_;
+  [[nodiscard]] bool has_unhurried() const;
+  void dequeue(CustomerId customer, Account& account);
+  void set_hurried(CustomerId customer, Account& account, bool hurried);
+  Queue& choose_queue();
+
+  std::array<Queue, 3> queues_{Queue{8}, Queue{1}, Queue{1}};  // by Work
+  Duration virtual_time_{};                                    // of the latest that was chosen
   std::deque<CustomerId> hurried_;
-  Duration lead_{};  // how much more time the hurried have had than those who wait in the queue
-  bool chose_hurried_ = false;
+  Duration lead_{};          // how much more time the hurried have had than those who wait in the queues
+  Queue* chosen_ = nullptr;  // null for the hurried
   absl::flat_hash_map<CustomerId, Account> accounts_;
 };
 

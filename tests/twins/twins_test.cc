@@ -108,10 +108,7 @@ TEST_F(Twin, ACrashAmongSlowHostsRestartsOnlyUnprotectedCustomers) {
   EXPECT_LT(report.at("backbone_withdrawals"), 10'000) << "two customers' tables";
 }
 
-TEST_F(Twin, ACrashAmongSlowHostsResetsNoSession) {
-  const KnownBug bug("I2", "session_resets is [0-9]+, and should be at most 0");
-  play_and_judge("tests/scenarios/files/slow-hosts.yaml");
-}
+TEST_F(Twin, ACrashAmongSlowHostsResetsNoSession) { play_and_judge("tests/scenarios/files/slow-hosts.yaml"); }
 
 // A drain that is refused would meet the file's limit too.
 TEST_F(Twin, ADrainAndConfigGoOnUnderASlowLeader) {
