@@ -54,7 +54,7 @@ class Scheduler {
   void set_hurried(CustomerId customer, Account& account, bool hurried);
   Queue& choose_queue();
 
-  std::array<Queue, 3> queues_{Queue{8}, Queue{1}, Queue{1}};  // by Work
+  std::array<Queue, 3> queues_{Queue{3}, Queue{1}, Queue{1}};  // by Work
   Duration virtual_time_{};                                    // of the latest that was chosen
   std::deque<CustomerId> hurried_;
   Duration lead_{};          // how much more time the hurried have had than those who wait in the queues
