@@ -6,6 +6,7 @@
 #include "controller/planning/copy_queue.h"
 #include "controller/planning/planner.h"
 #include "controller/site/dispatch.h"
+#include "controller/site/leases.h"
 #include "controller/site/reports.h"
 #include "controller/site/site_format.h"
 #include "controller/site/trials.h"
@@ -79,6 +80,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   if (hello.role() == proto::ROLE_IO) {
     lead.set_io_nodes(cell.fleet.count_io_nodes());
     lead.set_unix_s(options.wall_clock());
+    renew_lease(cell, hello.process().node(), stream, lead);
   }
   tokens.tell_of_revocations(lead, ticks_ / (kLeadInterval / kTick));
   quarantine.add_orders(hello.process().node(), lead);
@@ -120,6 +122,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   eras.check(*node, report);
   take_report(cell, *node, report);
   if (node->record.role == Role::io) {
+    node->lease.report_read_at = cell.now();
     paths.on_report(*node, report);
     for (const proto::GateReport& gate : report.gates()) quarantine.on_report(gate);
   }

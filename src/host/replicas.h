@@ -38,7 +38,7 @@ class Replicas {
  private:
   struct Seat {
     Seat(Incarnation self, CustomerId id, node::Fabric& fabric)
-        : starvation(fabric), fsm({self, id, &starvation}) {}
+        : starvation(fabric), fsm({.self = self, .customer = id, .peers = &starvation, .leases = &fabric}) {}
 
     node::StarvationWatch starvation;
     ownership::HostFsm fsm;

@@ -19,7 +19,7 @@ struct Customer : ForwardingState, HandoverState {
       : ForwardingState(customer),
         starvation(fabric),
         crashes(starvation),
-        gate({self, customer, &crashes, credentials}) {}
+        gate({self, customer, &crashes, credentials, &fabric}) {}
 
   // Segments may still leave by it, for the Cease to its routers.
   struct RemovedCircuit {

@@ -48,6 +48,7 @@ const Watch& Fabric::link_to(const ownership::Process& peer) {
   if (!link) {
     link = std::make_shared<Link>();
     link->peer_ = peer;
+    link->lease_ = ownership::LinkLease(++lease_generations_);
     link->used_at_ = network_.now();
     link->heard_at_ = link->last_heard_at_ = link->used_at_ - doubt_after();
   }
@@ -121,7 +122,11 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
 void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) {
   link.used_at_ = now;
   // A peer counts as heard only while it hears us: its echo must advance, and must not lag far behind.
-  if (header.echo > link.echo_) link.echo_advanced_at_ = now;
+  if (header.echo > link.echo_) {
+    link.echo_advanced_at_ = now;
+    link.lease_.extend(now, header.stamp, stretched(ownership::kLease));
+  }
+  take_renewal(now, link, header.lease);
   const Time latest = std::min(now, link.echo_advanced_at_ + heartbeat());
   const Time fresh_until = header.echo + ownership::kEchoSlack;
   link.last_heard_at_ = std::max(link.last_heard_at_, std::min(latest, fresh_until));
@@ -173,7 +178,7 @@ void Fabric::write_header(Link& to) {
   to.heartbeat_at_ = to.sent_at_ + heartbeat();
   Writer out(to.header_);
   wire::write(out, {to.watched_ ? wire::BundleKind::watching : wire::BundleKind::answering, self_,
-                    to.incarnation(), to.sent_at_, to.stamp_});
+                    to.incarnation(), to.sent_at_, to.stamp_, /*sequence=*/0, to.lease_.sent()});
 }
 
 void Fabric::send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) {

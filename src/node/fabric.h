@@ -45,7 +45,7 @@ struct NoticeReader {
   bool operator==(const NoticeReader&) const = default;
 };
 
-class Fabric final : public ownership::Peers {
+class Fabric final : public ownership::Peers, public ownership::LinkLeases {
  public:
   Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Network& network,
          std::shared_ptr<const security::Introducer> introducer);
@@ -132,6 +132,11 @@ class Fabric final : public ownership::Peers {
   [[nodiscard]] Duration stretched(Duration time) const override;
   [[nodiscard]] bool has_answered(Incarnation peer, Time until) const override;
 
+  // fabric_lease.cc
+  [[nodiscard]] uint32_t lease_generation(Incarnation gate) const override;
+  Time revoke_leases(Incarnation gate, uint32_t generation) override;
+  [[nodiscard]] wire::LeaseRenewal renewal_from(Incarnation grantor) const override;
+
   void for_each_watched(auto visit) const {
     for (const auto& [incarnation, link] : links_) {
       if (link.use_count() > 1) visit(incarnation);
@@ -166,6 +171,7 @@ class Fabric final : public ownership::Peers {
   void note_change(Link& link);
   void probe(Time now, Link& link);
   void end_probe(Link& link);
+  void take_renewal(Time now, Link& link, const wire::LeaseRenewal& renewal);
 
   // fabric_loss.cc
   void count_arrival(Time now, Link& link, const wire::FabricHeader& header);
@@ -207,6 +213,7 @@ class Fabric final : public ownership::Peers {
   std::map<Incarnation, Watch> links_;
   absl::flat_hash_map<Endpoint, Link*> writing_;  // this round
   uint64_t round_ = 1;
+  uint32_t lease_generations_ = 0;  // used so far
   Duration linger_{};
   Time tend_at_{};
   Time tended_at_{};

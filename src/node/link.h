@@ -6,6 +6,7 @@
 #include "base/token_bucket.h"
 #include "node/loss_meter.h"
 #include "node/mtu_search.h"
+#include "ownership/link_lease.h"
 #include "ownership/signal_port.h"
 #include "runtime/node.h"
 #include "wire/bundle_parts.h"
@@ -48,6 +49,7 @@ class Link {
   [[nodiscard]] const ownership::Process& peer() const { return peer_; }
   [[nodiscard]] Incarnation incarnation() const { return peer_.incarnation; }
   [[nodiscard]] Time last_heard_at() const { return last_heard_at_; }
+  [[nodiscard]] const wire::LeaseRenewal& renewal() const { return lease_.received(); }
   [[nodiscard]] const wire::SwitchMtus& switch_mtus() const { return mtu_.to_switches; }
 
   // So much is still unread at the peer that more might overflow its socket.
@@ -77,6 +79,7 @@ class Link {
   uint64_t changed_in_ = 0;   // see Fabric::has_changed()
   PathMtu mtu_;
   PathLoss loss_;
+  ownership::LinkLease lease_;
 
   Time heard_at_{};       // moved forward by our own stalls
   Time worked_at_{};      // when its latest stamp came, moved likewise

@@ -28,15 +28,20 @@ void GateFsm::enter(State next) {
   PERCH_CHECK(handover_.has_value() == (next == handing_over));
 }
 
-void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage) {
+void GateFsm::assign(Time now, const Term& term, std::optional<Duration> outage,
+                     const LeadersLeases& leases) {
   const Epoch epoch = term.members.epoch;
   if (epoch < latest_term()) return;
   const bool is_new = epoch > latest_term();
   latest_ = term;
   // The leader forgets a term only when a later one has started.
   note_successor(term.oldest().epoch);
+  earlier_leases_.own_grants.forget_below(term.oldest().epoch);
+  held_grants_.on_assign(term, active_ ? &active_->members() : nullptr, leases.own);
+  update_lease();
   if (!is_new) return;
 
+  earlier_leases_.from_leader = leases.of_earlier_gates;
   if (state_ == handing_over) call_off(now);
   request_.reset();
   retries_ = {};
@@ -87,37 +92,40 @@ std::optional<Time> GateFsm::await_farewells(Time now) {
 }
 
 void GateFsm::on_signal(Time now, const Process& from, const Signal& signal) {
-  std::visit(Overloaded{
-                 [&](const Ready& ready) { on_ready(now, from, ready); },
-                 [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
-                 [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
-                 [&](const LeaveAck& ack) { on_leave_ack(now, from, ack); },
-                 [&](const Stopped& stopped) { on_stopped(now, from, stopped); },
-                 [&](const CaughtUp& caught_up) {
-                   if (handover_) handover_->on_caught_up(from, caught_up);
-                 },
-                 [&](const Marker& marker) {
-                   if (pending_ || failover_) port_.send(from, CaughtUp{marker.attempt});
-                 },
-                 [&](const ServeAck& ack) { on_serve_ack(now, from, ack); },
-                 [&](const PledgeRequest& request) { on_pledge_request(from, request); },
-                 [&](const Pledged& pledged) {
-                   if (active_) active_->on_pledged(from, pledged);
-                   if (pending_) pending_->on_pledged(from, pledged);
-                 },
-                 [&](const Leaderless& answer) {
-                   if (answer.epoch == epoch()) notices_.on_leaderless(now, from);
-                 },
-                 [&](const Losing& losing) {
-                   if (active_) active_->on_losing(now, from, losing);
-                 },
-                 [&](const Farewell& farewell) {
-                   if (ask_farewells_at_ != Time{} && latest_->has_host(from.incarnation))
-                     farewells_[from.incarnation] = farewell.served;
-                 },
-                 [](const auto& /*for hosts*/) {},
-             },
-             signal);
+  std::visit(
+      Overloaded{
+          [&](const Ready& ready) { on_ready(now, from, ready); },
+          [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
+          [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
+          [&](const LeaveAck& ack) { on_leave_ack(now, from, ack); },
+          [&](const Stopped& stopped) { on_stopped(now, from, stopped); },
+          [&](const CaughtUp& caught_up) {
+            if (handover_) handover_->on_caught_up(from, caught_up);
+          },
+          [&](const Marker& marker) {
+            if (pending_ || failover_) port_.send(from, CaughtUp{marker.attempt});
+          },
+          [&](const ServeAck& ack) { on_serve_ack(now, from, ack); },
+          [&](const PledgeRequest& request) { on_pledge_request(from, request); },
+          [&](const Pledged& pledged) {
+            if (active_) active_->on_pledged(from, pledged);
+            if (pending_) pending_->on_pledged(from, pledged);
+          },
+          [&](const LeaseRequest& request) { earlier_leases_.own_grants.on_request(port_, from, request); },
+          [&](const LeaseGrant& grant) { held_grants_.on_grant(from, grant); },
+          [&](const Leaderless& answer) {
+            if (answer.epoch == epoch()) notices_.on_leaderless(now, from);
+          },
+          [&](const Losing& losing) {
+            if (active_) active_->on_losing(now, from, losing);
+          },
+          [&](const Farewell& farewell) {
+            if (ask_farewells_at_ != Time{} && latest_->has_host(from.incarnation))
+              farewells_[from.incarnation] = farewell.served;
+          },
+          [](const auto& /*for hosts*/) {},
+      },
+      signal);
 }
 
 // A standby that the leader cannot reach pledges all the same, without the term in hand.
@@ -128,11 +136,14 @@ void GateFsm::on_pledge_request(const Process& from, const PledgeRequest& reques
 }
 
 // Rule 7: the owner acts on new config only once a Serve has noted it. During a handover it must wait, as the
-// next owner has been judged already.
+// next owner has been judged already. A gate that filters by itself waits for the same config (rule 9),
+// unless it has no leader to send that. It then steers all packets to the owner instead.
 void GateFsm::on_serve_ack(Time now, const Process& from, const ServeAck& ack) {
   if (!active_) return;
-  if (state_ == active && from.incarnation == active_->owner().incarnation && ack.epoch == active_->epoch())
-    raise_revision(now, ack.status.assigned);
+  const bool is_from_owner =
+      from.incarnation == active_->owner().incarnation && ack.epoch == active_->epoch();
+  const bool awaits_config = table_ != nullptr && ack.status.assigned > own_revision_ && !is_leaderless_;
+  if (state_ == active && is_from_owner && !awaits_config) raise_revision(now, ack.status.assigned);
   active_->on_serve_ack(from, ack);
 }
 
@@ -140,6 +151,7 @@ void GateFsm::raise_revision(Time now, Revision revision) {
   if (revision <= revision_) return;
   revision_ = revision;
   revision_raised_at_ = now;
+  update_lease();
   if (active_) active_->note_revision(revision_);
 }
 
@@ -167,6 +179,7 @@ Time GateFsm::poll(Time now, bool can_hold) {
     handover_.reset();
     if (state_ == handing_over) enter(active);
   }
+  seek_lease(now);
   // A Notice of the next term goes ahead of the marker.
   const auto poll_notices = [&] {
     return active_ ? notices_.poll(now, port_, active_->members(), epoch(), latest_->members) : kNever;
@@ -198,7 +211,12 @@ Time GateFsm::poll(Time now, bool can_hold) {
   };
   if (request_ || is_wanted(pending_) || is_wanted(failover_))
     poll_at_ = std::min(poll_at_, now + port_.stretched(kRepeatUrgent));
+  for (const std::optional<PendingTerm>* term : {&pending_, &failover_}) {
+    if (*term && (*term)->awaits_lease_until() > now)
+      poll_at_ = std::min(poll_at_, (*term)->awaits_lease_until());
+  }
   if (handover_) poll_at_ = std::min(poll_at_, handover_->ends_at());
+  poll_at_ = std::min(poll_at_, seek_lease(now));
   return poll_at_;
 }
 

@@ -8,6 +8,7 @@
 
 #include "ownership/active_term.h"
 #include "ownership/handover.h"
+#include "ownership/lease.h"
 #include "ownership/left_terms.h"
 #include "ownership/notices.h"
 #include "ownership/pending_term.h"
@@ -30,6 +31,12 @@ struct Steering {
   bool lacks_stand_in = false;  // why it holds; what the owner left unanswered must be sent again afterwards
 };
 
+// The leases that the leader had given when it assigned a term (rule 12).
+struct LeadersLeases {
+  wire::LeaseRenewal own;
+  LeaseEnds of_earlier_gates;
+};
+
 class GateFsm {
  public:
   enum class State : uint8_t {
@@ -43,7 +50,10 @@ class GateFsm {
   GateFsm(const GateFsm&) = delete;
 
   // `outage` is nothing for a customer that has never been served.
-  void assign(Time now, const Term& term, std::optional<Duration> outage);
+  void assign(Time now, const Term& term, std::optional<Duration> outage, const LeadersLeases& leases = {});
+
+  // Null while this node keeps no table of the customer's.
+  void attach(TableControl* table);
 
   // The silence that the customer's fastest BFD session allows.
   void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
@@ -110,6 +120,16 @@ class GateFsm {
 
   // As lets_out(), for the owner alone; raises the high-water mark (rule 5).
   bool lets_segment_out(Incarnation sender, Epoch epoch, const wire::Provenance& provenance, bool is_async);
+
+  // Rule 9. A gate takes changes of the table only from the owner that it lets out. Any other node takes them
+  // from a host at one of its own epochs, and forwards by none until it has started a term.
+  [[nodiscard]] bool accepts_table_from(Incarnation sender, Epoch epoch) const;
+
+  // A table that has not reached this may be behind what the peers have heard.
+  [[nodiscard]] Position high_water_mark() const { return inheritance_.high_water_mark; }
+
+  // When routes from before a fault must be out of use; kNever while a recovered owner is heard (rule 12).
+  [[nodiscard]] Time routes_deadline() const { return routes_deadline_; }
 
   // A segment has given poll() something to do.
   [[nodiscard]] bool needs_poll() const { return poll_at_ == Time{}; }
@@ -194,12 +214,19 @@ class GateFsm {
   [[nodiscard]] bool may_begin_handover(Time now) const;
   void begin_handover(Time now);
   void call_off(Time now);
-  void leave(Time now, Epoch successor);
+  void leave(Time now, Epoch successor, bool stays_gate = false);
   [[nodiscard]] const Process& next_gate() const;
   [[nodiscard]] const Process* gate_of(Epoch term) const;
   [[nodiscard]] const Process* onward_gate() const;
   void tell_owner_of_leaving(Time now, const Process& owner);
   [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
+
+  // gate_fsm_table.cc
+  Time seek_lease(Time now);
+  void update_lease();
+  void end_lease(Time now, bool stays_gate);
+  void set_lease(Lease lease);
+  [[nodiscard]] Duration lease_left(Time now) const;
 
   State state_ = State::idle;
   std::optional<ActiveTerm> active_;  // in the states `active` and `handing_over`
@@ -231,6 +258,12 @@ class GateFsm {
   Time held_since_{};
   Time left_at_{};
   Attempt attempt_{};
+
+  TableControl* table_ = nullptr;
+  Lease lease_;  // that the table has
+  HeldGrants held_grants_;
+  EarlierLeases earlier_leases_;
+  Time routes_deadline_ = kNever;
 
   Time revision_raised_at_{};
   Revision own_revision_{};

@@ -20,7 +20,13 @@ void GateFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
     left_.leave(request.term, request.next);
     // The term in whose favour this gate left will never start, or has ended.
     if (request.term == successor_) note_successor(request.next);
-    return port_.send(from, leave_ack(now, request.term));
+    LeaveAck ack = leave_ack(now, request.term);
+    // Only the word of a standby counts against the term before.
+    const bool may_be_standbys =
+        !latest_ || latest_->find(request.term) == nullptr || latest_->find_parent(request.term) != nullptr;
+    if (request.term > kFirstEpoch && may_be_standbys)
+      ack.granted = earlier_leases_.own_grants.revoke_for(now, port_, previous_term(request.term), from);
+    return port_.send(from, ack);
   }
   const Members& running = active_->members();
   const bool is_from_standby =
@@ -93,7 +99,7 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
   const Process owner = active_->owner();
 
   const bool is_only_way_on = active_->lacks_pledge() && next_owner() != owner.incarnation;
-  if (!active_->all_hosts_are(Liveness::down) && !is_only_way_on) {
+  if (!active_->all_hosts_are(Liveness::down) && !is_only_way_on && !request.signal.is_dead) {
     if (state_ == State::active && can_hold && may_begin_handover(now)) begin_handover(now);
     if (state_ != State::handing_over) return;
     if (handover_->are_hosts_done() && !is_heard_by(port_, request.from, now)) return call_off(now);
@@ -102,7 +108,7 @@ void GateFsm::try_to_leave(Time now, bool can_hold) {
       return handover_->poll(now, port_);
     }
   }
-  leave(now, request.signal.next);
+  leave(now, request.signal.next, port_.is_self(request.from));
   granted_ = request;
   port_.send(request.from, leave_ack(now, request.signal.term));
   if (inheritance_.handed_over) tell_owner_of_leaving(now, owner);
@@ -153,7 +159,8 @@ void GateFsm::call_off(Time now) {
   enter(State::active);
 }
 
-void GateFsm::leave(Time now, Epoch successor) {
+void GateFsm::leave(Time now, Epoch successor, bool stays_gate) {
+  end_lease(now, stays_gate);
   const bool handed_over = handover_ && handover_->is_complete() && successor == request_->signal.next;
   const Duration outage = active_->outage(now);
   inheritance_.holder = handed_over ? handover_->next_owner() : active_->owner().incarnation;
@@ -211,7 +218,8 @@ void GateFsm::tell_owner_of_leaving(Time now, const Process& owner) {
   port_.send(owner, LeaveRequest{.term = ack.term,
                                  .next = ack.successor,
                                  .gate_unexpired = ack.unexpired,
-                                 .gate_mark = ack.high_water_mark});
+                                 .gate_mark = ack.high_water_mark,
+                                 .gate_lease = ack.lease});
 }
 
 LeaveAck GateFsm::leave_ack(Time now, Epoch term) const {
@@ -219,6 +227,7 @@ LeaveAck GateFsm::leave_ack(Time now, Epoch term) const {
   ack.is_unpledged = pledge_.is_free_in(previous_term(term));
   if (started_ == Epoch{} || started_ < term) return ack;
   ack.last_epoch = last_epoch_;
+  ack.lease = lease_left(now);
   ack.high_water_mark = inheritance_.high_water_mark;
   ack.holder = active_ ? active_->owner().incarnation : inheritance_.holder;
   ack.unexpired = std::max(inheritance_.expires_at - now, Duration{});

@@ -10,7 +10,8 @@ bool GateFsm::may_start(const Members& term) const {
 
 void GateFsm::prepare_latest() {
   pending_.reset();
-  if (may_start(latest_->members)) pending_.emplace(port_, *latest_, latest_->members, started_);
+  if (may_start(latest_->members))
+    pending_.emplace(port_, *latest_, latest_->members, started_, earlier_leases_);
 }
 
 // Null unless `term` is a standby term that this node may still start.
@@ -20,7 +21,7 @@ PendingTerm* GateFsm::prepare_failover(Epoch term) {
   if (parent == nullptr || !may_start(parent->standby_term())) return nullptr;
   // A host asks for the later of two standby terms only once the parent of the earlier one has ended.
   if (failover_ && failover_->members().epoch > term) return nullptr;
-  return &failover_.emplace(port_, *latest_, parent->standby_term(), started_);
+  return &failover_.emplace(port_, *latest_, parent->standby_term(), started_, earlier_leases_);
 }
 
 void GateFsm::on_ready(Time now, const Process& from, const Ready& ready) {
@@ -80,7 +81,7 @@ Time GateFsm::ask_replaced_gate(Time now) {
 
 void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherited, Pledges pledges) {
   // The fencing has ended at a later term than the one that this gate runs, which is therefore dead.
-  if (active_) leave(now, members.epoch);
+  if (active_) leave(now, members.epoch, /*stays_gate=*/true);
   const bool was_gate = state_ == State::left && left_.successor_of(started_) == members.epoch &&
                         term_of(inherited.high_water_mark.epoch) <= started_;
   const Incarnation owner = members.host_at(epoch)->incarnation;
@@ -102,11 +103,6 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   if (is_failover) last_failover_ = *serve.outage;
   if (was_gate && serve.handed_over) last_pause_ = now - held_since_;
 
-  latest_->for_each_term([&](const Members& earlier) {
-    earlier.for_each_host([&](const Process& host) {
-      if (earlier.epoch < members.epoch && !members.has_host(host.incarnation)) port_.send(host, serve);
-    });
-  });
   inheritance_ = {serve.high_water_mark, owner, std::max(inheritance_.expires_at, inherited.expires_at)};
   started_ = members.epoch;
   left_.leave_below(started_);
@@ -114,6 +110,13 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   report_paths_at_ = {};
   active_.emplace(now, port_, std::move(members), serve, std::move(pledges));
   enter(State::active);
+  held_grants_.on_start(*latest_, active_->members());
+  update_lease();
+  latest_->for_each_term([&](const Members& earlier) {
+    earlier.for_each_host([&](const Process& host) {
+      if (earlier.epoch < started_ && !active_->members().has_host(host.incarnation)) port_.send(host, serve);
+    });
+  });
   failover_.reset();
   prepare_latest();
 }

@@ -27,6 +27,7 @@ void HostFsm::assign(const Term& term) {
   if (term.members.epoch < latest_term()) return;
   if (term.members.epoch > latest_term()) repeat_ready_at_ = {};
   latest_ = term;
+  grants_.forget_below(term.oldest().epoch);
   ++gates_version_;
 }
 
@@ -86,6 +87,7 @@ void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
                  [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
                  [&](const PledgeRequest& request) { on_pledge_request(from, request); },
+                 [&](const LeaseRequest& request) { grants_.on_request(port_, from, request); },
                  [&](const FarewellCheck& /*check*/) {
                    if (replica_ == nullptr) port_.send(from, Farewell{wrote_.position.epoch});
                  },

@@ -5,6 +5,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "ownership/given_grants.h"
 #include "ownership/left_terms.h"
 #include "ownership/pledges.h"
 #include "wire/fabric.h"
@@ -131,6 +132,7 @@ class HostFsm {
   void leave(Time now, const Process& asker, const LeaveRequest& request);
   void note_end_of_ownership(Time now);
   [[nodiscard]] LeaveAck leave_ack(Time now, Epoch term) const;
+  void send_leave_ack(Time now, const Process& to, Epoch term);
   [[nodiscard]] std::optional<Members> consented_standby_term() const;
   [[nodiscard]] std::optional<Members> wanted_standby_term() const;
   Time ask_for_failover(Time now, Ready ready);
@@ -167,6 +169,7 @@ class HostFsm {
 
   LeftTerms left_;
   Pledge pledge_;
+  GivenGrants grants_;
   wire::Provenance wrote_;
   Buffer proof_of_wrote_;  // the promotion_proof of its epoch, if that is a shadow's
   Ownership ownership_;

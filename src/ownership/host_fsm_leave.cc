@@ -19,7 +19,7 @@ void HostFsm::on_leave_request(Time now, const Process& from, const LeaveRequest
     if (!may_leave(now, from, request)) return;
     leave(now, from, request);
   }
-  port_.send(from, leave_ack(now, request.term));
+  send_leave_ack(now, from, request.term);
 }
 
 bool HostFsm::may_leave(Time now, const Process& asker, const LeaveRequest& request) const {
@@ -54,6 +54,8 @@ void HostFsm::leave(Time now, const Process& asker, const LeaveRequest& request)
     if (state_ != State::stopped) step_down(now);
   }
   left_.leave(request.term, request.next);
+  if (request.gate_unexpired)
+    grants_.note_end(request.term, now + std::clamp(request.gate_lease, Duration{}, kLongestLeaseWait));
   ++gates_version_;
 
   // The asker is answered in any case. The gates of both terms must know too.
@@ -71,7 +73,13 @@ void HostFsm::note_end_of_ownership(Time now) {
 }
 
 void HostFsm::tell_if_left(Time now, const Process& gate, Epoch epoch) {
-  if (left_.contains(term_of(epoch))) port_.send(gate, leave_ack(now, term_of(epoch)));
+  if (left_.contains(term_of(epoch))) send_leave_ack(now, gate, term_of(epoch));
+}
+
+void HostFsm::send_leave_ack(Time now, const Process& to, Epoch term) {
+  LeaveAck ack = leave_ack(now, term);
+  ack.granted = grants_.revoke_for(now, port_, term, to);
+  port_.send(to, ack);
 }
 
 LeaveAck HostFsm::leave_ack(Time now, Epoch term) const {

@@ -4,11 +4,12 @@
 
 namespace perch::ownership {
 
-PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started)
+PendingTerm::PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started,
+                         EarlierLeases& leases)
     : port_(port),
       members_(std::move(members)),
       kind_(terms.find_parent(members_.epoch) != nullptr ? Kind::standby : Kind::committed),
-      fencing_(port, terms, members_.epoch, started),
+      fencing_(port, terms, members_.epoch, started, leases),
       pledges_(port, members_) {
   if (kind_ == Kind::standby) parents_gate_ = terms.find_parent(members_.epoch)->gate;
   terms.for_each_term([this](const Members& term) {

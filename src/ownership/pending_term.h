@@ -10,7 +10,7 @@ namespace perch::ownership {
 class PendingTerm {
  public:
   // `terms` holds `members`, or its parent if it is a standby term. `started` is as for TermFencing.
-  PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started);
+  PendingTerm(SignalPort port, const Term& terms, Members members, Epoch started, EarlierLeases& leases);
 
   void on_ready(Time now, const Process& from, const Ready& ready);
   // As in TermFencing.
@@ -38,6 +38,7 @@ class PendingTerm {
 
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] const Inheritance& inheritance() const { return fencing_.inheritance(); }
+  [[nodiscard]] Time awaits_lease_until() const { return fencing_.awaits_lease_until(); }
   [[nodiscard]] const Pledges& pledges() const { return pledges_; }
   [[nodiscard]] Revision assigned_to(const Process& host) const;
   [[nodiscard]] std::vector<std::string> waiting_for() const;

@@ -48,6 +48,8 @@ class Peers {
   [[nodiscard]] virtual bool has_answered(Incarnation peer, Time until) const = 0;
 };
 
+class LinkLeases;
+
 // One process's way to the other members of one customer's terms.
 struct SignalPort {
   using Loopback = std::vector<std::pair<Process, Signal>>;
@@ -56,7 +58,8 @@ struct SignalPort {
   CustomerId customer{};
   Peers* peers = nullptr;
   const security::Introducer* credentials = nullptr;  // an I/O node's; see promotion_proof.h
-  Loopback* loopback = nullptr;                       // takes what a gate sends to itself
+  LinkLeases* leases = nullptr;
+  Loopback* loopback = nullptr;  // takes what a gate sends to itself
 
   [[nodiscard]] bool is_self(const Process& process) const { return process.incarnation == self; }
 

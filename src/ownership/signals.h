@@ -85,6 +85,9 @@ struct LeaveRequest {
 
   // For a gate: its standby asks only because of the paths in a StandbyCheck, which may have mended since.
   bool is_for_paths = false;
+
+  Duration gate_lease{};  // for a host, with `gate_unexpired`: the `lease` of that gate's LeaveAck
+  bool is_dead = false;   // for a gate: its hosts have left `term`, and the asker waits only for its lease
 };
 
 // I will never again act in `term`.
@@ -108,6 +111,10 @@ struct LeaveAck {
   bool is_unpledged = false;
 
   Buffer promotion_proof;  // from a host whose mark is at a shadow's epoch: the one in that epoch's Serve
+
+  // Rule 10.
+  Duration lease{};    // from a gate: it may forward by its table for this long
+  Duration granted{};  // from a host, of `term`; from a standby, of its parent: my grant lasts for this long
 };
 
 // Gate to owner, behind the last frame. When the hosts have answered, it goes to the next gate too.
@@ -182,6 +189,17 @@ struct Pledged {
   PledgeRequest request;
 };
 
+// The gate of `term` to its hosts and its standby (rule 10).
+struct LeaseRequest {
+  Epoch term{};
+};
+
+// My datagrams of that generation renew your lease for `term`; see link_lease.h.
+struct LeaseGrant {
+  Epoch term{};
+  uint32_t generation = 0;
+};
+
 // The gate that lets `epoch` out, to a host that the leader does not reach: what its orders would have said.
 struct Notice {
   struct Learner {
@@ -214,8 +232,8 @@ struct Farewell {
   Epoch served{};  // as in Ready
 };
 
-using Signal =
-    std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck, StandbyCheck,
-                 PledgeRequest, Pledged, Notice, Leaderless, Losing, FarewellCheck, Farewell>;
+using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, LeaveAck, Serve, ServeAck,
+                            StandbyCheck, PledgeRequest, Pledged, Notice, Leaderless, Losing, FarewellCheck,
+                            Farewell, LeaseRequest, LeaseGrant>;
 
 }  // namespace perch::ownership

@@ -10,10 +10,14 @@ bool any_host(const Members& term, auto test) {
   return test(term.owner) || (term.shadow && test(*term.shadow));
 }
 
+Time after_lease(Time heard_at, Duration lease) {
+  return heard_at + std::clamp(lease, Duration{}, kLongestLeaseWait);
+}
+
 }  // namespace
 
-TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started)
-    : port_(port), terms_(terms), next_(next) {
+TermFencing::TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started, EarlierLeases& leases)
+    : port_(port), terms_(terms), next_(next), leases_(&leases) {
   if (terms.oldest().epoch > std::max(started, kFirstEpoch)) oldest_ = terms.oldest().epoch;
   const auto is_earlier = [&](Epoch term) { return started <= term && term < next; };
   terms.for_each_term([&](const Members& term) {
@@ -36,7 +40,7 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   ask_at_ = now;
   if (from.incarnation != term->members.gate.incarnation && !is_credible(term->members, from, ack)) {
     // It has left all the same, and like a host that is gone says nothing of what it wrote (rule 3).
-    const LeaveAck bare{.term = ack.term, .successor = ack.successor};
+    const LeaveAck bare{.term = ack.term, .successor = ack.successor, .granted = ack.granted};
     answers_.try_emplace({ack.term, from.incarnation}, Answer{bare, now, now, kNever, /*is_credible=*/false});
     return true;
   }
@@ -47,6 +51,7 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
   if (ack.handed_over) {
     Answer of_gate = answer;
     of_gate.ack.is_unpledged = false;
+    of_gate.ack.lease = ack.granted;
     // The owner's last batches may have let nothing out, and then the shadow need not have them.
     if (ack.gate_mark) of_gate.ack.high_water_mark = std::min(ack.high_water_mark, *ack.gate_mark);
     answers_.try_emplace({ack.term, term->members.gate.incarnation}, of_gate);
@@ -56,6 +61,7 @@ bool TermFencing::on_leave_ack(Time now, const Process& from, const LeaveAck& ac
 
 bool TermFencing::poll(Time now, const Approach& approach) {
   is_unpledged_ = approach.is_unpledged;
+  awaits_lease_until_ = kNever;
   while (!remaining_.empty() && settle(now, remaining_.back())) {
     const Epoch dead = remaining_.back().members.epoch;
     remaining_.pop_back();
@@ -190,6 +196,7 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   if (!term.parent || !may_be_running(now, *term.parent)) note_proof(now, members);
   const Answer* from_gate = answer(members, members.gate);
   if (from_gate != nullptr && (members.epoch != parent_ || has_consented(members, members.gate))) {
+    if (!has_lease_ended(now, members, after_lease(from_gate->heard_at, from_gate->ack.lease))) return false;
     // Rule 3. This gate asks for a handover only once the later terms are dead, so a term that hands over to
     // it has outlived them. They wrote nothing, and no mark was lost with them. Its own standby term is not
     // dead by then, and may yet have started.
@@ -206,8 +213,43 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   const bool is_unheard =
       !any_host(members, [&](const Process& host) { return answer(members, host) != nullptr; });
   if (is_unheard && term.parent && may_be_running(now, *term.parent)) return false;
+  if (!has_lease_ended(now, members, lease_end_by_grantors(now, members))) return false;
   take_hosts_evidence(now, members);
   return true;
+}
+
+// Rule 10. This node's own table has one lease at a time.
+bool TermFencing::has_lease_ended(Time now, const Members& term, Time ends_at) {
+  if (now >= ends_at || port_.is_self(term.gate)) return true;
+  awaits_lease_until_ = ends_at;
+  return false;
+}
+
+// For a term that is dead without its gate's word. Of each pair in HeldGrants::lease(), one is counted here.
+Time TermFencing::lease_end_by_grantors(Time now, const Members& term) {
+  const auto granted_until = [&](const Members& asked_about, const Process& member) {
+    const Answer* found = answer(asked_about, member);
+    return found != nullptr ? after_lease(found->heard_at, found->ack.granted)
+                            : lease_end_if_gone(now, member);
+  };
+  Time ends_at = leases_->own_grants.revoke(port_, term.epoch);
+  if (!has_promoted_shadow_left(term)) ends_at = std::max(ends_at, granted_until(term, term.owner));
+  if (term.shadow) {
+    const bool has_no_say = term.epoch != parent_ && is_shadow_barred(term);
+    ends_at = std::max(ends_at, has_no_say ? granted_until(term.standby_term(), *term.standby)
+                                           : granted_until(term, *term.shadow));
+  }
+  for (const auto& [gate, until] : leases_->from_leader) {
+    if (gate == term.gate.incarnation && term.epoch != parent_) ends_at = std::max(ends_at, until);
+  }
+  return std::min(ends_at, lease_end_if_gone(now, term.gate));
+}
+
+// A grantor that is gone may have renewed a lease with its last datagram. A gate that is gone may have left
+// its kernel program one.
+Time TermFencing::lease_end_if_gone(Time now, const Process& member) {
+  if (port_.liveness(member) != Liveness::gone) return kNever;
+  return gone_at_.try_emplace(member.incarnation, now).first->second + kLongestLeaseWait;
 }
 
 bool TermFencing::is_dead_by_hosts(Time now, const Members& term) const {
@@ -353,7 +395,11 @@ void TermFencing::send(const Members& term, const Process& member, const Approac
   LeaveRequest request{term.epoch, next_, approach.in_step, approach.assigned, approach.paths};
   request.is_for_paths = approach.is_for_paths && !has_begun();
   request.owner = approach.owner;
-  if (const Answer* from_gate = answer(term, term.gate)) request.gate_unexpired = from_gate->ack.unexpired;
+  request.is_dead = awaits_lease_until_ != kNever && term.epoch == remaining_.back().members.epoch;
+  if (const Answer* from_gate = answer(term, term.gate)) {
+    request.gate_unexpired = from_gate->ack.unexpired;
+    request.gate_lease = from_gate->ack.lease;
+  }
   port_.send(member, request);
 }
 

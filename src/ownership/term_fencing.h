@@ -1,6 +1,6 @@
 #pragma once
 
-// A gate's proof that all earlier terms are dead, so that it may start the next (rules 2 to 4, 6 and 8).
+// A gate's proof that all earlier terms are dead, so that it may start the next (rules 2 to 4, 6, 8 and 10).
 //
 // The terms are taken newest first. To leave a term that never started harms nobody, and a term that did
 // start had outlived all before it. So the term that serves the customer is always the last to be asked, and
@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "ownership/signal_port.h"
+#include "ownership/given_grants.h"
 
 namespace perch::ownership {
 
@@ -21,10 +21,19 @@ struct Inheritance {
   bool handed_over = false;  // the holder had the marker, for this very term
 };
 
+// When each gate's lease will have run out.
+using LeaseEnds = std::vector<std::pair<Incarnation, Time>>;
+
+// What an I/O node knows of other gates' leases without asking their members.
+struct EarlierLeases {
+  GivenGrants own_grants;  // as a standby
+  LeaseEnds from_leader;   // as of the latest term's first Assign
+};
+
 class TermFencing {
  public:
   // `started` is the latest term that this gate has itself started.
-  TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started);
+  TermFencing(SignalPort port, const Term& terms, Epoch next, Epoch started, EarlierLeases& leases);
 
   // Returns whether it is a member's word on a term that has yet to be fenced.
   bool on_leave_ack(Time now, const Process& from, const LeaveAck& ack);
@@ -46,6 +55,9 @@ class TermFencing {
   bool poll(Time now, const Approach& approach);
 
   [[nodiscard]] const Inheritance& inheritance() const { return inheritance_; }
+
+  // A term is dead but for its gate's lease, which lasts until then. Otherwise kNever.
+  [[nodiscard]] Time awaits_lease_until() const { return awaits_lease_until_; }
 
   // The term that served the customer has lost its gate or its owner to this one, so there is no way back.
   [[nodiscard]] bool is_committed() const;
@@ -85,6 +97,9 @@ class TermFencing {
   [[nodiscard]] bool may_be_running(Time now, const Members& term) const;
   bool settle(Time now, const Earlier& term);
   [[nodiscard]] bool is_dead_by_hosts(Time now, const Members& term) const;
+  bool has_lease_ended(Time now, const Members& term, Time ends_at);
+  Time lease_end_by_grantors(Time now, const Members& term);
+  Time lease_end_if_gone(Time now, const Process& member);
   void take_evidence(const Answer& answer);
   void take_hosts_evidence(Time now, const Members& term);
   [[nodiscard]] Duration unexpired(const Members& term) const;
@@ -107,6 +122,9 @@ class TermFencing {
   std::vector<Earlier> remaining_;  // oldest first
   std::map<std::pair<Epoch, Incarnation>, Answer> answers_;
   std::map<Epoch, Time> proven_at_;  // when each term was first seen to be dead by rule 2 alone
+  EarlierLeases* leases_;
+  std::map<Incarnation, Time> gone_at_;  // when each process was first seen to be gone
+  Time awaits_lease_until_ = kNever;
   Inheritance inheritance_;
   Time ask_at_{};
   bool asked_in_step_ = false;

@@ -1,7 +1,8 @@
 #pragma once
 
 // Every time by which one process takes another for failed, and the other timers of the ownership protocol.
-// Only kExpiry bears on safety. The others trade the length of an outage against false alarms.
+// Only the expiry and the leases bear on safety. The others trade the length of an outage against false
+// alarms.
 
 #include <algorithm>
 
@@ -94,13 +95,35 @@ static_assert(kDownAfter < kOwnerLost && kOwnerLost < kHostLost && kLongDownAfte
 static_assert(kGateCutOff < kStaleGateWait, "the leader acts before a standby with old config does");
 static_assert(2 * kReportInterval < kNodeUpFor, "one late report must not take a node for silent");
 
+// The same time by a clock that may run a tenth faster.
+constexpr Duration with_clock_margin(Duration time) { return time + time / 10; }
+
 // ---- Rule 4.
 
 // A gate lets a bundle out only this long after the stamp that the bundle echoes.
 inline constexpr Duration kExpiry = 750ms;
 
-// kExpiry by a clock that may run a tenth faster than the old gate's.
-inline constexpr Duration kExpiryWait = kExpiry + kExpiry / 10;
+inline constexpr Duration kExpiryWait = with_clock_margin(kExpiry);
+
+// ---- Rules 10 and 12.
+
+// A member's lease runs this long from the gate's stamp. A failover waits for it, so it is as long as lets
+// that end within 100 ms. Peers::stretched() lengthens it, up to the second time.
+inline constexpr Duration kLease = 70ms;
+inline constexpr Duration kLongestLease = 3 * kLease;
+inline constexpr Duration kLongestLeaseWait = with_clock_margin(kLongestLease);
+
+// The leader's runs this long from the gate's report.
+inline constexpr Duration kLeadersLease = 400ms;
+inline constexpr Duration kLeadersLeaseWait = with_clock_margin(kLeadersLease);
+
+// From a fault that no owner has recovered from. The 120 s of promise 4, by a clock that may be a tenth slow.
+inline constexpr Duration kStaleRoutesForwardFor = 108s;
+
+static_assert(kDoubtAfter + 3 * kHeartbeat < kLease, "a lease must outlast a few lost heartbeats");
+static_assert(with_clock_margin(kLease) < kFailOverAfterFalseAlarm, "a failover must fit inside BFD's time");
+static_assert(3 * kReportInterval < kLeadersLease, "one late report must not end the leader's lease");
+static_assert(kLeadersLeaseWait < kGateLost, "a silent gate's lease is over when the leader names another");
 
 // ---- Signals.
 

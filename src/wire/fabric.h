@@ -16,7 +16,7 @@ namespace perch::wire {
 
 // The format in which a bundle's header last changed, whatever the site is at: a process must be able to say
 // that its predecessor is gone before it has heard from any leader.
-inline constexpr uint8_t kFabricVersion = 1;
+inline constexpr uint8_t kFabricVersion = 5;
 
 enum class BundleKind : uint8_t {
   watching,  // the sender wants heartbeats in return
@@ -30,8 +30,16 @@ enum class BundleKind : uint8_t {
   busy,       // no stamp or echo; see node/fabric_busy.cc
 };
 
+// Of the leases that a datagram's sender has granted to its receiver; see ownership/link_lease.h.
+struct LeaseRenewal {
+  uint32_t generation = 0;
+  Time until{};  // by the receiver's clock
+
+  auto operator<=>(const LeaseRenewal&) const = default;
+};
+
 struct FabricHeader {
-  static constexpr size_t kBytes = 58;
+  static constexpr size_t kBytes = 70;
   static constexpr size_t kTagAt = 1;
   static constexpr size_t kTagBytes = 16;
   static constexpr size_t kSequenceAt = kTagAt + kTagBytes;  // the tag covers all from here on
@@ -42,6 +50,7 @@ struct FabricHeader {
   Time stamp;  // by the sender's clock
   Time echo;   // the latest stamp that the sender has had from the receiver
   uint64_t sequence = 0;
+  LeaseRenewal lease;
 
   [[nodiscard]] bool has_records() const { return kind < BundleKind::gone; }
   [[nodiscard]] bool needs_link() const { return has_records() || kind >= BundleKind::mtu_probe; }
@@ -122,6 +131,8 @@ inline void write(Writer& out, const FabricHeader& header) {
   out.u64(raw(header.to));
   out.u64(header.stamp.time_since_epoch().count());
   out.u64(header.echo.time_since_epoch().count());
+  out.u32(header.lease.generation);
+  out.u64(header.lease.until.time_since_epoch().count());
 }
 
 inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
@@ -131,7 +142,8 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
   in.take(FabricHeader::kTagBytes);
   const uint64_t sequence = in.u64();
   const FabricHeader header{
-      BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence};
+      BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence,
+      {in.u32(), time()}};
   if (!in.ok() || header.kind > BundleKind::busy) return std::nullopt;
   return header;
 }

@@ -172,7 +172,7 @@ def test_bgp_bfd_probes_and_heartbeats_are_network_control(vpn):
         return packet[INNER_IP_AT - 2:INNER_IP_AT] == b"\x08\x06"
 
     def is_heartbeat(packet):
-        return packet[9] == socket.IPPROTO_UDP and struct.unpack_from("!HH", packet, 22) == (7400, 8 + 58)
+        return packet[9] == socket.IPPROTO_UDP and struct.unpack_from("!HH", packet, 22) == (7400, 8 + 70)
 
     with tap(vpn.link.router.machine) as packets:
         for is_wanted in (carries(socket.IPPROTO_TCP), carries(socket.IPPROTO_UDP), carries_arp):

@@ -1,5 +1,6 @@
 #include "controller/site/cell.h"
 
+#include "controller/site/leases.h"
 #include "controller/site/usage.h"
 
 namespace perch::controller {
@@ -80,6 +81,7 @@ void Cell::publish(Customer& customer) {
     if (outcome != Outcome::committed || !current) return;
     if (committed.revision != current->committed.revision) current->revised_at = now();
     current->committed = committed;
+    suspend_leases(*this, *current);
     to_dispatch.insert(id);
   });
 }

@@ -64,6 +64,7 @@ struct Cell {
     proto::FromController message;
   } committed_switches;
 
+  Time leads_since = now();
   Time diverged_at = Time::min();  // when any copy last did
 
   std::set<std::string> controller_racks;

@@ -1,5 +1,6 @@
 #include "controller/site/dispatch.h"
 
+#include "controller/site/leases.h"
 #include "controller/site/outages.h"
 #include "controller/site/reserves.h"
 
@@ -174,6 +175,7 @@ class Dispatcher {
       for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
       term_.members.for_each_host([&](const Process& host) { to_proto(host, *assign.add_learners()); });
     }
+    add_earlier_leases(cell_, term_, assign);
     assign.set_captured(cell_.now() < customer_.captured_until);
     // Any term but the first may follow one that served unseen.
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;

@@ -42,6 +42,13 @@ struct LinkTrial {
   Time wanted_at{};
 };
 
+// The leader's lease to an I/O node; see leases.h.
+struct NodeLease {
+  std::set<CustomerId> untold;  // may have a committed term that the node has not been sent
+  Time report_read_at{};
+  Time ends_at{};
+};
+
 struct Node {
   NodeRecord record;
   runtime::StreamId stream{};  // set once it has sent a complete report on it
@@ -77,6 +84,7 @@ struct Node {
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
   std::map<std::string, uint64_t> counters;
   NodePaths paths;
+  NodeLease lease;
   uint64_t switches_sent = 0;  // the version of the list that `stream` has carried
 
   std::set<CustomerId> customers;  // whose terms or moves name it, or which it holds
