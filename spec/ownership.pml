@@ -9,6 +9,10 @@
  *
  * With -DCONFIG=1 there is one change of config, which each host gets late or never.
  *
+ * With -DLEASES=1 each gate has a kernel program, which forwards whatever its process does: also while that takes no
+ * step, and after it has ended. The program has every grant that has not been both revoked and waited out. lease.pml has
+ * the clocks and datagrams behind those two words, and table.pml what the program forwards by.
+ *
  * Left out: which packets a stand-in gets; all failure detection; and the marker, which only makes a change of term lossless. A member may
  * here leave a term whenever it is asked, which includes those moments.
  *
@@ -43,6 +47,19 @@
  *   28  the shadow and the standby end a term, as they would have to when gate and owner are both silent
  *   29  a gate that still runs its term shows that no later one has started, although its owner has not answered
  *   30  a standby takes no evidence from the shadow, although it or the owner is pledged
+ * These need LEASES:
+ *   31  a standby does not wait for the owner's grant
+ *   32  the shadow's grant is enough, although the term has a standby
+ *   33  the standby's grant is enough, without the leader's
+ *   34  the leader's grant is enough, although the term has a standby
+ *   35  the owner's grant still counts after a promotion
+ *   36  a standby does not wait for its own grant
+ *   37  nobody waits for the leader's grant
+ *   38  nobody waits for the grant of a host that is gone
+ *   39  nobody waits for the program of a gate that is gone
+ *   40  a gate leaves for another gate's term without a fence
+ *   41  nobody waits for a gate that has left for a term of its own, and forwards on
+ *   42  the leader's grant counts beside the shadow's, although the standby may start a later term
  */
 
 #ifndef TERMS
@@ -69,6 +86,9 @@
 #ifndef CONFIG
 #define CONFIG 0
 #endif
+#ifndef LEASES
+#define LEASES 0
+#endif
 #ifndef WEAKEN
 #define WEAKEN 0
 #endif
@@ -91,6 +111,7 @@ typedef Term {
   byte gate_id, owner, shadow;
   bool is_standby;   /* of the term before it */
   bool pledged;      /* by its owner or its standby, to its gate */
+  byte lapsed;       /* the grants to its gate that have been waited out */
   byte first_earlier /* it lists the terms from this one on as not known to be dead */
 };
 
@@ -115,6 +136,7 @@ typedef Gate {
   byte mark;
   byte owed;    /* terms whose frames must expire before it lets another host out */
   bool noted;   /* an owner may have acted on the change of config */
+  byte program; /* the epoch whose lease its kernel program has; 0 after a fence */
 
   /* TermFencing: the term to start, the earlier one that it is asking about, and what it has learned. */
   byte next, asking, found;
@@ -210,7 +232,8 @@ active proctype controllers() {
 #define is_failover (term[self.next].is_standby && self.asking == self.next - 1)
 #define is_out(h) ((h) == NONE || host[h].gone || has_left(host[h], self.asking))
 #define agrees(m) ((WEAKEN == 8 -> has_left(m, self.asking) : has_consented(m, self.asking)) || (WEAKEN == 9 && m.gone))
-#define serve(e) self.running = e; epoch[self.running].served = true; epoch[self.running].mark = self.mark; \
+#define serve(e) self.running = e; self.program = LEASES * self.running; \
+  epoch[self.running].served = true; epoch[self.running].mark = self.mark; \
   epoch[self.running].noted = self.noted
 #define suits(h) (!self.noted || host[h].has_config)
 #define forget_fencing self.next = 0; self.asking = 0; self.found = 0; self.awaited = 0
@@ -234,8 +257,11 @@ active proctype controllers() {
     forget_fencing; self.next = t; self.asking = t; ask_next \
   }
 
+/* GateFsm::end_lease: rule 11. */
+#define fence(g, t) g.program = (term_of(g.program) == (t) && term[t].gate_id != me && WEAKEN != 40 -> 0 : g.program)
+
 /* HostFsm::on_leave_request and GateFsm::on_leave_request, for the term that is asked about or for its parent. */
-#define ask(m, t) d_step { self.asking != 0 && !m.gone && !has_left(m, t); leave(m, t, self.next) }
+#define ask(m, t) d_step { self.asking != 0 && !m.gone && !has_left(m, t); leave(m, t, self.next); fence(m, t) }
 #define ask_host(h, t) d_step { self.asking != 0 && (h) != NONE && !host[h].gone && !has_left(host[h], t); leave(host[h], t, self.next) }
 
 /* A process that is gone has forgotten what it left. A crash is like a long pause until someone asks, so it need not
@@ -292,6 +318,47 @@ active proctype controllers() {
     term[t].pledged = true \
   }
 
+/* HeldGrants::lease: rules 10 and 12. */
+#define OWNERS 1
+#define SHADOWS 2
+#define STANDBYS_GRANT 4
+#define LEADERS_WITH_STANDBY 8
+#define LEADERS_WITH_SHADOW 16
+#define granted(e, grants) ((term[term_of(e)].lapsed & (grants)) == 0)
+#define has_lease(e) \
+  (((e) % 2 == 0 || WEAKEN == 35) && granted(e, OWNERS) || \
+   term[term_of(e)].shadow != NONE && granted(e, SHADOWS) && \
+     ((e) % 2 || !has_standby(term_of(e)) || granted(e, STANDBYS_GRANT) || granted(e, LEADERS_WITH_SHADOW) || WEAKEN == 32) || \
+   (!has_standby(term_of(e)) || granted(e, STANDBYS_GRANT) || WEAKEN == 34) && \
+     (granted(e, LEADERS_WITH_STANDBY) || WEAKEN == 33 && has_standby(term_of(e))))
+
+/* Never two at once: when a gate starts a term, no other program can still forward in an earlier one. A gate that
+   starts a term which is dead already gets no lease for it. */
+#define check_programs \
+  for (each : 0 .. GATES - 1) { \
+    assert(each == me || gate[each].program == 0 || term_of(gate[each].program) > self.started || \
+           !has_lease(gate[each].program)); \
+    assert(!LEASES || gate[each].started <= self.started || !has_lease(self.program)) \
+  }
+
+/* TermFencing::lease_end_by_grantors. The leader goes on renewing for a gate that it has told of the next term, so only
+   HeldGrants::review_leaders_grant ends that grant. */
+#define has_revoked(h) ((h) != NONE && (has_left(host[h], self.asking) || host[h].gone && WEAKEN != 38))
+#define is_own_standby (has_standby(self.asking) && term[(self.asking < SLOTS -> self.asking + 1 : 0)].gate_id == me)
+#define awaits_leaders (!is_failover && WEAKEN != 37)
+#define wait_out_lease \
+  if \
+  :: LEASES && asked.gate_id != me && old_gate.gone -> old_gate.program = (WEAKEN == 39 -> old_gate.program : 0) \
+  :: LEASES && asked.gate_id != me && !old_gate.gone && (!has_left(old_gate, self.asking) || old_gate.program != 0) -> \
+       asked.lapsed = asked.lapsed | \
+         (has_revoked(asked.owner) && !has_promoted_shadow_left && !(is_failover && WEAKEN == 31) -> OWNERS : 0) | \
+         (is_shadow_barred && !is_failover -> STANDBYS_GRANT : (has_revoked(asked.shadow) -> SHADOWS : 0)) | \
+         (is_own_standby && WEAKEN != 36 -> STANDBYS_GRANT : 0) | \
+         (awaits_leaders && !is_own_standby -> LEADERS_WITH_STANDBY : 0) | \
+         (awaits_leaders && !(is_own_standby && WEAKEN == 42) -> LEADERS_WITH_SHADOW : 0) \
+  :: else \
+  fi
+
 /* Outbound::let_out, and promise 2: the peers never hear an owner after one that replaced it. They may hear the
    present owner's frames late through its old gate, if those are of the history that it continues. */
 #define let_out(e) \
@@ -315,7 +382,11 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
   :: begin_fencing(1) :: begin_fencing(2) :: begin_fencing(3) :: begin_fencing(4) :: begin_fencing(5) :: begin_fencing(6)
 
   :: ask(old_gate, self.asking) :: ask_host(asked.owner, self.asking) :: ask_host(asked.shadow, self.asking)
-  :: d_step { asked.is_standby && !parents_gate.gone && !has_left(parents_gate, parent); leave(parents_gate, parent, self.next) }
+  :: d_step {
+       asked.is_standby && !parents_gate.gone && !has_left(parents_gate, parent);
+       leave(parents_gate, parent, self.next);
+       fence(parents_gate, parent)
+     }
   :: ask_host((asked.is_standby -> asked.owner : NONE), parent) :: ask_host((asked.is_standby -> asked.shadow : NONE), parent)
   :: crash(old_gate) :: crash_host(asked.owner) :: crash_host(asked.shadow)
 
@@ -329,6 +400,11 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
        :: else
        fi;
        self.noted = self.noted || old_gate.noted;
+       /* Its LeaveAck says for how long it forwards on, if it has left for a term of its own. */
+       if
+       :: term_of(old_gate.program) == self.asking && asked.gate_id != me && WEAKEN != 40 && WEAKEN != 41 -> old_gate.program = 0
+       :: else
+       fi;
        ask_next
      }
   /* ...or all its hosts have. Rule 6: a standby takes only their consent. */
@@ -338,6 +414,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
                            has_promoted_shadow_left && agrees(host[asked.shadow])
                        : old_gate.gone || has_promoted_shadow_left || is_shadow_barred ||
                            (is_out(asked.owner) && (WEAKEN == 2 || is_out(asked.shadow))));
+       wait_out_lease;
        take_evidence(asked.owner);
        if
        :: is_shadow_unused && term_of(epoch_of(host[asked.shadow].wrote)) == self.asking
@@ -393,6 +470,7 @@ active [GATES] proctype gates() provided (!gate[_pid - 1].gone) {
             self.started = self.next;
             leave_below(self, self.next);
             serve(first);
+            check_programs;
             forget_fencing
        :: else
        fi
