@@ -279,7 +279,7 @@ active proctype controllers() {
   :: else \
   fi; \
   self.noted = self.noted || (has_left(host[h], self.asking) && host[h].has_acted)
-/* TermFencing::unexpired. A gate that is gone leaves only what it owed itself, which a host of its term can date. */
+/* TermFencing::expiry. A gate that is gone leaves only what it owed itself, which a host of its term can date. */
 #define unexpired \
   (WEAKEN == 4 || (WEAKEN == 13 && old_gate.gone) -> 0 \
    : (old_gate.gone && old_gate.started >= self.asking -> old_gate.owed : bit(self.asking)))

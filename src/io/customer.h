@@ -5,6 +5,7 @@
 #include "io/handover/counter_transfer.h"
 #include "io/handover/crash_watch.h"
 #include "io/handover/handover_state.h"
+#include "io/handover/table_lease.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
@@ -31,6 +32,7 @@ struct Customer : ForwardingState, HandoverState {
   node::StarvationWatch starvation;
   CrashWatch crashes;
   ownership::GateFsm gate;
+  std::optional<TableLease> lease;
   CounterTransfer counter_transfer{counters};
 
   std::vector<node::Watch> watches;

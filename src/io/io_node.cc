@@ -41,8 +41,9 @@ constexpr Duration kTimeForCease = 1s;
 
 class IoNode final : public node::Member {
  public:
-  IoNode(const node::Settings& settings, runtime::Network& network)
+  IoNode(const node::Settings& settings, runtime::Network& network, fib::Fib& fib)
       : Member(settings, proto::ROLE_IO, network),
+        fib_(fib),
         egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {}
 
  private:
@@ -84,10 +85,11 @@ class IoNode final : public node::Member {
 
   Drops drops_;
   Classifier classifier_;
-  fib::Fib fib_;
+  fib::Fib& fib_;
   Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
   PathComparison comparison_{reachability_, fabric()};
   Egress egress_;
+  Grantors grantors_{fib_, fabric(), [this] { egress_.flush(); }};
   Dispatcher dispatcher_{fabric(), network(), fib_, egress_, drops_};
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_{egress_, dispatcher_, drops_};
@@ -160,6 +162,7 @@ Customer& IoNode::find_or_add(CustomerId id) {
   if (customer) return *customer;
   customer =
       std::make_unique<Customer>(settings().self.incarnation, id, fabric(), settings().introducer.get());
+  customer->lease.emplace(grantors_, customer->vrf);
   dropped_.add(id);
   if (const auto last = forgotten_.extract(id)) {
     ownership::Term term{{last.mapped().epoch}};
@@ -187,6 +190,7 @@ void IoNode::forget(CustomerId id) {
 
 // A signal ends a group, so it keeps its place among the frames. A handover relies on that.
 void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
+  grantors_.on_heard(*bundle.from);
   size_t size = 0;
   const auto send_group = [&] { let_out(now, bundle, std::span(leavers_).first(std::exchange(size, 0))); };
   for (Reader in(bundle.records); wire::has_entries(in);) {
@@ -298,6 +302,7 @@ void IoNode::on_blame(Time now, const node::Link& host, const wire::RecordHeader
 void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
   if (order.has_lead()) clock_.set(now, order.lead().unix_s());
+  if (order.has_lead()) grantors_.on_lead(now, order.lead());
   if (order.has_read_counters()) read_counters(order.read_counters());
   if (order.has_earlier_counts()) on_earlier_counts(order.earlier_counts());
   for (const uint32_t id : order.forget().customers()) forget(CustomerId{id});
@@ -325,6 +330,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     classifier_.add(customer);
     customer.counters.configure(*config, clock_.unix_ms(now));
     configure_vrf(fib_, customer, *config);
+    customer.lease->follow_vrf(customer.gate);
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
@@ -355,7 +361,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   if (order.revision() != 0)
     customer.gate.limit_revision(Revision{order.revision()}, Time{order.outage_at_ns() * 1ns});
   customer.gate.assign(
-      now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt);
+      now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt,
+      grantors_.leaders_leases(now, order));
   attend(now, customer);
 }
 
@@ -404,6 +411,7 @@ void IoNode::on_earlier_counts(const proto::EarlierCounts& order) {
 }
 
 Time IoNode::work(Time now, bool liveness_changed) {
+  grantors_.poll(now);
   const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
   const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
@@ -599,6 +607,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   labels_.let_go(now, customer.id);
   customer.attachment = {};
   customer.remove_vrf();
+  customer.lease->follow_vrf(customer.gate);
   customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
@@ -625,6 +634,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   std::set<CustomerId> customers = take_changed();
   if (all) labels_.forget_expired(now);
   if (report.complete()) labels_.report(report);
+  if (report.complete()) grantors_.on_new_leader();
   if (all) {
     inbound_.report(report);
     dropped_.report(report);
@@ -650,9 +660,11 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
 
 }  // namespace
 
-std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network) {
-  return node::restart_when_fenced(settings, [&network](const node::Settings& current) {
-    return std::make_unique<IoNode>(current, network);
+std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network,
+                                            std::shared_ptr<fib::Fib> fib) {
+  if (!fib) fib = std::make_shared<fib::Fib>();
+  return node::restart_when_fenced(settings, [&network, fib = std::move(fib)](const node::Settings& current) {
+    return std::make_unique<IoNode>(current, network, *fib);
   });
 }
 

@@ -5,9 +5,14 @@
 #include "node/settings.h"
 #include "runtime/node.h"
 
+namespace perch::fib {
+class Fib;
+}
+
 namespace perch::io {
 
-// The logic of `perchd io`.
-std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network);
+// The logic of `perchd io`. `fib` is for tables that kernel programs share; without one, it makes its own.
+std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network,
+                                            std::shared_ptr<fib::Fib> fib = nullptr);
 
 }  // namespace perch::io

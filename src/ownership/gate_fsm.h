@@ -55,6 +55,9 @@ class GateFsm {
   // Null while this node keeps no table of the customer's.
   void attach(TableControl* table);
 
+  // While this node's table is still being loaded, it asks no working gate for a planned handover.
+  void await_table(bool awaits) { awaits_table_ = awaits; }
+
   // The silence that the customer's fastest BFD session allows.
   void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
   // Of the config that this node runs.
@@ -260,6 +263,7 @@ class GateFsm {
   Attempt attempt_{};
 
   TableControl* table_ = nullptr;
+  bool awaits_table_ = false;
   Lease lease_;  // that the table has
   HeldGrants held_grants_;
   EarlierLeases earlier_leases_;

@@ -110,7 +110,8 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   }
   check_standby(now);
   TermFencing::Approach how = approach(now);
-  if (kind_ == Kind::committed && lacks_config(revisions)) how.in_step = false;
+  const bool lacks_table = revisions.awaits_table && !revisions.is_in_use;
+  if (kind_ == Kind::committed && (lacks_config(revisions) || lacks_table)) how.in_step = false;
   how.served = served_;
   how.is_unpledged = kind_ == Kind::standby && pledge.is_free_in(previous_term(members_.epoch));
   if (kind_ == Kind::committed) how.owner = members_.owner.incarnation;

@@ -29,6 +29,7 @@ class PendingTerm {
     Revision noted{};  // no owner may have less (rule 7)
     Revision own{};
     bool is_in_use = false;  // it is the customer's gate already
+    bool awaits_table = false;
   };
 
   // The epoch at which the term may start now, if it may. `has_worse_paths` than the gate of a standby term's

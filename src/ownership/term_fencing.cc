@@ -189,7 +189,7 @@ bool TermFencing::may_be_running(Time now, const Members& term) const {
 }
 
 // Returns whether the term is dead, and if so takes in what it hands down.
-bool TermFencing::settle(Time now, const Earlier& term) {
+bool TermFencing::settle(Time now, Earlier& term) {
   const Members& members = term.members;
   if (term.parent) note_proof(now, *term.parent);
   // Nobody is asked about a standby term while its parent may be running.
@@ -213,8 +213,9 @@ bool TermFencing::settle(Time now, const Earlier& term) {
   const bool is_unheard =
       !any_host(members, [&](const Process& host) { return answer(members, host) != nullptr; });
   if (is_unheard && term.parent && may_be_running(now, *term.parent)) return false;
+  term.dead_since = std::min(term.dead_since, now);
   if (!has_lease_ended(now, members, lease_end_by_grantors(now, members))) return false;
-  take_hosts_evidence(now, members);
+  take_hosts_evidence(term.dead_since, members);
   return true;
 }
 
@@ -288,7 +289,7 @@ void TermFencing::take_evidence(const Answer& answer) {
   inheritance_.handed_over = ack.handed_over && ack.successor == next_;
 }
 
-void TermFencing::take_hosts_evidence(Time now, const Members& term) {
+void TermFencing::take_hosts_evidence(Time dead_since, const Members& term) {
   const Answer* owner = evidence(term, term.owner);
   const Answer* shadow = shadows_evidence(term);
   if (owner != nullptr) take_evidence(*owner);
@@ -300,18 +301,19 @@ void TermFencing::take_hosts_evidence(Time now, const Members& term) {
   const bool is_mute = owner == nullptr || (term.epoch == oldest_ && owner->ack.holder == Incarnation{});
   if ((term.shadow && shadow == nullptr && !is_shadow_unused(term)) || (is_mute && !was_promoted))
     inheritance_ = {.high_water_mark = {next_, 0},
-                    .expires_at = std::max(inheritance_.expires_at, now + unexpired(term))};
+                    .expires_at = std::max(inheritance_.expires_at, expiry(dead_since, term))};
 }
 
 // Rule 4, if nobody can say. A gate that is gone lets nothing out, but its predecessor's frames may last for
 // as long from the start of the term.
-Duration TermFencing::unexpired(const Members& term) const {
-  if (port_.liveness(term.gate) != Liveness::gone) return kExpiryWait;
-  Duration started_for{};
+Time TermFencing::expiry(Time dead_since, const Members& term) const {
+  Time from = dead_since;
   term.for_each_host([&](const Process& host) {
-    if (const Answer* found = answer(term, host)) started_for = std::max(started_for, found->ack.started_for);
+    const Answer* found = port_.liveness(term.gate) == Liveness::gone ? answer(term, host) : nullptr;
+    if (found != nullptr)
+      from = std::min(from, found->heard_at - std::clamp(found->ack.started_for, Duration{}, kExpiryWait));
   });
-  return kExpiryWait - std::min(started_for, kExpiryWait);
+  return from + kExpiryWait;
 }
 
 // ---- The questions

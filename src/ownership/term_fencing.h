@@ -71,6 +71,7 @@ class TermFencing {
   struct Earlier {
     Members members;
     std::optional<Members> parent;  // of a standby term that may not have started
+    Time dead_since = kNever;       // but for its gate's lease
   };
 
   struct Answer {
@@ -95,14 +96,14 @@ class TermFencing {
 
   void note_proof(Time now, const Members& term);
   [[nodiscard]] bool may_be_running(Time now, const Members& term) const;
-  bool settle(Time now, const Earlier& term);
+  bool settle(Time now, Earlier& term);
   [[nodiscard]] bool is_dead_by_hosts(Time now, const Members& term) const;
   bool has_lease_ended(Time now, const Members& term, Time ends_at);
   Time lease_end_by_grantors(Time now, const Members& term);
   Time lease_end_if_gone(Time now, const Process& member);
   void take_evidence(const Answer& answer);
-  void take_hosts_evidence(Time now, const Members& term);
-  [[nodiscard]] Duration unexpired(const Members& term) const;
+  void take_hosts_evidence(Time dead_since, const Members& term);
+  [[nodiscard]] Time expiry(Time dead_since, const Members& term) const;
 
   void ask(Time now, const Earlier& term, const Approach& approach);
   [[nodiscard]] const Process* stopped_owner(const Members& term) const;

@@ -56,7 +56,8 @@ class LeaseTest : public testing::Test, TableControl {
   // If only these went on renewing.
   [[nodiscard]] bool forwards_on(const std::vector<Process>& grantors) const {
     const auto renews = [&](const Grantor& grantor) {
-      return now < grantor.not_after && std::ranges::count(grantors, grantor.node, &Process::incarnation) != 0;
+      return now < grantor.not_after &&
+             std::ranges::count(grantors, grantor.node, &Process::incarnation) != 0;
     };
     return now < lease.deadline && std::ranges::any_of(lease.pairs, [&](const auto& pair) {
              return renews(pair.first) && renews(pair.second);
@@ -213,9 +214,9 @@ TEST_F(StandbyOfALeasedGate, WaitsForNoLeaseOnceTheGateHasFencedItsTable) {
   EXPECT_EQ(gate.epoch(), Epoch{4});
 }
 
-class NextGate : public LeaseTest {
+class SuccessorOfALeasedGate : public LeaseTest {
  protected:
-  NextGate() : LeaseTest(kOtherGate) {}
+  SuccessorOfALeasedGate() : LeaseTest(kOtherGate) {}
 
   // Returns how long the gate then takes to start.
   Duration have_hosts_leave(Liveness old_gate) {
@@ -229,8 +230,10 @@ class NextGate : public LeaseTest {
   }
 };
 
-TEST_F(NextGate, WaitsOutTheLeadersLease) { EXPECT_EQ(have_hosts_leave(Liveness::down), 400ms); }
-TEST_F(NextGate, WaitsForTheProgramOfAGateThatIsGone) {
+TEST_F(SuccessorOfALeasedGate, WaitsOutTheLeadersLease) {
+  EXPECT_EQ(have_hosts_leave(Liveness::down), 400ms);
+}
+TEST_F(SuccessorOfALeasedGate, WaitsForTheProgramOfAGateThatIsGone) {
   EXPECT_EQ(have_hosts_leave(Liveness::gone), kLongestLeaseWait);
 }
 

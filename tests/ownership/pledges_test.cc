@@ -128,8 +128,9 @@ TEST_F(GateAfterTwoLosses, WaitsOnlyForWhatAGateThatIsGoneMayHaveOwed) {
   for (const Process& member : {kGate, kOwner}) peers.set(member, Liveness::gone);
   gate.assign(now, {{Epoch{4}, kOtherGate, kShadow}, {kFirst}}, Duration{});
   tell(kShadow, Ready{Epoch{4}});
-  tell(kShadow, LeaveAck{.term = Epoch{2}, .successor = Epoch{4}, .started_for = kExpiryWait - 100ms});
-  wait(99ms);
+  tell(kShadow, LeaveAck{.term = Epoch{2}, .successor = Epoch{4}, .started_for = kExpiryWait - 300ms});
+  now += 299ms;
+  tell(kShadow, Ready{Epoch{4}});
   EXPECT_EQ(gate.epoch(), Epoch{});
   wait(1ms);
   EXPECT_EQ(gate.epoch(), Epoch{4});

@@ -83,7 +83,9 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
   };
   for (int i = 0; i < shape.io_nodes; ++i) {
     io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), kIoProfile,
-                             member(io::make_io_node, security::NodeRole::io)));
+                             member([](const node::Settings& settings,
+                                       Machine& machine) { return io::make_io_node(settings, machine); },
+                                    security::NodeRole::io)));
   }
   for (int i = 0; i < shape.hosts; ++i) {
     hosts_.push_back(&add(fmt::format("host-{}", i), address_of(2, i), kHostProfile,
