@@ -1,1 +1,1 @@
-perch_tests(fib USES fib)
+perch_tests(fib USES fib forwarding io)
