@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "config/customer.h"
+#include "config/site.h"
 
 namespace perch::config {
 
@@ -18,6 +18,18 @@ inline Duration bfd_silence(const Customer& customer) {
   Duration least = Duration::max();
   for (const Neighbour& neighbour : customer.neighbours) {
     if (neighbour.bfd && !neighbour.shutdown) least = std::min(least, bfd_silence(*neighbour.bfd));
+  }
+  return least;
+}
+
+// The same, or for a border the least among its peers.
+inline Duration bfd_silence(const Router& router) {
+  Duration least = bfd_silence(router.customer);
+  const std::optional<BorderId> border = router.border();
+  if (!border || !router.site.borders) return least;
+  for (const BorderPeer& peer : router.site.borders->peers) {
+    if (peer.bfd && !peer.shutdown && peer.is_peer_of(*border))
+      least = std::min(least, bfd_silence(*peer.bfd));
   }
   return least;
 }

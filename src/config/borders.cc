@@ -22,7 +22,7 @@ std::vector<Ipv4Address> default_border_addresses(const Core& core) {
 }
 
 Customer border_sandbox(const Borders& borders, BorderId id) {
-  constexpr uint32_t kControlPps = 1'000'000;  // it hears every sandbox of the site
+  constexpr uint32_t kControlPps = 250'000;  // it hears every sandbox of the site
   return {.name = std::string(name_of(id)),
           .identity = {.address = borders.addresses.at(raw(id))},
           .limits = {.routes = UINT32_MAX,

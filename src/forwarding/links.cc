@@ -1,5 +1,6 @@
 #include "forwarding/links.h"
 
+#include "forwarding/border_paths.h"
 #include "forwarding/meters.h"
 
 namespace perch::forwarding {
@@ -17,12 +18,16 @@ void Links::configure(Time now, std::shared_ptr<const config::Packed> config) {
 
 void Links::configure_bfd(Time now) {
   std::vector<BfdPeer> wanted;
-  for (const config::Neighbour& neighbour : interfaces_->config().neighbours()) {
-    if (!neighbour.bfd || neighbour.shutdown) continue;
-    const BfdSession* running = bfd(neighbour.address);
-    wanted.push_back({neighbour.address, running != nullptr ? *running : BfdSession(now, random_.next())});
+  const auto want = [&](const IpAddress& address, const auto& neighbour) {
+    if (!neighbour.bfd || neighbour.shutdown) return;
+    const BfdSession* running = bfd(address);
+    wanted.push_back({address, running != nullptr ? *running : BfdSession(now, random_.next())});
     wanted.back().session.configure(now, neighbour.bfd);
-  }
+  };
+  for (const config::Neighbour& neighbour : interfaces_->config().neighbours())
+    want(neighbour.address, neighbour);
+  for (const config::BorderPeer& peer : border_peers(interfaces_->config().outline()))
+    want(IpAddress::from(peer.address), peer);
   std::ranges::sort(wanted, AddressOrder{}, &BfdPeer::address);
   const size_t configured = wanted.size();
   for (BfdPeer& peer : bfd_) {
@@ -69,8 +74,8 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
 void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet,
                           LinkListener& listener) {
   BfdSession* session = find_bfd(packet.source);
-  const auto control = wire::parse_bfd(packet);
-  if (session == nullptr || !control || interfaces_->facing(packet.source) != &in) return;
+  const auto control = wire::parse_bfd(packet, bfd_port(packet.source));
+  if (session == nullptr || !control || circuit_of_bfd(packet.source) != &in) return;
   report_bfd(now, session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
   if (session->state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
@@ -90,7 +95,7 @@ void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAdd
                         LinkListener& listener) {
   if (!neighbour) return;
   listener.on_resolved(on.vni, *neighbour);
-  if (BfdSession* session = interfaces_->facing(*neighbour) == &on ? find_bfd(*neighbour) : nullptr) {
+  if (BfdSession* session = circuit_of_bfd(*neighbour) == &on ? find_bfd(*neighbour) : nullptr) {
     session->resume(now);
     bfd_at_ = now;
   }
@@ -117,9 +122,26 @@ void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
 }
 
 void Links::send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const {
-  const Interface* on = interfaces_->facing(to);
-  const auto hop = on == nullptr ? std::nullopt : neighbours_.hop_to(*on, to);
-  if (hop) wire::add_bfd_frame(out, *hop, on->address_toward(to).value(), to, packet);
+  const Interface* on = circuit_of_bfd(to);
+  const auto hop = on == nullptr ? std::nullopt : hop_to_peer(*on, to);
+  if (hop) wire::add_bfd_frame(out, *hop, on->address_toward(to).value(), to, packet, bfd_port(to));
+}
+
+// Only a border runs BFD on the core, and it has no other circuit.
+const Interface* Links::circuit_of_bfd(const IpAddress& neighbour) const {
+  return interfaces_->config().outline().border() ? &interfaces_->core() : interfaces_->facing(neighbour);
+}
+
+uint16_t Links::bfd_port(const IpAddress& neighbour) const {
+  const bool is_multihop = interfaces_->config().outline().border() &&
+                           next_hop_of_border_session(*interfaces_, neighbours_, neighbour) != neighbour;
+  return is_multihop ? wire::kMultihopBfdPort : wire::kBfdPort;
+}
+
+std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer) const {
+  const bool may_be_routed = on.core && ends_at_border(interfaces_->config().outline(), peer);
+  return neighbours_.hop_to(
+      on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer) : peer);
 }
 
 Time Links::next_deadline() const {

@@ -61,6 +61,9 @@ class Links {
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
   [[nodiscard]] const BfdSession* bfd(const IpAddress& neighbour) const;
+  [[nodiscard]] uint16_t bfd_port(const IpAddress& neighbour) const;
+  // For the packets of a session with that address. Nothing until the next hop is resolved.
+  [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
@@ -88,6 +91,7 @@ class Links {
   void configure_bfd(Time now);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
   void send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const;
+  [[nodiscard]] const Interface* circuit_of_bfd(const IpAddress& neighbour) const;
   BfdSession* find_bfd(const IpAddress& neighbour);
 
   std::shared_ptr<const Interfaces> interfaces_;

@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "forwarding/border_paths.h"
+
 namespace perch::forwarding {
 namespace {
 
@@ -87,6 +89,9 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
   const config::Router& config = interfaces.config().outline();
   for (const auto* addresses : {&config.site.reflectors, &config.site.core.gateways}) {
     for (const Ipv4Address address : *addresses) name(&interfaces.core(), IpAddress::from(address));
+  }
+  for (const config::BorderPeer& peer : border_peers(config)) {
+    if (is_adjacent(peer, config.site.core)) name(&interfaces.core(), IpAddress::from(peer.address));
   }
   if (config.site.bmp) name(&interfaces.core(), IpAddress::from(config.site.bmp->address));
   for (const config::Neighbour& peer : interfaces.config().neighbours())

@@ -1,6 +1,7 @@
 #include "forwarding/passage.h"
 
 #include "config/control_weight.h"
+#include "forwarding/border_paths.h"
 #include "forwarding/flow.h"
 #include "forwarding/tunnel_filter.h"
 #include "tcp/segment.h"
@@ -163,10 +164,11 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   if (!udp) return Drop::malformed;
   if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
   if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
-  if (udp->destination_port != wire::kBfdPort)
-    return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
-  if (in_->core || forwarder_.links_.bfd(packet.source) == nullptr) return Drop::closed_port;
-  return wire::parse_bfd(packet) ? refer_to_control(packet.source) : Drop::malformed;
+  const uint16_t bfd_port = forwarder_.links_.bfd_port(packet.source);
+  if (udp->destination_port != bfd_port) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
+  const bool runs_bfd_here = in_->core == interfaces_.config().outline().border().has_value();
+  if (!runs_bfd_here || forwarder_.links_.bfd(packet.source) == nullptr) return Drop::closed_port;
+  return wire::parse_bfd(packet, bfd_port) ? refer_to_control(packet.source) : Drop::malformed;
 }
 
 Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::Segment* segment) {
@@ -179,7 +181,9 @@ Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::S
   }
   const bool stranger = known == nullptr || !known->configured;
   const Rate allowed = segment != nullptr ? rate_of_refusals(forwarder_.control_rate()) : kStrangerRate;
-  if (stranger && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))
+  // The ends of a border's session are no neighbours. The gate limits the segments that belong to none.
+  const bool is_routed = in_->core && ends_at_border(interfaces_.config().outline(), sender);
+  if (stranger && !is_routed && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))
     return Drop::control_limit;
   const bool is_signed = segment != nullptr && !segment->signature.empty();
   const uint64_t packets = config::control_packets_in(frame_.bytes.size(), is_signed);

@@ -39,7 +39,7 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
       holding_(port.customer, host),
       feed_(port.customer, holding_.journal(), host.channels),
       follower_(port.customer, holding_, host) {
-  bfd_silence_ = config::bfd_silence(config.customer);
+  bfd_silence_ = config::bfd_silence(config);
   holding_.assign(std::move(config));
   fsm_.attach(this);
 }
@@ -107,7 +107,7 @@ void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config && config->revision > holding_.latest_outline().revision)
-    bfd_silence_ = config::bfd_silence(config->customer);
+    bfd_silence_ = config::bfd_silence(*config);
   if (config) holding_.assign(*std::move(config));
 
   const ownership::Term term = ownership::from_proto(order.term());

@@ -334,7 +334,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
-    customer.bfd_silence = config::bfd_silence(config->customer);
+    customer.bfd_silence = config::bfd_silence(*config);
     customer.gate.set_bfd_silence(customer.bfd_silence);
     reachability_.gateways().configure(now, config->revision, config->site.core);
     update_paths(now, customer);

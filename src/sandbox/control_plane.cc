@@ -128,7 +128,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
   MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
     const forwarding::Interface* on = links_.interfaces()->find(envelope.circuit);
-    const auto hop = on == nullptr ? std::nullopt : links_.neighbours().hop_to(*on, envelope.remote);
+    const auto hop = on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote);
     const Family family = envelope.local.family;
     const size_t frame_size = wire::kEthernetHeaderBytes + wire::ip_header_bytes(family) + size;
     Discard nowhere;

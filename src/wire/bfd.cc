@@ -40,10 +40,10 @@ std::optional<BfdPacket> read_packet(Bytes bytes) {
 
 }  // namespace
 
-std::optional<BfdPacket> parse_bfd(const IpPacket& packet) {
-  if (packet.protocol != Protocol::udp || packet.ttl != kTtl) return std::nullopt;
+std::optional<BfdPacket> parse_bfd(const IpPacket& packet, uint16_t port) {
+  if (packet.protocol != Protocol::udp || (port == kBfdPort && packet.ttl != kTtl)) return std::nullopt;
   const auto udp = parse_udp(packet.payload);
-  if (!udp || udp->destination_port != kBfdPort || !udp_checksum_ok(packet, *udp)) return std::nullopt;
+  if (!udp || udp->destination_port != port || !udp_checksum_ok(packet, *udp)) return std::nullopt;
   const auto bfd = read_packet(udp->payload);
   if (!bfd || bfd->multiplier == 0 || bfd->my_discriminator == 0) return std::nullopt;
   if (bfd->your_discriminator == 0 && bfd->state > BfdState::down) return std::nullopt;
@@ -51,10 +51,10 @@ std::optional<BfdPacket> parse_bfd(const IpPacket& packet) {
 }
 
 void add_bfd_frame(FrameSink& sink, const Hop& hop, const IpAddress& source, const IpAddress& destination,
-                   const BfdPacket& packet) {
+                   const BfdPacket& packet, uint16_t port) {
   const IpHeader header{source, destination, Protocol::udp, kTtl, kNetworkControl};
   Writer out(add_ip_frame(sink, hop, header, kUdpHeaderBytes + kPacketBytes));
-  write_udp(out, static_cast<uint16_t>(kFirstSourcePort | packet.my_discriminator), kBfdPort, kPacketBytes);
+  write_udp(out, static_cast<uint16_t>(kFirstSourcePort | packet.my_discriminator), port, kPacketBytes);
   out.u8(kVersion << 5 | raw(packet.diagnostic));
   out.u8(static_cast<uint8_t>(raw(packet.state) << 6 | (packet.poll ? kPoll : 0) |
                               (packet.final ? kFinal : 0) | (packet.demand ? kDemand : 0)));

@@ -1,12 +1,13 @@
 #pragma once
 
-// BFD control packets (RFC 5880, 4.1), sent over a single hop (RFC 5881).
+// BFD control packets (RFC 5880, 4.1), sent over a single hop (RFC 5881) or several (RFC 5883).
 
 #include "wire/ip_frame.h"
 
 namespace perch::wire {
 
 inline constexpr uint16_t kBfdPort = 3784;
+inline constexpr uint16_t kMultihopBfdPort = 4784;
 
 enum class BfdState : uint8_t { admin_down, down, init, up };
 
@@ -31,9 +32,9 @@ struct BfdPacket {
 };
 
 // Makes the checks that need no session (RFC 5880, 6.8.6; RFC 5881, 5). Authentication is not supported.
-std::optional<BfdPacket> parse_bfd(const IpPacket& packet);
+std::optional<BfdPacket> parse_bfd(const IpPacket& packet, uint16_t port = kBfdPort);
 
 void add_bfd_frame(FrameSink& sink, const Hop& hop, const IpAddress& source, const IpAddress& destination,
-                   const BfdPacket& packet);
+                   const BfdPacket& packet, uint16_t port = kBfdPort);
 
 }  // namespace perch::wire

@@ -58,7 +58,8 @@ Attachment::Attachment(const config::Router& config)
     : mac_(config.customer.identity.mac.value_or(MacAddress{})),
       limits_(config.customer.limits),
       acl_cost_(acl_cost_of(config.customer)),
-      revision_(config.revision) {
+      revision_(config.revision),
+      is_border_(config.border().has_value()) {
   const config::Core& core = config.site.core;
   core_ = {core.vni,
            core.framing,
@@ -82,6 +83,10 @@ Attachment::Attachment(const config::Router& config)
     circuit.index = static_cast<uint16_t>(vnis_.size());
   }
   for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
+  if (is_border_) {
+    for (const config::BorderPeer& peer : config.site.borders.value_or(config::Borders{}).peers)
+      peers_.push_back(IpAddress::from(peer.address));
+  }
   std::ranges::sort(peers_);
 }
 
@@ -97,7 +102,7 @@ void Attachment::link_to(const fib::Vrf& vrf) {
   if (!ethernet || frame.bytes.size() > wire::kMaxFrameBytes) return Drop::malformed;
   if (ethernet->destination.is_multicast()) return Plane::control;
   if (ethernet->destination != mac_) return Drop::wrong_destination;
-  return plane_of(circuit, *ethernet);
+  return circuit.is_core && is_border_ ? Plane::control : plane_of(circuit, *ethernet);
 }
 
 std::optional<Drop> Attachment::check_outbound(const Circuit& circuit, Bytes frame) const {

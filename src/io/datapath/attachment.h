@@ -71,6 +71,7 @@ class Attachment {
     return std::ranges::binary_search(peers_, address);
   }
 
+  [[nodiscard]] bool is_border() const { return is_border_; }
   [[nodiscard]] Revision revision() const { return revision_; }
   [[nodiscard]] MacAddress mac() const { return mac_; }
   [[nodiscard]] const Circuit& core() const { return core_; }
@@ -88,6 +89,7 @@ class Attachment {
   std::vector<Circuit> circuits_;
   Circuit core_;
   Revision revision_{};
+  bool is_border_ = false;
   std::vector<Ipv4Address> core_neighbours_;
   std::vector<IpAddress> peers_;  // sorted
 };

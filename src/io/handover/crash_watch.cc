@@ -19,7 +19,7 @@ bool allows(uint32_t hold_s) { return hold_s * 2s >= 3 * kSilence; }
 
 void CrashWatch::configure(const config::Router& config) {
   const config::Customer& customer = config.customer;
-  can_wait_ = config::bfd_silence(customer) >= kSilence &&
+  can_wait_ = config::bfd_silence(config) >= kSilence &&
               allows(customer.vpn.hold_s != 0 ? customer.vpn.hold_s : config.site.hold_s) &&
               std::ranges::all_of(customer.neighbours, allows, &config::Neighbour::hold_s);
 }
