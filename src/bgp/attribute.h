@@ -79,6 +79,22 @@ inline Attribute read_attribute(Reader& in) {
   return {flags, type, in.take((flags & kExtendedLength) != 0 ? in.u16() : in.u8())};
 }
 
+// The value of the first attribute of that type; empty if there is none.
+inline Bytes find_attribute(Bytes attributes, AttributeType type) {
+  for (Reader in(attributes); !in.empty();) {
+    const Attribute attribute = read_attribute(in);
+    if (attribute.type == type) return attribute.value;
+  }
+  return {};
+}
+
+// The path attributes of an UPDATE.
+inline Bytes attributes_of(Bytes body) {
+  Reader in(body);
+  in.skip(in.u16());
+  return in.take(in.u16());
+}
+
 // Appends the header, and returns room for the value.
 inline Writer add_attribute(Buffer& out, uint8_t flags, AttributeType type, size_t length) {
   const bool extended = length > 0xff;

@@ -61,11 +61,13 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   const bool is_in_step =
       channel != nullptr && !retired() && fresh_routes(context.table) == received_routes(context.table);
   const Time last_heard = is_in_step ? channel->last_heard() : stale_since_;
-  const auto is_heard_since = [&](Time time) { return is_in_step && channel->last_heard() >= time; };
+  const auto is_heard_since = [&](Time time) {
+    return is_in_step && std::min(last_heard, relayed_until_) >= time;
+  };
   for (const auto& [address, since, was_heard] : context.silent_pes) {
     const Time withdrawn_by = since + kWithdrawnWithin;
     // It lives, and our probes do not reach it.
-    if (!was_heard && last_heard >= withdrawn_by) continue;
+    if (!was_heard && std::min(last_heard, relayed_until_) >= withdrawn_by) continue;
     const Time due = was_heard ? withdrawn_by : std::min(withdrawn_by, context.now - kWaitForReflector);
     const bool is_lost = context.now >= due && !is_heard_since(due);
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
@@ -250,6 +252,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   last_update_ = context.now;
   owes_end_of_rib_ = true;
   refused_next_hop_ = false;
+  relayed_until_ = kNever;
   is_closed_by_host_ = false;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps

@@ -7,6 +7,7 @@
 
 #include "bgp/advertisement.h"
 #include "bgp/peer_config.h"
+#include "bgp/public_routes.h"
 #include "bgp/recovery.h"
 #include "bgp/refused_routes.h"
 #include "bgp/session_report.h"
@@ -126,7 +127,7 @@ class Peer {
             stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
             owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_, overstepped_,
             has_sent_table_, told_);
-    archive(refused_, rd_choice_);
+    archive(refused_, public_routes_, relayed_until_, rd_choice_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -153,6 +154,7 @@ class Peer {
                       std::span<const Prefix> prefixes);
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
+  void note_relayed_staleness(Time now, Bytes body);
   void renumber(PeerContext& context);
   void on_end_of_rib(PeerContext& context, AfiSafi kind);
   [[nodiscard]] Time quiet_deadline() const;
@@ -170,7 +172,7 @@ class Peer {
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
-  void update_vpn_imports(PeerContext& context, const config::Customer& before);
+  void update_vpn_imports(PeerContext& context, const config::Router& before);
   void leave_configured_rd();
   [[nodiscard]] config::RouteDistinguisher configured_rd() const;
   [[nodiscard]] config::RouteDistinguisher advertised_rd() const;
@@ -186,8 +188,11 @@ class Peer {
   StaleRoutes stale_;
   PeerCounters counters_;
   RefusedRoutes refused_;  // in this session
+  PublicRoutes public_routes_;
   Time last_update_{};
   Time stale_since_{};  // when it was last heard in the first session that has left stale routes
+  Time relayed_until_ =
+      kNever;  // a border has heard no withdrawal of some routes since; see kRelaysStaleRoutes
   Time late_clients_until_ = kNever;   // while a reflector's End-of-RIB sweeps no stale routes
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
   Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it

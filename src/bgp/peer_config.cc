@@ -3,6 +3,7 @@
 #include <map>
 
 #include "bgp/sandbox_mark.h"
+#include "config/internet.h"
 
 namespace perch::bgp {
 namespace {
@@ -34,6 +35,13 @@ routing::Policy vpn_policy(const routing::Table& table, const std::string& name)
 }
 
 }  // namespace
+
+std::vector<config::ExtendedCommunity> imported_targets(const config::Router& router) {
+  std::vector<config::ExtendedCommunity> targets = router.customer.vpn.import_targets;
+  const auto internet = config::internet_import_target(router);
+  if (internet && std::ranges::count(targets, *internet) == 0) targets.push_back(*internet);
+  return targets;
+}
 
 uint32_t PeerKey::digest() const {
   uint64_t digest = mix(raw(circuit));
@@ -124,7 +132,7 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
     const config::Vpn& vpn = router().customer.vpn;
     const config::Core& core = router().site.core;
     return {.policy = vpn_policy(table, vpn.import_policy),
-            .targets = vpn.import_targets,
+            .targets = imported_targets(router()),
             .tenancy = routing::Shared(routing::Tenancy::of(router().customer)),
             .reachable_pes = core.gateways.empty() ? std::optional(core.subnet) : std::nullopt};
   }

@@ -1,5 +1,6 @@
 // From a peer's UPDATEs to the table.
 
+#include "bgp/membership.h"
 #include "bgp/monitor.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
@@ -45,6 +46,11 @@ bool take_sandbox_mark(Update& update) {
     return true;
   }
   return false;
+}
+
+bool is_from_internet(const config::Router& router, const routing::Attributes& attributes) {
+  const auto target = config::internet_import_target(router);
+  return target && router.customer.internet != config::Internet::gateway && attributes.has(*target);
 }
 
 routing::Unusable why_unusable(const Update& update, const VpnTag& tag, bool has_valid_next_hop) {
@@ -103,11 +109,21 @@ std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes bo
   if (!update_) update_.emplace();
   const Dialect dialect{channel.families(), channel.received().four_byte_as, peer_.is_reflector()};
   if (auto error = decode_update(body, dialect, *update_)) return error;
+  if (peer_.config_.is_border() && update_->prefixes() == 0) peer_.note_relayed_staleness(context_.now, body);
   UpdateSlice slice(context_.table, channel.prefixes_read(), until_);
   peer_.import(context_, channel, *update_, slice);
   prefixes_read_ += slice.taken();
   channel.set_prefixes_read(slice.is_cut_short() ? channel.prefixes_read() + slice.taken() : 0);
   return std::nullopt;
+}
+
+// The border noticed its peer's silence a hold time late at most.
+void Peer::note_relayed_staleness(Time now, Bytes body) {
+  const MembershipChanges changes = read_memberships(attributes_of(body)).value_or(MembershipChanges{});
+  if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0)
+    relayed_until_ = kNever;
+  if (std::ranges::count(changes.announced, kRelaysStaleRoutes, &Membership::target) != 0)
+    relayed_until_ = now - kBordersLongestHold;
 }
 
 void Peer::import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice) {
@@ -121,6 +137,7 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
   auto& communities = update.attributes.extended_communities;
   routing::Via marks;
   if (is_reflector()) {
+    marks.next_hop.is_internet = is_from_internet(config_.router(), update.attributes);
     marks.is_sandbox = take_sandbox_mark(update);
     marks.tenant_mark = routing::Shared(take_tenant_mark(update.attributes));
   }
@@ -159,6 +176,7 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
                    .cluster_list_length = update.cluster_list_length,
                    .is_sandbox = marks.is_sandbox,
                    .tenant_mark = marks.tenant_mark};
+  via.next_hop.is_internet = marks.next_hop.is_internet;
   const bool is_kept = !context.table.discards(id_, via, update.attributes);
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;

@@ -23,9 +23,9 @@ bool contains(std::span<const config::ExtendedCommunity> targets, config::Extend
   return std::ranges::find(targets, target) != targets.end();
 }
 
-bool imports_all_of(const config::Vpn& vpn, const config::Vpn& other) {
-  return std::ranges::all_of(other.import_targets,
-                             [&](auto target) { return contains(vpn.import_targets, target); });
+bool contains_all(std::span<const config::ExtendedCommunity> targets,
+                  std::span<const config::ExtendedCommunity> others) {
+  return std::ranges::all_of(others, [&](auto target) { return contains(targets, target); });
 }
 
 }  // namespace
@@ -90,7 +90,10 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   context.table.pull(id_, pull_limit, render, [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
-    if (batch.attributes.empty()) {
+    if (config_.is_border()) public_routes_.write(config_.router(), batch, messages);
+    if (is_reflector() && config_.router().customer.internet == config::Internet::gateway) {
+      if (public_routes_.has_left_its_vpn()) writer.withdraw(batch.prefixes);
+    } else if (batch.attributes.empty()) {
       writer.withdraw(batch.prefixes);
     } else {
       writer.announce(batch.attributes, batch.prefixes);
@@ -102,6 +105,7 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   if (rd_choice_ == RdChoice::changing && !refreshes_.ipv4 && !refreshes_.ipv6 &&
       !context.table.has_updates(id_))
     rd_choice_ = RdChoice::by_address;
+  if (!context.table.has_updates(id_)) public_routes_.on_refreshed();
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
@@ -166,10 +170,13 @@ bool Peer::keeps_routes_of_predecessor(const Recovery& recovery) const {
 void Peer::update_export(PeerContext& context, const PeerConfig& before) {
   const Channel* channel = session_.established();
   if (channel == nullptr) return;
-  if (is_reflector()) update_vpn_imports(context, before.router().customer);
+  if (is_reflector()) update_vpn_imports(context, before.router());
   if (!exporting_) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
+  const bool has_other_public_routes =
+      is_reflector() && public_routes_.configure(before.router(), config_.router());
   for (const Family family : kFamilies) {
+    if (has_other_public_routes) context.table.refresh(id_, family);
     const bool moved =
         config_.own_next_hop(key().address, family) != before.own_next_hop(key().address, family);
     if (moved && channel->families().has(unicast(family))) context.table.refresh(id_, family);
@@ -188,7 +195,7 @@ void Peer::send_memberships(Time now) {
 void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunity> before) {
   Channel& channel = *session_.established();
   const SessionSettings& settings = session_.settings();
-  const auto& targets = config_.router().customer.vpn.import_targets;
+  const auto targets = imported_targets(config_.router());
   Buffer messages;
   if (channel.families().has(AfiSafi::rt_constraint)) {
     for (const auto target : targets) {
@@ -205,12 +212,16 @@ void Peer::update_memberships(Time now, std::span<const config::ExtendedCommunit
 // Routes of a new target may have been sent already, and discarded (RFC 4364, 4.3.2). A new membership alone
 // would not bring those back from a reflector that sends only what it has not sent before.
 // Other partners or another tenant can likewise bring routes in, or take some away.
-void Peer::update_vpn_imports(PeerContext& context, const config::Customer& before) {
-  const config::Customer& customer = config_.router().customer;
-  update_memberships(context.now, before.vpn.import_targets);
-  const bool changes_tenancy = routing::Tenancy::of(customer) != routing::Tenancy::of(before);
-  const bool may_gain = changes_tenancy || !imports_all_of(before.vpn, customer.vpn);
-  const bool may_lose = changes_tenancy || !imports_all_of(customer.vpn, before.vpn);
+void Peer::update_vpn_imports(PeerContext& context, const config::Router& before) {
+  const config::Router& after = config_.router();
+  const auto old_targets = imported_targets(before);
+  const auto targets = imported_targets(after);
+  update_memberships(context.now, old_targets);
+  const bool judges_otherwise =
+      routing::Tenancy::of(after.customer) != routing::Tenancy::of(before.customer) ||
+      config::internet_import_target(after) != config::internet_import_target(before);
+  const bool may_gain = judges_otherwise || !contains_all(old_targets, targets);
+  const bool may_lose = judges_otherwise || !contains_all(targets, old_targets);
   if (may_gain || (may_lose && refused_route() != nullptr)) {
     refused_ = {};  // those that are still refused will come again
     ask_for_routes_again(context);

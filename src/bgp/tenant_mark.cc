@@ -25,10 +25,6 @@ ExtendedCommunity community_of(config::ExtendedType type, uint64_t head, uint64_
 uint8_t head_of(ExtendedCommunity community) { return static_cast<uint8_t>(raw(community) >> kBodyBits); }
 uint64_t body_of(ExtendedCommunity community) { return raw(community) & ((uint64_t{1} << kBodyBits) - 1); }
 
-bool is_part_of_mark(ExtendedCommunity community) {
-  return type_of(community) == kNameType || type_of(community) == kSharingType;
-}
-
 // A damaged name gets a '?', which no tenant has. One that is all zeros is no name: OpenBGPD 7.7 blanks the
 // communities that it does not know.
 std::string name_in(const std::array<uint64_t, kMaxNameParts>& parts) {
@@ -45,6 +41,10 @@ std::string name_in(const std::array<uint64_t, kMaxNameParts>& parts) {
 }
 
 }  // namespace
+
+bool is_part_of_tenant_mark(ExtendedCommunity community) {
+  return type_of(community) == kNameType || type_of(community) == kSharingType;
+}
 
 void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attributes) {
   const std::string& name = tenancy.tenant;
@@ -65,7 +65,7 @@ void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attri
 TenantMark take_tenant_mark(routing::Attributes& attributes) {
   auto& communities = attributes.extended_communities;
   TenantMark mark;
-  if (std::ranges::none_of(communities, is_part_of_mark)) return mark;
+  if (std::ranges::none_of(communities, is_part_of_tenant_mark)) return mark;
   std::array<uint64_t, kMaxNameParts> parts{};
   for (const ExtendedCommunity community : communities) {
     const uint8_t head = head_of(community);
@@ -77,13 +77,14 @@ TenantMark take_tenant_mark(routing::Attributes& attributes) {
     }
   }
   mark.tenant = name_in(parts);
-  communities.erase(std::remove_if(communities.begin(), communities.end(), is_part_of_mark),
+  communities.erase(std::remove_if(communities.begin(), communities.end(), is_part_of_tenant_mark),
                     communities.end());
   return mark;
 }
 
 size_t tenant_mark_bytes(const routing::Attributes& attributes) {
-  return sizeof(ExtendedCommunity) * std::ranges::count_if(attributes.extended_communities, is_part_of_mark);
+  return sizeof(ExtendedCommunity) *
+         std::ranges::count_if(attributes.extended_communities, is_part_of_tenant_mark);
 }
 
 }  // namespace perch::bgp

@@ -19,6 +19,7 @@ void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attri
 // equal routes of different sandboxes share them.
 routing::TenantMark take_tenant_mark(routing::Attributes& attributes);
 
+bool is_part_of_tenant_mark(config::ExtendedCommunity community);
 size_t tenant_mark_bytes(const routing::Attributes& attributes);
 
 }  // namespace perch::bgp

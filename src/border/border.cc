@@ -33,7 +33,8 @@ PeerContext Border::context_at(Time now) {
           rib_,
           restart_,
           random_,
-          stale_since_.empty() ? kNever : *stale_since_.begin()};
+          stale_since_.empty() ? kNever : *stale_since_.begin(),
+          relays_stale_routes_};
 }
 
 // Null for a client, and for a peer that has been removed.
@@ -272,13 +273,17 @@ void Border::conclude(Time now) {
   RibNews news = rib_.take_news();
   if (!news.imports.empty()) {
     for (const Ipv4Address address : outside_) {
-      peers_.at(address).peer.send_memberships(now, news.imports);
+      for (const auto& [target, is_imported] : news.imports)
+        peers_.at(address).peer.send_membership(now, target, is_imported);
       news.peers.insert(address);
     }
   }
   for (const Ipv4Address address : news.peers) update_status(address);
-  if (has_outside_changed_) flush_outvoted_reflectors();
-  has_outside_changed_ = false;
+  if (has_outside_changed_) {
+    has_outside_changed_ = false;
+    flush_outvoted_reflectors();
+    tell_clients_of_stale_routes(now);
+  }
   if (restart_.active()) advance_restart(now);
 }
 
@@ -295,6 +300,16 @@ void Border::flush_outvoted_reflectors() {
   }
 }
 
+void Border::tell_clients_of_stale_routes(Time now) {
+  const bool relays =
+      std::ranges::any_of(outside_, [&](Ipv4Address each) { return peers_.at(each).status.is_stale; });
+  if (relays == relays_stale_routes_) return;
+  relays_stale_routes_ = relays;
+  for_each_peer([&](Peer& peer) {
+    if (peer.is_client()) peer.send_membership(now, bgp::kRelaysStaleRoutes, relays);
+  });
+}
+
 void Border::update_status(Ipv4Address address) {
   Entry& entry = peers_.at(address);
   const Peer& peer = entry.peer;
@@ -305,6 +320,7 @@ void Border::update_status(Ipv4Address address) {
               .buffered_bytes = static_cast<uint32_t>(session.allocated_bytes()),
               .is_up = !peer.is_client() && session.established() != nullptr,
               .is_in_step = !peer.is_client() && peer.is_in_step(),
+              .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = session.has_input(),
               .can_write = can_send_updates(peer) || peer.can_send_end_of_rib(rib_, restart_)});
 }
@@ -324,7 +340,7 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
   buffered_bytes_ += uint64_t{status.buffered_bytes} - before.buffered_bytes;
   established_ = established_ + status.is_up - before.is_up;
   if (before.is_up && !status.is_up) ++sessions_lost_;
-  has_outside_changed_ |= before.is_up != status.is_up || before.is_in_step != status.is_in_step;
+  has_outside_changed_ |= before.is_stale != status.is_stale || before.is_in_step != status.is_in_step;
 }
 
 }  // namespace perch::border

@@ -56,8 +56,9 @@ class Border {
     Time deadline = kNever;
     Time stale_since = kNever;  // of a client
     uint32_t buffered_bytes = 0;
-    bool is_up = false;  // and outside
+    bool is_up = false;  // these three, only of a peer outside
     bool is_in_step = false;
+    bool is_stale = false;
     bool can_read = false;
     bool can_write = false;
   };
@@ -81,7 +82,7 @@ class Border {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
-            last_writer_, earlier_resets_, running_);
+            last_writer_, earlier_resets_, relays_stale_routes_, running_);
   }
 
   PeerContext context_at(Time now);
@@ -99,6 +100,7 @@ class Border {
   // Each input ends with this, which passes on what it has changed.
   void conclude(Time now);
   void flush_outvoted_reflectors();
+  void tell_clients_of_stale_routes(Time now);
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
 
@@ -122,6 +124,7 @@ class Border {
   Turns last_reader_;
   Turns last_writer_;
   uint32_t earlier_resets_ = 0;  // before the last restart
+  bool relays_stale_routes_ = false;
   bool running_ = false;
 
   // Derived from the above.

@@ -104,20 +104,6 @@ AsPathFacts read_as_path(const Path& path) {
 
 }  // namespace
 
-Bytes find_attribute(Bytes attributes, Type type) {
-  for (Reader in(attributes); !in.empty();) {
-    const bgp::Attribute attribute = bgp::read_attribute(in);
-    if (attribute.type == type) return attribute.value;
-  }
-  return {};
-}
-
-Bytes attributes_of(Bytes body) {
-  Reader in(body);
-  in.skip(in.u16());
-  return in.take(in.u16());
-}
-
 std::optional<Buffer> reflect(Bytes received, const Reflection& reflection) {
   AttributeList list;
   std::bitset<256> seen;

@@ -33,11 +33,8 @@ void for_each_attribute(Bytes attributes, auto&& visit) {
   }
 }
 
-// The value of the first attribute of that type; empty if there is none.
-Bytes find_attribute(Bytes attributes, bgp::AttributeType type);
-
-// The path attributes of an UPDATE.
-Bytes attributes_of(Bytes body);
+using bgp::attributes_of;
+using bgp::find_attribute;
 
 struct Reflection {
   Ipv4Address cluster_id;

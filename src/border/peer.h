@@ -2,15 +2,17 @@
 
 // One session of a border, joined to its RIB: with a client, or with a peer outside the site.
 
+#include "bgp/membership.h"
 #include "bgp/session_report.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
-#include "border/membership.h"
 #include "border/restart.h"
 #include "border/rib.h"
 #include "config/site.h"
 
 namespace perch::border {
+
+using bgp::Membership;
 
 // What the peers share, lent to one for the length of a call.
 struct PeerContext {
@@ -22,7 +24,8 @@ struct PeerContext {
   Rib& rib;
   Restart& restart;
   Random& random;
-  Time oldest_stale = kNever;  // since when a client has been gone whose routes are still passed on
+  Time oldest_stale = kNever;        // since when a client has been gone whose routes are still passed on
+  bool relays_stale_routes = false;  // of a peer outside
 };
 
 class Peer {
@@ -53,8 +56,8 @@ class Peer {
   size_t send_updates(PeerContext& context, Cost allowance, size_t most_prefixes);
   [[nodiscard]] bool can_send_end_of_rib(const Rib& rib, const Restart& restart) const;
   void send_end_of_rib(PeerContext& context);
+  void send_membership(Time now, Target target, bool is_announced);
   void ask_for_routes(PeerContext& context);
-  void send_memberships(Time now, std::span<const std::pair<Target, bool>> changes);
 
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
 

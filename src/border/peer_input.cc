@@ -13,6 +13,11 @@ constexpr Cost kMessageByteCost = 3;
 
 constexpr size_t kMultiprotocol = 1;
 
+// For part of a target the peer is sent all routes, and discards those that it did not ask for.
+Target wanted_by(const Membership& membership) {
+  return membership.length == Membership::kWholeLength ? membership.target : kEveryTarget;
+}
+
 // Calls `apply(key, tag, prefixes)` for as much of `nlri` as fits the slice.
 void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const bgp::NlriList& nlri,
                const auto& apply) {
@@ -48,7 +53,7 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
   if (channel.prefixes_read() == 0) {
     ++counters_.updates_received;
     if (channel.families().has(AfiSafi::rt_constraint)) {
-      const auto changes = read_memberships(attributes_of(body));
+      const auto changes = bgp::read_memberships(attributes_of(body));
       if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
       for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
       for (const Membership& membership : changes->announced) add_membership(rib, membership);
@@ -106,20 +111,20 @@ void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
 
 // A client is sent only what it names, whatever else it may ask for.
 void Peer::add_membership(Rib& rib, const Membership& membership) {
-  if (is_client() && membership.wanted() == kEveryTarget) return;
+  if (is_client() && wanted_by(membership) == kEveryTarget) return;
   if (memberships_.insert_or_assign(membership, false).second)
-    rib.add_interest(address(), membership.wanted());
+    rib.add_interest(address(), wanted_by(membership));
 }
 
 void Peer::remove_membership(Rib& rib, const Membership& membership) {
-  if (memberships_.erase(membership) != 0) rib.remove_interest(address(), membership.wanted());
+  if (memberships_.erase(membership) != 0) rib.remove_interest(address(), wanted_by(membership));
 }
 
 // Removes those that are from an earlier session.
 void Peer::end_memberships(Rib& rib) {
   memberships_by_ = kNever;
   std::erase_if(memberships_, [&](const auto& entry) {
-    if (entry.second) rib.remove_interest(address(), entry.first.wanted());
+    if (entry.second) rib.remove_interest(address(), wanted_by(entry.first));
     return entry.second;
   });
 }

@@ -71,27 +71,26 @@ void Peer::write_end_of_routes(Time now) {
 
 // ---- Asking for routes
 
-// Clients send all their routes whatever they are told, so only peers outside hear what the site imports.
-void Peer::send_memberships(Time now, std::span<const std::pair<Target, bool>> changes) {
+void Peer::send_membership(Time now, Target target, bool is_announced) {
   bgp::Channel* channel = session_.established();
-  if (is_client() || channel == nullptr || !channel->families().has(AfiSafi::rt_constraint)) return;
+  if (channel == nullptr || !channel->families().has(AfiSafi::rt_constraint)) return;
   const bgp::SessionSettings& settings = session_.settings();
-  Buffer messages;
-  for (const auto& [target, is_imported] : changes) {
-    if (is_imported) {
-      bgp::encode_membership(messages, settings.local_asn, target, settings.router_id);
-    } else {
-      bgp::encode_membership_withdrawal(messages, settings.local_asn, target);
-    }
+  Buffer message;
+  if (is_announced) {
+    bgp::encode_membership(message, settings.local_asn, target, settings.router_id);
+  } else {
+    bgp::encode_membership_withdrawal(message, settings.local_asn, target);
   }
-  if (!messages.empty()) channel->write(now, messages);
+  channel->write(now, message);
 }
 
+// Clients send all their routes whatever they are told, so only peers outside hear what the site imports.
 void Peer::send_all_memberships(PeerContext& context) {
-  if (is_client()) return;
-  std::vector<std::pair<Target, bool>> all;
-  for (const Target target : context.rib.imported_targets()) all.emplace_back(target, true);
-  send_memberships(context.now, all);
+  if (is_client()) {
+    if (context.relays_stale_routes) send_membership(context.now, bgp::kRelaysStaleRoutes, true);
+    return;
+  }
+  for (const Target target : context.rib.imported_targets()) send_membership(context.now, target, true);
   owes_end_of_memberships_ = true;
 }
 

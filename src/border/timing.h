@@ -10,7 +10,7 @@
 // Neither time can be short, so the two borders differ: A outlasts a slow replacement of a sandbox, and B a
 // blackout. See journal/borders-and-the-120-seconds.md.
 
-#include "base/time.h"
+#include "bgp/membership.h"
 #include "config/borders.h"
 
 namespace perch::border {
@@ -25,7 +25,7 @@ constexpr Duration patience_of(config::BorderId id) { return kRetention - offer_
 // What a replacement offers while the peer holds its predecessor's routes: its own loss would start the
 // peer's timers again.
 inline constexpr std::chrono::seconds kReplacementsOffer = 30s;
-inline constexpr std::chrono::seconds kLongestHold = 15s;
+inline constexpr std::chrono::seconds kLongestHold = bgp::kBordersLongestHold;
 
 // Clients keep the promise by their own timers and probes (bgp/peer.cc), whatever they are offered. A border
 // remembers for as long what a lost client imports, so that its return asks nothing of the backbone.

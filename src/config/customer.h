@@ -153,8 +153,8 @@ struct Limits {
   bool operator==(const Limits&) const = default;
 };
 
-// What a customer is sent of the Internet's routes.
-enum class Internet : uint8_t { none, default_route, full };
+// What a customer is sent of the Internet's routes. A gateway sends them, and is sent all public prefixes.
+enum class Internet : uint8_t { none, default_route, full, gateway };
 
 struct Customer {
   std::string name;

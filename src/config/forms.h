@@ -66,7 +66,7 @@ inline constexpr std::array kWords<PeerRole>{"reflector", "site", "internet"};
 template <>
 inline constexpr std::array kWords<Vpns>{"external", "all"};
 template <>
-inline constexpr std::array kWords<Internet>{"none", "default", "full"};
+inline constexpr std::array kWords<Internet>{"none", "default", "full", "gateway"};
 template <>
 inline constexpr std::array kWords<AclAction>{"permit", "deny"};
 template <>

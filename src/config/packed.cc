@@ -2,6 +2,7 @@
 
 #include "base/archive.h"
 #include "base/cost.h"
+#include "config/internet.h"
 #include "config/route_targets.h"
 
 namespace perch::config {
@@ -31,6 +32,9 @@ Circuit Packed::Circuit::unpack() const { return Loader(archived).get<config::Ci
 Packed::Packed(Router router) : outline_(std::move(router)) {
   Customer& customer = outline_.customer;
   for (const SharedTarget& used : targets_used_by(customer)) route_targets_.push_back(used.target);
+  // A gateway's VPN is the Internet, within which it passes packets from one customer to another.
+  if (const auto target = internet_import_target(outline_); target && customer.internet == Internet::gateway)
+    route_targets_ = {*target};
   Saver out(bytes_);
   auto circuits = std::exchange(customer.circuits, {});
   circuits.push_back(core_circuit(outline_));

@@ -28,6 +28,8 @@ void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
                 "{} is inside sandbox_addresses, {}", address, site.core.sandbox_addresses);
   check.require(peer.vpns == Vpns::external || peer.role == PeerRole::reflector, "vpns",
                 "applies only to a reflector");
+  check.require(peer.role != PeerRole::internet, "role",
+                "cannot be `internet`: make that router a neighbour of a customer with `internet: gateway`");
   check.password("md5_password", peer.md5_password);
   check.bfd(peer.bfd);
 }

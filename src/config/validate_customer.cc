@@ -64,7 +64,8 @@ class CustomerChecker {
   }
 
   void check_public_prefixes() {
-    check_.require(customer_.public_prefixes.empty() || customer_.internet != Internet::none,
+    check_.require(customer_.public_prefixes.empty() || customer_.internet == Internet::default_route ||
+                       customer_.internet == Internet::full,
                    "public_prefixes", "needs `internet: default` or `internet: full`");
     std::set<Prefix> seen;
     check_.each("public_prefixes", customer_.public_prefixes, kMaxPublicPrefixes, [&](const Prefix& prefix) {

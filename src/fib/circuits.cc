@@ -42,7 +42,8 @@ Circuits::~Circuits() {
   remove_circuits([](Vni) { return true; });
   free_removed();
   VrfRecord& vrf = account_.at<VrfRecord>(vrf_);
-  for (Ref* root : {&vrf.local_addresses[0], &vrf.local_addresses[1], &vrf.configured_pes, &vrf.pe_subnets})
+  for (Ref* root : {&vrf.local_addresses[0], &vrf.local_addresses[1], &vrf.configured_pes, &vrf.pe_subnets,
+                    &vrf.public_prefixes[0], &vrf.public_prefixes[1]})
     TrieWriter(account_, *root).replace(0);
   for (const Ref acl : acls_) account_.retire_list<AclRule>(acl);
   account_.retire(vrf_, sizeof(VrfRecord));
@@ -107,6 +108,9 @@ bool Circuits::set_addresses(const config::Router& config) {
     for (const Prefix& own : circuit.addresses)
       local[raw(own.family())].push_back(KeyPrefix::of(own.address));
   }
+  std::array<std::vector<KeyPrefix>, kFamilies.size()> open;
+  for (const Prefix& own : config.customer.public_prefixes)
+    open[raw(own.family())].push_back(KeyPrefix::of(own));
   std::vector<KeyPrefix> pes;
   for (const Ipv4Address reflector : reflectors_) pes.push_back(KeyPrefix::of(reflector));
   for (const Prefix& sources : config.customer.vpn.tunnel_sources) pes.push_back(KeyPrefix::of(sources));
@@ -114,7 +118,8 @@ bool Circuits::set_addresses(const config::Router& config) {
   for (const Prefix& subnet : config.site.core.remote_subnets) subnets.push_back(KeyPrefix::of(subnet));
   VrfRecord& vrf = account_.at<VrfRecord>(vrf_);
   return set_prefixes(vrf.local_addresses[0], local[0]) && set_prefixes(vrf.local_addresses[1], local[1]) &&
-         set_prefixes(vrf.configured_pes, pes) && set_prefixes(vrf.pe_subnets, subnets);
+         set_prefixes(vrf.configured_pes, pes) && set_prefixes(vrf.pe_subnets, subnets) &&
+         set_prefixes(vrf.public_prefixes[0], open[0]) && set_prefixes(vrf.public_prefixes[1], open[1]);
 }
 
 bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {

@@ -16,9 +16,24 @@ struct Counts {
 };
 
 // Empty for the reasons that only a sandbox has.
-inline constexpr std::array<std::string_view, kDropSlots> kDropNames{
-    "martian",  "",          "wrong_label", "unknown_pe", "tunnel_port", "policer", "data_limit",
-    "",         "",          "congestion",  "acl_in",     "acl_out",     "urpf",    "ttl_expired",
-    "no_route", "blackhole", "too_big",     "unresolved"};
+inline constexpr std::array<std::string_view, kDropSlots> kDropNames{"martian",
+                                                                     "",
+                                                                     "wrong_label",
+                                                                     "unknown_pe",
+                                                                     "tunnel_port",
+                                                                     "policer",
+                                                                     "data_limit",
+                                                                     "",
+                                                                     "",
+                                                                     "congestion",
+                                                                     "acl_in",
+                                                                     "acl_out",
+                                                                     "urpf",
+                                                                     "not_public",
+                                                                     "ttl_expired",
+                                                                     "no_route",
+                                                                     "blackhole",
+                                                                     "too_big",
+                                                                     "unresolved"};
 
 }  // namespace perch::fib

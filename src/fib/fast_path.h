@@ -131,6 +131,11 @@ PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, co
          find(memory, vrf.configured_pes, ipv4_key(p.tunnel_source)) != 0;
 }
 
+template <class Memory>
+PERCH_FIB_INLINE bool is_public(const Memory& memory, const VrfRecord& vrf, const Packet& p, Key address) {
+  return find(memory, vrf.public_prefixes[p.is_ipv6 & 1], address) != 0;
+}
+
 template <class Memory, class Frame>
 PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet& p) {
   const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
@@ -150,6 +155,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   p.is_ipv6 = type == kEtherIpv6;
   p.packet_at = kEthernetBytes;
   Tunnel tunnel{p.frame_bytes - kEthernetBytes, 0, 0};
+  bool is_from_internet = false;
   if (in.is_core != 0) {
     if (p.is_ipv6 != 0 || !parse_tunnel(frame, p.core_address, p, tunnel)) return Verdict::punt;
     p.is_from_backbone = 1;
@@ -160,13 +166,16 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
     p.is_ipv6 = *version >> 4 == 6;
     if (!is_known_pe(memory, vrf, p)) return drop(memory, p, Drop::unknown_pe);
     constexpr u32 kBottomOfStack = 0x100;
-    if (tunnel.label_entry >> 12 != once(vrf.label) || (tunnel.label_entry & kBottomOfStack) == 0)
+    const u32 other_bits = tunnel.label_entry >> 12 ^ once(vrf.label);  // see config::public_label()
+    is_from_internet = other_bits == 1 && (once(vrf.public_prefixes[0]) | once(vrf.public_prefixes[1])) != 0;
+    if ((other_bits != 0 && !is_from_internet) || (tunnel.label_entry & kBottomOfStack) == 0)
       return drop(memory, p, Drop::wrong_label);
   }
   if (!(p.is_ipv6 != 0 ? parse_ipv6(frame, tunnel.room, p) : parse_ipv4(frame, tunnel.room, p)))
     return Verdict::punt;
   if (!take_congestion_mark(p.is_from_backbone != 0 ? tunnel.traffic_class : p.outer_class, p.traffic_class))
     return p.is_from_backbone != 0 ? drop(memory, p, Drop::congestion) : Verdict::punt;
+  if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
   // Multicast and link-local destinations are among the martians, and may be for the sandbox itself.
   if (is_martian(p.is_ipv6 != 0, p.destination) ||
@@ -292,6 +301,8 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
     if (neighbour == 0) neighbour = choose_gateway(memory, gateways, p.hash);
   }
   // See forwarding/tunnel_filter.h.
+  if ((p.hop.word & Hop::kInternet) != 0 && !is_public(memory, vrf, p, p.source))
+    return drop(memory, p, Drop::not_public);
   if (p.protocol == kUdp && (p.ports & 0xffff) == kTunnelPort && p.is_ipv6 == 0 &&
       find(memory, vrf.pe_subnets, p.destination) != 0)
     return drop(memory, p, Drop::tunnel_port);

@@ -68,6 +68,7 @@ enum class Drop : u8 {
   acl_in,
   acl_out,
   urpf,
+  not_public,
   ttl_expired,
   no_route,
   blackhole,
@@ -162,6 +163,7 @@ struct Hop {
   enum Kind : u8 { none, discard, connected, neighbour, backbone };
   static constexpr u64 kMultipath = u64{1} << 60;  // ref() is an array of number() hops, all of this kind
   static constexpr u64 kAllowsTransit = u64{1} << 61;
+  static constexpr u64 kInternet = u64{1} << 62;  // see NextHop::is_internet
 
   u64 word;
 
@@ -246,6 +248,7 @@ struct alignas(64) VrfRecord {
   TableRecord table;
   Ref configured_pes;
   Ref pe_subnets;
+  Ref public_prefixes[2];
   u32 circuits;  // how many
   u32 customer;
 

@@ -114,8 +114,9 @@ Hop Table::add_hops(const std::vector<NextHop>& next_hops) {
   const auto kind = static_cast<Hop::Kind>(raw(next_hops.front().kind) + Hop::discard);
   if (kind == Hop::discard) return Hop::of(kind, 0, 0);
   const auto add = [&](const NextHop& hop) {
-    return Hop::of(kind, adjacencies_.hold(kind, hop.circuit, hop.address),
-                   kind == Hop::backbone ? raw(hop.label) : 0);
+    const Hop added = Hop::of(kind, adjacencies_.hold(kind, hop.circuit, hop.address),
+                              kind == Hop::backbone ? raw(hop.label) : 0);
+    return Hop{added.word | (hop.is_internet ? Hop::kInternet : 0)};
   };
   if (next_hops.size() == 1) return add(next_hops.front());
   const Ref array = account_.allocate(next_hops.size() * sizeof(Hop));

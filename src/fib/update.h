@@ -25,6 +25,7 @@ struct NextHop {
   IpAddress address;
   Vni circuit{};
   config::Label label{};
+  bool is_internet = false;  // the PE is an Internet gateway, and takes packets only from public prefixes
 
   auto operator<=>(const NextHop&) const = default;
 };

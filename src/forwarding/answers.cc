@@ -78,6 +78,8 @@ std::optional<IpAddress> Passage::error_source(const wire::IpPacket& packet, Dro
   } else if (Exit exit; !route_onward(packet, exit) && !exit.interface->core) {
     source = exit.interface->address_toward(exit.neighbour);
   }
+  if (is_from_internet_ && !(source && is_public(*source, interfaces_)))
+    return reason == Drop::too_big ? std::optional(packet.destination) : std::nullopt;
   if (source && !source->is_link_local()) return source;
 
   // No router forwards from a link-local address, so that is the last resort.
@@ -96,6 +98,9 @@ Passage::Outcome Passage::answer(const wire::IpHeader& header, const wire::IcmpM
   std::optional<wire::Hop> hop = wire::Hop{frame_.port, interfaces_.mac(), sender_};
   if (tunnelled_) {
     if (const Outcome drop = route_back(header, message, exit)) return drop;
+    // Or a packet from the Internet with a forged source would have its answer sent into the VPN.
+    if (is_from_internet_ && !exit.is_to_internet()) return Drop::not_public;
+    if (!exit.takes_packets_from(header.source, interfaces_)) return Drop::not_public;
     hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
     if (!hop) return Drop::unresolved;
   }

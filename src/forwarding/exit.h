@@ -4,6 +4,7 @@
 
 #include "forwarding/meters.h"
 #include "forwarding/neighbours.h"
+#include "forwarding/tunnel_filter.h"
 #include "routing/route.h"
 #include "wire/ecn.h"
 #include "wire/mpls.h"
@@ -20,7 +21,12 @@ struct Exit {
   [[nodiscard]] size_t overhead() const { return tunnel != nullptr ? wire::kMplsInUdpBytes : 0; }
   [[nodiscard]] size_t mtu() const { return interface->mtu - overhead(); }
 
-  // The same, unless the underlay carries less to that switch.
+  [[nodiscard]] bool takes_packets_from(const IpAddress& source, const Interfaces& interfaces) const {
+    return !is_to_internet() || is_public(source, interfaces);
+  }
+  [[nodiscard]] bool is_to_internet() const { return tunnel != nullptr && tunnel->is_internet; }
+
+  // The same as mtu(), unless the underlay carries less to that switch.
   [[nodiscard]] size_t mtu(const wire::FrameSink& out, Ipv4Address its_switch) const {
     return std::min<size_t>(interface->mtu, out.path_mtu(its_switch)) - overhead();
   }

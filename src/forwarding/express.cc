@@ -42,13 +42,15 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   return frame.destination == own && frame.source != own && !frame.source.is_multicast();
 }
 
-[[gnu::noinline]] bool passes_filters(const routing::Table& table, const Shortcut& shortcut) {
+[[gnu::noinline]] bool passes_filters(const Interfaces& interfaces, const routing::Table& table,
+                                      const Shortcut& shortcut) {
   const wire::IpPacket packet =
       wire::parse_ip(shortcut.packet, shortcut.packet_bytes - shortcut.packet.size()).value();
   const auto allows = [&](const config::Acl* acl) { return acl == nullptr || permits(*acl, packet); };
   const Interface& in = *shortcut.in;
   return (in.urpf == config::Urpf::off || passes_urpf(in, table.lookup(packet.source))) &&
-         allows(in.acl_in) && allows(shortcut.exit.interface->acl_out);
+         allows(in.acl_in) && allows(shortcut.exit.interface->acl_out) &&
+         shortcut.exit.takes_packets_from(packet.source, interfaces);
 }
 
 MacAddress sender_of(const Shortcut& shortcut) {
@@ -194,9 +196,10 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
     end_switch_check(now, {shortcut.vni, shortcut.via}, sender_of(shortcut));
   }
   const Exit& exit = shortcut.exit;
-  const bool filtered =
-      in.urpf != config::Urpf::off || in.acl_in != nullptr || exit.interface->acl_out != nullptr;
-  if (shortcut.packet_bytes > exit.mtu() || (filtered && !passes_filters(table_, shortcut))) return false;
+  const bool filtered = in.urpf != config::Urpf::off || in.acl_in != nullptr ||
+                        exit.interface->acl_out != nullptr || exit.is_to_internet();
+  if (shortcut.packet_bytes > exit.mtu() || (filtered && !passes_filters(*interfaces_, table_, shortcut)))
+    return false;
   const auto hop = links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   if (!hop) return false;
   const bool is_large = shortcut.packet_bytes + wire::kMplsInUdpBytes > wire::kLeastPathMtu;

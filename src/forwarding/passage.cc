@@ -118,12 +118,16 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) 
     return Drop::unknown_pe;
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;
-  if (config::Label{mpls->label} != interfaces_.label() || !mpls->bottom) return Drop::wrong_label;
+  const config::Label label{mpls->label};
+  is_from_internet_ = label == config::public_label(interfaces_.label()) &&
+                      !interfaces_.config().outline().customer.public_prefixes.empty();
+  if ((label != interfaces_.label() && !is_from_internet_) || !mpls->bottom) return Drop::wrong_label;
   auto packet = wire::parse_ip(mpls->payload);
   if (!packet) return Drop::malformed;
   const std::optional<uint8_t> traffic_class = wire::decapsulated_class(outer_class, packet->traffic_class);
   if (!traffic_class) return Drop::congestion;
   packet->traffic_class = *traffic_class;
+  if (is_from_internet_ && !is_public(packet->destination, interfaces_)) return Drop::not_public;
   tunnelled_ = true;
   return interfaces_.is_local(packet->destination) ? deliver(*packet) : transit(*packet);
 }

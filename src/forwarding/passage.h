@@ -91,7 +91,8 @@ class Passage {
 
   const Interface* in_ = nullptr;
   MacAddress sender_;
-  bool tunnelled_ = false;  // the packet in hand came from under our label
+  bool tunnelled_ = false;         // the packet in hand came from under our label
+  bool is_from_internet_ = false;  // that was the label of our public prefixes
   Ipv4Address tunnel_source_;
   Referral referral_;
 };

@@ -20,7 +20,7 @@ std::vector<fib::NextHop> to_fib(std::span<const routing::NextHop> next_hops) {
                 raw(From::neighbour) == raw(To::neighbour) && raw(From::backbone) == raw(To::backbone));
   std::vector<fib::NextHop> converted;
   for (const routing::NextHop& hop : next_hops.first(std::min(next_hops.size(), fib::kMaxNextHops)))
-    converted.push_back({static_cast<To>(hop.kind), hop.address, hop.circuit, hop.label});
+    converted.push_back({static_cast<To>(hop.kind), hop.address, hop.circuit, hop.label, hop.is_internet});
   return converted;
 }
 

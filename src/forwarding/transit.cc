@@ -54,6 +54,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (trace_ != nullptr) [[unlikely]]
     trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
+  if (!exit.takes_packets_from(packet.source, interfaces_)) return Drop::not_public;
   if (is_for_tunnel_port(packet, interfaces_)) {
     enter(Stage::tunnel_port);
     return Drop::tunnel_port;
@@ -109,9 +110,10 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
 
 // For a packet of our own.
 Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const {
-  return choose_exit(interfaces_, forwarder_.links_.neighbours(),
-                     forwarder_.table_.lookup(packet.destination), packet.destination,
-                     flow_hash(packet, interfaces_.flow_salt()), exit);
+  const Outcome no_way =
+      choose_exit(interfaces_, forwarder_.links_.neighbours(), forwarder_.table_.lookup(packet.destination),
+                  packet.destination, flow_hash(packet, interfaces_.flow_salt()), exit);
+  return no_way || exit.takes_packets_from(packet.source, interfaces_) ? no_way : Drop::not_public;
 }
 
 // For our answer to a packet from the backbone. Of equal-cost paths it takes the one to the PE that sent the

@@ -3,6 +3,7 @@
 // Who may send into a VPN. A label is easily guessed, so a tunnel is trusted for its source address, and
 // customers are kept from forging one. Both the fast path and the slow path go by this.
 
+#include "config/internet.h"
 #include "forwarding/interfaces.h"
 #include "routing/table.h"
 #include "wire/mpls.h"
@@ -12,6 +13,11 @@ namespace perch::forwarding {
 inline bool is_known_pe(Time now, Ipv4Address source, const Interfaces& interfaces,
                         const routing::Table& table) {
   return interfaces.is_configured_pe(source) || table.known_pes().contains(now, source);
+}
+
+// Whether the address may be reached from the Internet, and may send to it (RFC 2827).
+inline bool is_public(const IpAddress& address, const Interfaces& interfaces) {
+  return config::is_public(interfaces.config().outline().customer, address);
 }
 
 // Whether a customer's packet would be a tunnel to a PE, with any source that the customer likes, if a router

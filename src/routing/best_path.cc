@@ -3,6 +3,9 @@
 namespace perch::routing {
 namespace {
 
+// Equally good ones share the traffic whatever `max_paths` says, so that no one of them carries it all.
+constexpr size_t kInternetGateways = 16;
+
 struct Candidate {
   size_t index;
   const Path* path;
@@ -60,6 +63,7 @@ class Contest {
 void keep_equal_cost(Contest& contest) {
   using C = const Candidate&;
   contest.keep_lowest(Step::protocol, [](C c) { return std::min(c.source->protocol, Protocol::ebgp); });
+  contest.keep_lowest(Step::internet, [](C c) { return c.source->via.next_hop.is_internet; });
   contest.keep_lowest(Step::silent_next_hop,
                       [](C c) { return c.path->verdict.kind == Verdict::Kind::silent_next_hop; });
   contest.keep_lowest(Step::long_lived_stale,
@@ -85,6 +89,7 @@ Step tie_break(const Source& best, const Source& other) {
 
 size_t most_hops(const Source& best, const NextHop& hop, uint8_t max_paths) {
   if (hop.kind == NextHop::Kind::discard || hop.kind == NextHop::Kind::connected) return 1;
+  if (hop.is_internet) return std::max<size_t>(max_paths, kInternetGateways);
   return best.protocol == Protocol::static_route ? SIZE_MAX : max_paths;
 }
 

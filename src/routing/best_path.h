@@ -10,6 +10,7 @@ namespace perch::routing {
 enum class Step : uint8_t {
   filtered,
   protocol,
+  internet,
   silent_next_hop,
   long_lived_stale,
   local_pref,

@@ -15,6 +15,7 @@ constexpr size_t kBytesPerCandidate = 16;
 std::string_view name_of(Step step) {
   constexpr std::array<std::string_view, raw(Step::won)> kNames{"import",
                                                                 "protocol",
+                                                                "VPN over Internet",
                                                                 "liveness of the next hop",
                                                                 "long-lived staleness",
                                                                 "local preference",

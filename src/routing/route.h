@@ -30,11 +30,12 @@ struct NextHop {
   IpAddress address;
   Vni circuit{};
   config::Label label{};
+  bool is_internet = false;  // the PE is an Internet gateway, and takes packets only from public prefixes
 
   bool operator==(const NextHop&) const = default;
   template <class H>
   friend H AbslHashValue(H h, const NextHop& n) {
-    return H::combine(std::move(h), n.kind, n.address, n.circuit, n.label);
+    return H::combine(std::move(h), n.kind, n.address, n.circuit, n.label, n.is_internet);
   }
 };
 

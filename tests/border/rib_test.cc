@@ -303,6 +303,38 @@ TEST_F(OneClient, AnotherClientsChangeDoesNotWaitBehindItsTable) {
   EXPECT_TRUE(view.contains({kOther.rd, prefix_number(Family::ipv4, 0)}));
 }
 
+TEST_F(OneClient, AVpnThatFloodsFromOutsideUnderManyRdsLeavesRoomForOthers) {
+  constexpr uint64_t kLimit = 1 << 20;
+  rib.set_memory_limits(kLimit, 0);
+  rib.add_interest(kClient, target(2));
+  const auto flood = [&](uint32_t number, bool announces) {
+    const TableKey key{config::RouteDistinguisher{100 + number % 200}, Family::ipv4};
+    const Prefix prefix = prefix_number(Family::ipv4, number);
+    if (!announces) return rib.withdraw(kOutside, key, {&prefix, 1});
+    rib.announce(kOutside, key, path_of({.targets = {target(2)}, .as_path = {number}}), {&prefix, 1});
+  };
+  for (uint32_t number = 1; number < 60'000; ++number) flood(number, true);
+  announce(3000, 100);
+  EXPECT_LT(rib.memory_bytes(), kLimit);
+  EXPECT_EQ(rib.counts(kClient).received, 3000);
+  EXPECT_EQ(rib.lacking_targets(kOutside), std::set{target(2)});
+  EXPECT_FALSE(rib.would_gain_by_refresh(kOutside));
+  for (uint32_t number = 1; number < 30'000; ++number) flood(number, false);
+  EXPECT_TRUE(rib.would_gain_by_refresh(kOutside));
+}
+
+TEST_F(OneClient, ANewTargetNeedsARefreshOnlyIfItsRoutesWereDiscarded) {
+  for (const bool has_room : {true, false}) {
+    rib.set_memory_limits(1 << 30, has_room ? 1 << 30 : 0);
+    announce(10, 1, {config::RouteDistinguisher{2}, Family::ipv4}, kOutside);
+    rib.add_interest(kClient, target(7));
+    EXPECT_FALSE(rib.lacks_routes_of(kOutside));
+    rib.add_interest(kClient, target(1));
+    EXPECT_EQ(rib.lacks_routes_of(kOutside), !has_room);
+    for (const uint32_t each : {1, 7}) rib.remove_interest(kClient, target(each));
+  }
+}
+
 TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
   const auto cost_of_a_table = [&](uint64_t rd) {
     const Cost before = rib.spent();

@@ -104,7 +104,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                       Vni{raw(kWest) + static_cast<uint32_t>(peer)}};
     } else {
       via.next_hop = {routing::NextHop::Kind::backbone, IpAddress::from(any_.pe()), kCore,
-                      config::Label{200U + any_.byte()}};
+                      config::Label{200U + any_.byte()}, any_.one_in(3)};
       if (any_.one_in(2)) attributes.add(kTarget);
     }
     table_.announce(peers_[peer], via, attributes, {&prefix, 1});

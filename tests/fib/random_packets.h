@@ -94,6 +94,8 @@ inline config::Router choose_config(Choices& any) {
   router.site.reflectors = {{0x64400003}};
   config::Customer& customer = router.customer;
   customer.vpn.import_targets = {kTarget};
+  for (int count = any.byte() % 4; count > 0; --count)
+    customer.public_prefixes.push_back(any.prefix(any.family()));
   if (any.one_in(3)) customer.vpn.tunnel_sources = {test::prefix("203.0.113.2/31")};
   customer.max_paths = any.among<uint8_t>({4, 2, 1});
   customer.limits.data_pps = any.one_in(6) ? 50 : 0;

@@ -1,0 +1,102 @@
+#include "bgp/public_routes.h"
+
+#include "bgp/attribute.h"
+#include "bgp/sandbox_mark.h"
+#include "bgp/tenant_mark.h"
+#include "bgp/update_writer.h"
+
+namespace perch::bgp {
+namespace {
+
+using config::ExtendedCommunity;
+
+std::optional<config::InternetTargets> targets_of(const config::Router& config) {
+  return config.site.borders ? config.site.borders->internet_targets : std::nullopt;
+}
+
+bool is_gateway(const config::Router& config) {
+  return config.customer.internet == config::Internet::gateway;
+}
+
+std::span<const Prefix> exported_space(const config::Router& config) {
+  static const std::array kEverything{Prefix{{Family::ipv4}}, Prefix{{Family::ipv6}}};
+  if (!targets_of(config)) return {};
+  return is_gateway(config) ? std::span<const Prefix>(kEverything) : config.customer.public_prefixes;
+}
+
+bool covers(std::span<const Prefix> space, const Prefix& prefix) {
+  return std::ranges::any_of(space, [&](const Prefix& each) { return each.contains(prefix); });
+}
+
+// With the targets in `communities` in place of the VPN's, and no tenant, as any may import them. A
+// customer's gateways can be behind the operator's reflectors, so its public prefixes are external whether or
+// not its VPN is.
+Buffer retarget(const config::Router& config, Bytes attributes, std::vector<ExtendedCommunity> communities) {
+  const Ipv4Address own = config.customer.identity.address.value_or(Ipv4Address{});
+  Buffer result;
+  for (Reader in(attributes); !in.empty();) {
+    const Attribute attribute = read_attribute(in);
+    if (attribute.type != AttributeType::extended_communities) {
+      add_attribute(result, attribute.flags, attribute.type, attribute.value.size()).bytes(attribute.value);
+      continue;
+    }
+    for (Reader list(attribute.value); !list.empty();) {
+      const ExtendedCommunity each{list.u64()};
+      if (is_route_target(each) || is_part_of_tenant_mark(each)) continue;
+      communities.push_back(each == sandbox_mark(own) && !is_gateway(config) ? external_sandbox_mark(own)
+                                                                             : each);
+    }
+    Writer value = add_attribute(result, attribute.type, communities.size() * sizeof(ExtendedCommunity));
+    for (const ExtendedCommunity each : communities) value.u64(raw(each));
+  }
+  return result;
+}
+
+}  // namespace
+
+bool PublicRoutes::configure(const config::Router& before, const config::Router& after) {
+  const std::span<const Prefix> space = exported_space(before);
+  if (std::ranges::equal(space, exported_space(after)) && is_gateway(before) == is_gateway(after) &&
+      (space.empty() || targets_of(before) == targets_of(after)))
+    return false;
+  has_left_its_vpn_ |= !is_gateway(before);
+  for (const Prefix& prefix : space) {
+    if (!covers(former_, prefix)) former_.push_back(prefix);
+  }
+  return true;
+}
+
+void PublicRoutes::write(const config::Router& config, const routing::Batch& batch, Buffer& out) const {
+  const std::span<const Prefix> space = exported_space(config);
+  if (space.empty() && former_.empty()) return;
+  Buffer announced;
+  Buffer default_route;
+  Buffer withdrawn;
+  batch.for_each_prefix([&](const Prefix& prefix) {
+    const bool is_exported = covers(space, prefix);
+    if (is_exported && !batch.attributes.empty()) {
+      Appender list(is_gateway(config) && prefix.length == 0 ? default_route : announced);
+      routing::pack(list, prefix);
+    } else if (is_exported || covers(former_, prefix)) {
+      Appender list(withdrawn);
+      routing::pack(list, prefix);
+    }
+  });
+
+  const config::Identity& identity = config.customer.identity;
+  const config::Label label = identity.label.value_or(config::Label{});
+  UpdateWriter writer(
+      out, vpn(batch.family), IpAddress::from(identity.address.value_or(Ipv4Address{})),
+      {config::public_rd(identity), is_gateway(config) ? label : config::public_label(label)});
+  writer.withdraw(withdrawn);
+  const config::InternetTargets targets = targets_of(config).value_or(config::InternetTargets{});
+  if (!announced.empty()) {
+    writer.announce(
+        retarget(config, batch.attributes, {is_gateway(config) ? targets.table : targets.customers}),
+        announced);
+  }
+  if (!default_route.empty())
+    writer.announce(retarget(config, batch.attributes, {targets.table, targets.defaults}), default_route);
+}
+
+}  // namespace perch::bgp

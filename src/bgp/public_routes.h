@@ -1,0 +1,37 @@
+#pragma once
+
+// What a sandbox exports to the VPN that is the Internet (config/internet.h): a customer's public prefixes,
+// or all the routes of a gateway.
+//
+// They are copies of the UPDATEs that a border is sent anyway, under another RD, label and target. So they
+// need no export view of their own, and `vpn.export_policy` applies to them.
+
+#include "config/internet.h"
+#include "routing/export_view.h"
+
+namespace perch::bgp {
+
+// For one session to a reflector.
+class PublicRoutes {
+ public:
+  // Returns whether the table must be sent again, until on_refreshed().
+  bool configure(const config::Router& before, const config::Router& after);
+  void on_refreshed() { *this = {}; }
+
+  // It has become a gateway, which has no VPN of its own, and the peer may still hold routes of that.
+  [[nodiscard]] bool has_left_its_vpn() const { return has_left_its_vpn_; }
+
+  // Appends the UPDATEs that follow from `batch`.
+  void write(const config::Router& config, const routing::Batch& batch, Buffer& out) const;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(former_, has_left_its_vpn_);
+  }
+
+ private:
+  std::vector<Prefix> former_;  // within these, the border may hold routes from an earlier config
+  bool has_left_its_vpn_ = false;
+};
+
+}  // namespace perch::bgp

@@ -1,0 +1,44 @@
+#pragma once
+
+// Internet access. The Internet is one VPN with three route targets, and a customer's `internet` says by
+// which of them it imports and exports. See docs/internet.md.
+
+#include "config/numbering.h"
+
+namespace perch::config {
+
+// Packets under it can reach only the customer's public prefixes. A label means something only to its own
+// sandbox, so any but the first will do.
+constexpr Label public_label(Label first) { return Label{static_cast<uint32_t>(first) ^ 1}; }
+
+// A public prefix is in the customer's VPN too, and a reflector passes on one route for each RD and prefix.
+inline RouteDistinguisher public_rd(const Identity& identity) {
+  const Ipv4Address address = identity.address.value_or(Ipv4Address{});
+  return rd_by_address(address,
+                       identity.rd == rd_by_address(address, UINT16_MAX) ? UINT16_MAX - 1 : UINT16_MAX);
+}
+
+// Of an address or a prefix.
+bool is_public(const Customer& customer, const auto& inner) {
+  return std::ranges::any_of(customer.public_prefixes,
+                             [&](const Prefix& own) { return own.contains(inner); });
+}
+
+// The target that the customer imports on account of its `internet`, if any.
+inline std::optional<ExtendedCommunity> internet_import_target(const Router& router) {
+  if (!router.site.borders || !router.site.borders->internet_targets) return std::nullopt;
+  const InternetTargets& targets = *router.site.borders->internet_targets;
+  switch (router.customer.internet) {
+    case Internet::default_route:
+      return targets.defaults;
+    case Internet::full:
+      return targets.table;
+    case Internet::gateway:
+      return targets.customers;
+    case Internet::none:
+      break;
+  }
+  return std::nullopt;
+}
+
+}  // namespace perch::config

@@ -1,0 +1,83 @@
+#include "crowd.h"
+
+#include <gtest/gtest.h>
+
+namespace perch::border {
+namespace {
+
+TEST(Crowd, AmongFiveThousandClientsARouteAndAMoveCostWhatTheyDoAmongTwo) {
+  const auto cost_among = [](uint32_t clients) {
+    Crowd crowd;
+    for (uint32_t number = 0; number < clients; ++number) crowd.add(Crowd::client(number));
+    crowd.run_for(1ms);
+    for (uint32_t number = 0; number < clients; ++number) {
+      crowd.import(Crowd::client(number), target(1 + number / 2));
+      crowd.announce(Crowd::client(number), number, {{target(1 + number / 2)}}, 1);
+    }
+    crowd.run_for(1ms, 1ms);
+    EXPECT_LT(crowd.move(), 1000 * clients);
+
+    const size_t segments = crowd.segments_sent();
+    crowd.announce(Crowd::client(0), 0, {{target(1)}}, 2);
+    crowd.run_for(1ns, 1ns);
+    EXPECT_EQ(crowd.at(Crowd::client(1)).prefixes, 2);
+    const std::pair cost(crowd.border().rib().spent(), crowd.segments_sent() - segments);
+    crowd.run_for(10s, 500ms);
+    for (uint32_t number = 0; number < clients; ++number)
+      EXPECT_EQ(crowd.at(Crowd::client(number)).session.resets(), 0);
+    return cost;
+  };
+  EXPECT_EQ(cost_among(5000), cost_among(2));
+}
+
+// Each route has a path of 1 kB.
+void flood(Crowd& crowd, Ipv4Address from, Target target, uint32_t routes) {
+  for (uint32_t number = 1; number <= routes; ++number)
+    crowd.announce(from, raw(target) % 100, {{target}, std::vector<config::Asn>(200, 4'000'000'000 + number)},
+                   number);
+  crowd.run_for(1s);
+}
+
+TEST(Crowd, AVpnThatFillsTheBorderCostsNoSessionAndNoOtherVpnARoute) {
+  Crowd crowd(config::BorderId::a, 1);
+  for (const Ipv4Address address : {Crowd::kReflector, Crowd::client(1), Crowd::client(2)})
+    crowd.add(address);
+  crowd.run_for(1s);
+  for (const uint32_t number : {1, 2}) crowd.import(Crowd::client(number), target(number));
+  crowd.run_for(1s);
+  flood(crowd, Crowd::kReflector, target(1), 2000);
+  flood(crowd, Crowd::client(1), target(3), 2000);
+  crowd.announce(Crowd::kReflector, 2, {{target(2)}}, 1, 1000);
+  crowd.run_for(130s, 1s);
+  EXPECT_EQ(crowd.at(Crowd::client(2)).prefixes, 1000);
+  EXPECT_LT(crowd.border().rib().memory_bytes(), 1 << 20);
+  EXPECT_EQ(crowd.border().resets(), 0);
+  EXPECT_EQ(crowd.at(Crowd::kReflector).refreshes, 0) << "it would not fit now either";
+}
+
+TEST(Crowd, TheBordersTakeTurnsToRefreshAReflectorOnceAMinuteAtMost) {
+  for (const config::BorderId id : config::kBorderIds) {
+    Crowd crowd(id, 1);
+    const Crowd::Router& reflector = crowd.add(Crowd::kReflector);
+    crowd.add(Crowd::client(1));
+    crowd.run_for(1s);
+    for (const uint32_t number : {1, 2, 3}) flood(crowd, Crowd::kReflector, target(number), 300);
+    crowd.import(Crowd::client(1), target(9));
+    crowd.run_for(40s, 1s);
+    EXPECT_EQ(reflector.refreshes, 0);
+
+    crowd.import(Crowd::client(1), target(2));
+    crowd.run_for(29s, 1s);
+    EXPECT_EQ(reflector.refreshes, id == config::BorderId::a ? 1 : 0);
+    crowd.run_for(2s, 1s);
+    flood(crowd, Crowd::kReflector, target(3), 300);  // its answer, which is discarded again
+    crowd.import(Crowd::client(1), target(3));
+    crowd.run_for(27s, 1s);
+    EXPECT_EQ(reflector.refreshes, 1);
+    crowd.run_for(120s, 1s);
+    EXPECT_EQ(reflector.refreshes, 2);
+  }
+}
+
+}  // namespace
+}  // namespace perch::border

@@ -1,0 +1,191 @@
+// Internet access. Two gateways stand in the east. Every route ends in a blackhole, so that drop counts the
+// packets that have arrived.
+
+#include "config/internet.h"
+
+#include "sites.h"
+
+namespace perch::test {
+namespace {
+
+using border::target;
+
+class Internet : public Sites {
+ protected:
+  static constexpr uint32_t kTableRoutes = 100;
+
+  void SetUp() override {
+    Sites::SetUp();
+    for (Router*& gateway : gateways) {
+      config::Customer customer{.name = fmt::format("gateway-{}", routers.size()),
+                                .static_routes = static_routes(8, kTableRoutes),
+                                .internet = config::Internet::gateway};
+      for (const char* text : {"0.0.0.0/0", "::/0"}) customer.static_routes.push_back({prefix(text)});
+      gateway = &add_sandbox(1, customer);
+    }
+    for (Router& router : routers) {
+      router.configure_site(now, [](config::Site& site) {
+        site.borders->internet_targets = {target(101), target(102), target(103)};
+      });
+      if (!router.config().border()) add_circuit(router);
+    }
+    buy(west, config::Internet::default_route, {"203.0.113.0/25", "2001:db8:1::/48"});
+    buy(stranger, config::Internet::full, {"203.0.113.128/25"});
+    run_for(3s);
+  }
+
+  static Vni circuit_of(const Router& router) { return Vni{100 + raw(router.config().id)}; }
+
+  void add_circuit(Router& router) {
+    router.configure(now, [&](config::Customer& customer) {
+      customer.circuits = {{.name = "lan",
+                            .vni = circuit_of(router),
+                            .switches = router.config().site.core.switches,
+                            .addresses = {prefix("192.168.0.1/24"), prefix("fd00::1/64")}}};
+    });
+  }
+
+  void buy(Router* office, config::Internet access, const std::vector<const char*>& prefixes) {
+    office->configure(now, [&](config::Customer& customer) {
+      customer.internet = access;
+      for (const char* text : prefixes) {
+        customer.public_prefixes.push_back(prefix(text));
+        customer.static_routes.push_back({prefix(text)});
+      }
+    });
+  }
+
+  // Where a frame ends, and why: "office-4 blackhole".
+  std::string fate_of(const Sent& frame) {
+    const auto all_drops = [&] {
+      std::map<std::string, uint64_t> counts;
+      for (const Router& router : routers) {
+        const nlohmann::json page = router.show(now, "circuits");
+        for (const auto& [reason, count] : page["drops"].items()) {
+          if (reason != "not_for_us") counts[router.config().customer.name + " " + reason] = count;
+        }
+      }
+      return counts;
+    };
+    auto before = all_drops();
+    inject(frame);
+    run_for(10ms);
+    std::string fate;
+    for (const auto& [place, count] : all_drops()) fate += count != before[place] ? place : "";
+    return fate;
+  }
+
+  std::string fate_of(const Router* at, const Udp& packet) {
+    return fate_of(frame_of({{circuit_of(*at)}, mac(2), *at->config().customer.identity.mac}, udp(packet)));
+  }
+
+  static std::string at(const Router* router, std::string_view drop = "blackhole") {
+    return fmt::format("{} {}", router->config().customer.name, drop);
+  }
+
+  std::set<std::string> fates_of_flows(const Router* from, std::string_view source) {
+    std::set<std::string> fates;
+    for (uint16_t port = 1; port <= 16; ++port) fates.insert(fate_of(from, {source, "8.0.1.1", port}));
+    return fates;
+  }
+
+  std::array<Router*, 2> gateways{};
+};
+
+TEST_F(Internet, EachCustomerIsSentWhatItHasBoughtAndGatewaysOnlyPublicPrefixes) {
+  EXPECT_EQ(routes_at(west), 2 * kRoutes + 2 * 2);
+  EXPECT_EQ(routes_at(stranger), 2 * (kTableRoutes + 2));
+  EXPECT_EQ(routes_at(east), 2 * kRoutes + 2) << "the west's public prefixes are in its VPN too";
+  EXPECT_EQ(routes_at(gateways[0]), 3);
+}
+
+TEST_F(Internet, FlowsAreSharedAmongTheGateways) {
+  const std::set both{at(gateways[0]), at(gateways[1])};
+  EXPECT_EQ(fates_of_flows(west, "203.0.113.1"), both);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), both);
+  EXPECT_TRUE(both.contains(fate_of(west, {"2001:db8:1::1", "2001:db8:99::1"})));
+}
+
+TEST_F(Internet, ACustomerSendsOnlyFromItsPublicPrefixes) {
+  EXPECT_EQ(fate_of(west, {"24.0.0.1", "8.0.1.1"}), at(west, "not_public"));
+  EXPECT_EQ(fate_of(west, {"203.0.113.129", "8.0.1.1"}), at(west, "not_public"));
+  EXPECT_EQ(fate_of(west, {"fd00::2", "2001:db8:99::1"}), at(west, "not_public"));
+  EXPECT_EQ(fate_of(west, {"24.0.0.1", "26.0.0.1"}), at(east));
+}
+
+TEST_F(Internet, ItReachesOnlyPublicPrefixes) {
+  EXPECT_EQ(fate_of(gateways[0], {"8.0.1.1", "203.0.113.1"}), at(west));
+  EXPECT_EQ(fate_of(gateways[0], {"2001:db8:99::1", "2001:db8:1::1"}), at(west));
+  EXPECT_EQ(fate_of(gateways[0], {"8.0.1.1", "24.0.0.1"}), at(gateways[0]));
+
+  // As a gateway would send it that had a wrong route.
+  const config::Identity& own = west->config().customer.identity;
+  const Buffer tunnel =
+      labelled(to_string(*gateways[0]->config().customer.identity.address), to_string(*own.address),
+               raw(config::public_label(*own.label)), udp({"8.0.1.1", "24.0.0.1"}));
+  EXPECT_EQ(fate_of(frame_of({{Vni{1}}, mac(1), *own.mac}, tunnel)), at(west, "not_public"));
+}
+
+TEST_F(Internet, CustomersReachEachOtherThroughAGateway) {
+  EXPECT_EQ(fate_of(west, {"203.0.113.1", "203.0.113.129"}), at(stranger));
+  EXPECT_NE(fate_of(west, {"203.0.113.1", "27.0.0.1"}), at(stranger));
+}
+
+TEST_F(Internet, AVpnRouteBeatsABetterOneFromTheInternet) {
+  gateways[0]->configure(now, [](config::Customer& customer) {
+    customer.vpn.export_policy = "prefer";
+    customer.policies = {{"prefer", {{.name = "all", .set = {.local_pref = 500}}}}};
+  });
+  east->configure(
+      now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("0.0.0.0/0")}); });
+  run_for(1s);
+  EXPECT_EQ(fates_of_flows(west, "203.0.113.1"), std::set{at(east)});
+}
+
+TEST_F(Internet, ABlackholeRouteReachesTheGatewaysOnlyForItsOwnAddresses) {
+  west->configure(now, [](config::Customer& customer) {
+    for (const char* text : {"203.0.113.7/32", "203.0.113.130/32"})
+      customer.static_routes.push_back({prefix(text)});
+    customer.vpn.export_policy = "tag";
+    customer.policies = {
+        {"tag", {{.name = "all", .set = {.add_communities = {.standard = {routing::kBlackhole}}}}}}};
+  });
+  run_for(1s);
+  const auto routes_for = [&](const char* text) {
+    return gateways[0]->show(now, "routes", {{"prefix", text}}).dump();
+  };
+  EXPECT_NE(routes_for("203.0.113.7/32").find("blackhole"), std::string::npos);
+  EXPECT_EQ(routes_for("203.0.113.130/32").find("blackhole"), std::string::npos);
+}
+
+TEST_F(Internet, APrefixThatIsTakenAwayIsWithdrawnAndUnreachableAtOnce) {
+  west->configure(now,
+                  [](config::Customer& customer) { customer.public_prefixes = {prefix("2001:db8:1::/48")}; });
+  EXPECT_EQ(fate_of(west, {"203.0.113.1", "8.0.1.1"}), at(west, "not_public"));
+  EXPECT_EQ(routes_at(gateways[0]), 2);
+  west->configure(now, [](config::Customer& customer) {
+    customer.public_prefixes = {};
+    customer.internet = config::Internet::none;
+  });
+  run_for(1s);
+  EXPECT_EQ(routes_at(gateways[0]), 1);
+  EXPECT_EQ(routes_at(west), 2 * kRoutes);
+  EXPECT_EQ(west->owner().resets(), 0);
+}
+
+TEST_F(Internet, AGatewayThatCeasesToBeOneIsLeft) {
+  gateways[0]->configure(now, [](config::Customer& customer) { customer.internet = config::Internet::none; });
+  run_for(100ms);
+  EXPECT_EQ(fates_of_flows(west, "203.0.113.1"), std::set{at(gateways[1])});
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, TheChecksSurviveAMove) {
+  give_shadow(west);
+  west->hand_over(now);
+  EXPECT_EQ(fate_of(west, {"24.0.0.1", "8.0.1.1"}), at(west, "not_public"));
+  EXPECT_EQ(fate_of(gateways[1], {"8.0.1.1", "203.0.113.1"}), at(west));
+}
+
+}  // namespace
+}  // namespace perch::test
