@@ -29,6 +29,10 @@ add_executable(table_peers table_peers.cc)
 target_link_libraries(table_peers PRIVATE sample_table bgp runtime)
 set_target_properties(table_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
+add_executable(reflector_peers reflector_peers.cc)
+target_link_libraries(reflector_peers PRIVATE sample_table bgp runtime)
+set_target_properties(reflector_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+
 add_executable(security_bench security_bench.cc)
 target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)
 
@@ -37,4 +41,4 @@ target_link_libraries(tunnel_bench PRIVATE sandbox_net GTest::gtest benchmark::b
 
 # The programs that scripts/bench runs.
 add_custom_target(bench_tools)
-add_dependencies(bench_tools print_table table_peers udp_relay)
+add_dependencies(bench_tools print_table reflector_peers table_peers udp_relay)

@@ -20,7 +20,7 @@
 #include "bgp/render.h"
 #include "bgp/update.h"
 #include "bgp/update_writer.h"
-#include "runtime/system.h"
+#include "kernel_session.h"
 #include "sample_table.h"
 
 namespace perch::bench {
@@ -35,7 +35,6 @@ using Stopwatch = std::chrono::steady_clock;
 constexpr config::Asn kRouterAsn = 4'100'000'000;
 constexpr config::Asn kFeederAsn = 64500;  // the sample's paths start with it
 constexpr uint32_t kFeeder = 1;
-constexpr uint16_t kBgpPort = 179;
 constexpr uint16_t kHoldS = 240;           // longer than a run, so that no peer needs a timer
 constexpr size_t kRoomBytes = 80'000'000;  // for one prefix to an UPDATE
 
@@ -59,10 +58,6 @@ Buffer encode_table() {
   return messages;
 }
 
-bool write_all(const Descriptor& socket, Bytes bytes) {
-  return send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
-}
-
 size_t count_announced(Bytes update) {
   Reader in(update);
   in.skip(in.u16());
@@ -77,18 +72,25 @@ class Peer {
   explicit Peer(uint32_t number) : number_(number) {}
 
   void dial() {
-    while (!try_to_open()) std::this_thread::sleep_for(100ms);
+    session_.dial(router_address(number_), {.asn = number_ == kFeeder ? kFeederAsn : kRouterAsn + number_,
+                                            .hold_s = kHoldS,
+                                            .router_id = own_address(number_),
+                                            .families = {AfiSafi::ipv4},
+                                            .four_byte_as = true});
+    Buffer end_of_rib;
+    bgp::encode_end_of_rib(end_of_rib, AfiSafi::ipv4);
+    if (number_ != kFeeder) feed(end_of_rib);
   }
-  void adopt(Descriptor socket) { socket_ = std::move(socket); }
+  void adopt(Descriptor socket) { session_.adopt(std::move(socket)); }
 
   void feed(Bytes table) const {
-    if (!write_all(socket_, table)) give_up(number_, "the session ended");
+    if (!session_.write(table)) give_up(number_, "the session ended");
   }
 
   void take_table() {
     for (size_t prefixes = 0; prefixes < kFullTable;) {
-      const auto message = next_message();
-      if (!message || message->type == MessageType::notification) give_up(number_, "the session ended");
+      const auto message = session_.next_message();
+      if (!message) give_up(number_, "the session ended");
       if (message->type != MessageType::update) continue;
       prefixes += count_announced(message->body);
       updates_.push_back(message->body);
@@ -120,11 +122,6 @@ class Peer {
   [[nodiscard]] size_t updates() const { return updates_.size(); }
 
  private:
-  struct Message {
-    MessageType type;
-    Bytes body;
-  };
-
   [[nodiscard]] bool is_passed_on(routing::Attributes sent, const bgp::Update& heard) const {
     routing::Attributes attributes = heard.attributes;
     for (auto* side : {&sent, &attributes}) std::ranges::sort(side->communities);  // they are a set
@@ -132,47 +129,8 @@ class Peer {
     return attributes == sent && heard.announced[0].next_hop == IpAddress::from(router_address(number_));
   }
 
-  bool try_to_open() {
-    socket_ = Descriptor(socket(AF_INET, SOCK_STREAM, 0));
-    const sockaddr_in router = runtime::to_sockaddr({router_address(number_), kBgpPort});
-    if (connect(socket_.get(), reinterpret_cast<const sockaddr*>(&router), sizeof router) != 0) return false;
-    Buffer greeting;
-    bgp::encode_open(greeting, {.asn = number_ == kFeeder ? kFeederAsn : kRouterAsn + number_,
-                                .hold_s = kHoldS,
-                                .router_id = own_address(number_),
-                                .families = {AfiSafi::ipv4},
-                                .four_byte_as = true});
-    bgp::encode_keepalive(greeting);
-    if (number_ != kFeeder) bgp::encode_end_of_rib(greeting, AfiSafi::ipv4);
-    read_ = filled_ = 0;
-    if (!write_all(socket_, greeting)) return false;
-    auto message = next_message();
-    if (message && message->type == MessageType::open) message = next_message();
-    return message && message->type == MessageType::keepalive;
-  }
-
-  std::optional<Message> next_message() {
-    if (!fill(bgp::kHeaderBytes)) return std::nullopt;
-    const auto header = bgp::decode_header(Bytes(room_).subspan(read_));
-    if (!header || !fill(header->length)) return std::nullopt;
-    const Bytes whole = Bytes(room_).subspan(std::exchange(read_, read_ + header->length), header->length);
-    return Message{header->type, whole.subspan(bgp::kHeaderBytes)};
-  }
-
-  bool fill(size_t bytes) {
-    while (filled_ - read_ < bytes) {
-      const ssize_t got = recv(socket_.get(), room_.data() + filled_, room_.size() - filled_, 0);
-      if (got <= 0) return false;
-      filled_ += got;
-    }
-    return true;
-  }
-
   uint32_t number_;
-  Descriptor socket_;
-  Buffer room_ = Buffer(kRoomBytes);
-  size_t filled_ = 0;
-  size_t read_ = 0;
+  KernelSession session_{kRoomBytes};
   std::vector<Bytes> updates_;
 };
 

@@ -113,10 +113,10 @@ class Perch:
 
 
 class Peers:
-    """bench/table_peers.cc, a stage at a time."""
+    """bench/table_peers.cc or bench/reflector_peers.cc, a stage at a time."""
 
-    def __init__(self, machine, arguments, cores):
-        command = machine.command(f"exec timeout {PATIENCE_S} {BIN}/table_peers {arguments}")
+    def __init__(self, machine, arguments, cores, program="table_peers"):
+        command = machine.command(f"exec timeout {PATIENCE_S} {BIN}/{program} {arguments}")
         self._program = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                                          text=True, bufsize=1, preexec_fn=lambda: os.sched_setaffinity(0, cores))
         self.first = self._read()

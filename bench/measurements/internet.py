@@ -1,0 +1,35 @@
+"""The borders are fed the Internet's table once, and pass it on to one customer with `internet: full`, or to 25."""
+import os
+import time
+from contextlib import closing
+
+from harness import Invalid, Run, at_most, passage, reflection
+
+KEYS = {"internet_25_vs_1": at_most(5)}
+
+
+def seconds_to_fill(run: Run, count: int) -> float:
+    """Until each customer has accepted every route from both borders."""
+    with passage.world_for(run, f"internet-{count}") as world:
+        machine = world.machine("peers")
+        names = [f"customer-{number}" for number in range(count)]
+        customers = [{"name": name, "internet": "full", "expected_routes": 2 * passage.ROUTES} for name in names]
+        site = reflection.start_site(world, machine, customers, hosts=22, io_nodes=4)
+        arguments = f"feed {' '.join(reflection.BORDERS)}"
+        with closing(passage.Peers(machine, arguments, os.sched_getaffinity(0), "reflector_peers")) as peers:
+            started = time.monotonic()
+            peers.next_stage()
+            for name in names:
+                while any(peer["accepted"] != passage.ROUTES for peer in site.peers(name).values()):
+                    if time.monotonic() - started > passage.PATIENCE_S:
+                        raise Invalid(f"{name} did not get the table")
+                    time.sleep(0.02)
+            seconds = time.monotonic() - started
+            if any(peer["resets"] for name in names for peer in site.peers(name).values()):
+                raise Invalid("a session was reset")
+            return seconds
+
+
+def measure(run: Run) -> dict[str, float]:
+    one, many = seconds_to_fill(run, 1), seconds_to_fill(run, 25)
+    return {"internet_1_s": one, "internet_25_s": many, "internet_25_vs_1": many / one}
