@@ -179,7 +179,7 @@ bool Follower::replay_one(Time now) {
     return false;
   }
   host_.network.note_work(holding_.sandbox()->spent() - spent_before);
-  holding_.journal().append(now, batch.position, std::move(batch.bytes), holding_.sandbox()->spent());
+  holding_.append(now, batch.position, std::move(batch.bytes));
   holding_.journal().trim_below(batch.wanted_from);
   return true;
 }

@@ -21,6 +21,8 @@ void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
       on_silent_gateway(now, *bundle.from, arrival.record.header);
     } else if (arrival.record.header.kind == wire::RecordKind::granted) {
       on_granted(*bundle.from, arrival.record);
+    } else if (arrival.record.header.kind == wire::RecordKind::table) {
+      on_table_message(now, *bundle.from, arrival.record);
     } else if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
       forward_group();
       on_signal(now, *bundle.from, arrival.record);
@@ -119,6 +121,17 @@ void FramePath::on_silent_gateway(Time now, const node::Link& gate, const wire::
   if (replica == nullptr) return;
   replica->on_silent_gateway(now, gate, header.epoch, header.port.via);
   if (replica->is_stirred()) agenda_.wake(header.customer);
+}
+
+void FramePath::on_table_message(Time now, const node::Link& gate, const wire::Record& record) {
+  const Suspect suspect(record.header.customer);
+  const auto message = load<fib::Message>(record.payload);
+  if (!message) {
+    ++malformed_;
+  } else if (Replica* replica = replicas_.find(record.header.customer)) {
+    replica->on_table_message(now, gate, *message);
+    agenda_.wake(record.header.customer);
+  }
 }
 
 void FramePath::on_granted(const node::Link& gate, const wire::Record& record) {

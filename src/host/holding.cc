@@ -11,6 +11,20 @@ void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position positi
   discard();
   sandbox_ = std::move(sandbox);
   journal_.reset(position);
+  if (journal_.has_history()) note_fib_changes(host_.network.now());
+}
+
+void Holding::append(Time now, Position position, Buffer batch) {
+  journal_.append(now, position, std::move(batch), sandbox_->spent());
+  note_fib_changes(now);
+}
+
+// The log stays on once it has been, as a gate may forward by its table until it has the same config.
+void Holding::note_fib_changes(Time now) {
+  routing::FibLog& log = sandbox_->fib_log();
+  if (is_forwarded_at_gate()) log.enable(true);
+  if (log.is_enabled())
+    fib_history_.add(now, journal_.head(), log, sandbox_->fib_source(now).table.prefixes());
 }
 
 void Holding::mark_astray() {
@@ -18,6 +32,7 @@ void Holding::mark_astray() {
     host_.channels.send(upload.stream(), {customer_, NoCopy{upload.request()}});
   }
   journal_.reset({});
+  fib_history_.clear();
 }
 
 void Holding::discard() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/journal.h"
+#include "host/publishing/fib_history.h"
 #include "host/transfer.h"
 
 namespace perch::host {
@@ -16,6 +17,14 @@ class Holding {
   [[nodiscard]] sandbox::Sandbox* sandbox() const { return sandbox_.get(); }
   Journal& journal() { return journal_; }
   [[nodiscard]] const Journal& journal() const { return journal_; }
+
+  // The sandbox has written or replayed that batch.
+  void append(Time now, Position position, Buffer batch);
+
+  [[nodiscard]] bool is_forwarded_at_gate() const {
+    return sandbox_->config().outline().site.forwarding == config::Forwarding::gate;
+  }
+  FibHistory& fib_history() { return fib_history_; }
 
   void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position);
 
@@ -53,11 +62,13 @@ class Holding {
 
  private:
   void discard();
+  void note_fib_changes(Time now);
 
   CustomerId customer_;
   Surroundings& host_;
   std::unique_ptr<sandbox::Sandbox> sandbox_;
   Journal journal_;
+  FibHistory fib_history_;
   std::unique_ptr<config::Router> assigned_;
   std::vector<Upload> uploads_;
 };

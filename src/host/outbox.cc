@@ -25,7 +25,7 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
   sink_ = GateSink(fabric, *gate, customer, epoch);
   gate_ = std::move(gate);
   written_ = {};
-  released_through_ = 0;
+  released_through_ = table_through_ = 0;
   alone_ = seems_alone_ = awaits_first_copy_ = shadow_has_all_ = is_following_ = false;
   slow_at_.reset();
 }
@@ -73,13 +73,29 @@ Time Outbox::release(Time now, Feed::Status shadow, uint64_t head, bool hears_ga
 
 void Outbox::release_through(Time now, uint64_t index) {
   const auto kind = alone_ ? wire::RecordKind::lone_segment : wire::RecordKind::segment;
-  for (; !held_.empty() && held_.front().provenance.position.index <= index; held_.pop_front()) {
+  while (!held_.empty() && held_.front().provenance.position.index <= index) {
     Held& held = held_.front();
     seems_alone_ = alone_;
     released_through_ = held.provenance.position.index;
     if (now - held.at > ownership::kSyncAckTimeout) slow_at_ = now;
     if (!alone_ && held.is_new_batch && slow_at_ && held.at >= *slow_at_ + kPromptFor) slow_at_.reset();
-    held.segments.drain([&](const wire::Frame& frame) { sink_.add_segment(kind, held.provenance, frame); });
+    held.kind = kind;
+    awaiting_table_.splice(awaiting_table_.end(), held_, held_.begin());
+  }
+  send_released();
+}
+
+void Outbox::set_gates_table(uint64_t applied_through) {
+  table_through_ = applied_through;
+  send_released();
+}
+
+void Outbox::send_released() {
+  while (!awaiting_table_.empty() && awaiting_table_.front().provenance.position.index <= table_through_) {
+    Held& held = awaiting_table_.front();
+    held.segments.drain(
+        [&](const wire::Frame& frame) { sink_.add_segment(held.kind, held.provenance, frame); });
+    awaiting_table_.pop_front();
   }
 }
 

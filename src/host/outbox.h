@@ -1,7 +1,8 @@
 #pragma once
 
 // An owner's frames on their way to its gate. TCP segments wait here until the shadow has the journal behind
-// them, so that whatever a peer has seen, the shadow can carry on from (rule 5).
+// them, so that whatever a peer has seen, the shadow can carry on from (rule 5). And they wait until the
+// gate's table has their changes (rule 9).
 
 #include <list>
 
@@ -29,10 +30,13 @@ class Outbox {
   // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
   bool on_written(Time now, const wire::Provenance& provenance);
 
+  // No segment of a later batch than this leaves.
+  void set_gates_table(uint64_t applied_through);
+
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
   Time release(Time now, Feed::Status shadow, uint64_t head, bool hears_gate);
 
-  [[nodiscard]] bool empty() const { return held_.empty(); }
+  [[nodiscard]] bool empty() const { return held_.empty() && awaiting_table_.empty(); }
 
   // As of the last release(): the shadow has the journal behind every segment that has left, and is waited
   // for.
@@ -53,14 +57,18 @@ class Outbox {
     Time at;
     wire::FrameQueue segments;
     bool is_new_batch = true;
+    wire::RecordKind kind = wire::RecordKind::segment;
   };
 
   void release_through(Time now, uint64_t index);
+  void send_released();
 
   GateSink sink_;
   node::Watch gate_;
   wire::FrameQueue unwritten_;
   std::list<Held> held_;
+  std::list<Held> awaiting_table_;  // the shadow is not waited for any more
+  uint64_t table_through_ = 0;
   wire::Provenance written_;  // of the last batch
   uint64_t released_through_ = 0;
   bool shadow_has_all_ = false;

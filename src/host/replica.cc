@@ -144,6 +144,7 @@ void Replica::watch_gates() {
   std::vector<node::Watch> gates;
   fsm_.for_each_gate([&](const ownership::Process& gate) { gates.push_back(host_.fabric.watch(gate)); });
   gates_ = std::move(gates);
+  if (publication_) publication_->set_io_nodes(gates_);
   watched_version_ = fsm_.gates_version();
 }
 
@@ -218,7 +219,8 @@ Time Replica::braked_until() const { return std::min(holding_.brakes_until(), wo
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
   return is_running() && !deaf_since_ && !hold_.has_begun() && sandbox()->has_work(with_allowance) &&
-         !waits_for_followers(now) && now >= braked_until();
+         !waits_for_followers(now) && !(publication_ && publication_->is_gate_far_behind()) &&
+         now >= braked_until();
 }
 
 bool Replica::has_work(Time now) const {

@@ -4,6 +4,7 @@
 // calls take_over(), stop() and step_down(). Either way its Holding has the sandbox and the journal's tail.
 //
 //   owner:     frames -> sandbox -> journal -> Feed -> followers;  TCP segments -> Outbox -> gate
+//              forwarding entries -> Publication -> gate and standby
 //   follower:  Follower -> a copy first, if need be, and then the journal -> sandbox
 //
 // Both serve copies to other hosts. A follower forwards packets only while it stands in.
@@ -12,6 +13,7 @@
 #include "host/follower.h"
 #include "host/hold.h"
 #include "host/outbox.h"
+#include "host/publishing/publication.h"
 #include "host/reserves.h"
 #include "host/restart_orders.h"
 #include "node/rate_meter.h"
@@ -60,6 +62,7 @@ class Replica final : public ownership::ReplicaControl {
   void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
   void on_granted(wire::Original original);
+  void on_table_message(Time now, const node::Link& from, const fib::Message& message);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
   void set_reserve(Incarnation host);
@@ -156,6 +159,8 @@ class Replica final : public ownership::ReplicaControl {
   void scrap_last_copy();
   void apply_config(Time now);
   Time serve(Time now);
+  Time publish(Time now, bool hears_gate);
+  void stop_publishing();
   bool mind_gate(Time now);
   void mind_hold(Time now);
   void write_journal(Time now, bool with_counters);
@@ -171,6 +176,7 @@ class Replica final : public ownership::ReplicaControl {
   std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
   Holding holding_;
   Outbox outbox_;
+  std::unique_ptr<Publication> publication_;  // while it is the owner, and gates forward
   Feed feed_;
   Brake brake_;
   Follower follower_;

@@ -31,6 +31,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   refused_series_.reset();
   shut_down_ = false;
   brake_ = {};
+  stop_publishing();
   outbox_.open(host_.fabric, host_.fabric.watch(fsm_.gate()), port_.customer, serve.epoch);
 
   // Rule 5: TCP goes on only from a copy that has everything that the gate let out.
@@ -101,6 +102,7 @@ void Replica::step_down(Time now) {
   // Inputs of this round have changed the sandbox, so its position must show them.
   if (holding_.sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
   outbox_.close();
+  stop_publishing();
   feed_.end(fsm_.epoch());
 }
 
@@ -110,7 +112,7 @@ void Replica::write_journal(Time now, bool with_counters) {
   Buffer inputs = holding_.sandbox()->take_journal(now, with_counters, host_.format);
   // An ACK that comes of long work opens a window.
   const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;
-  holding_.journal().append(now, position, std::move(inputs), sandbox()->spent());
+  holding_.append(now, position, std::move(inputs));
   const wire::Provenance batch{position, sandbox()->config().outline().revision};
   if (!outbox_.on_written(now, batch) && !bulk) feed_.let_head_wait();
   fsm_.on_wrote(batch);
@@ -186,12 +188,14 @@ Time Replica::serve(Time now) {
   }
   const Incarnation shadow = fsm_.shadow();
   const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow);
+  const Time publish_at = publish(now, hears_gate);
+  outbox_.set_gates_table(publication_ ? publication_->applied_through() : UINT64_MAX);
   const Time release_at = outbox_.release(
       now, shadow == Incarnation{} ? Feed::Status{Feed::Progress::absent} : feed_.status_of(shadow),
       holding_.journal().head().index, hears_gate);
   const Time probe_at = is_running() ? outbox_.probe_at() : kNever;
-  return std::min(
-      {feed_at, release_at, probe_at, mind_brake(now), is_running() && hears_gate ? timers_at() : kNever});
+  return std::min({feed_at, publish_at, release_at, probe_at, mind_brake(now),
+                   is_running() && hears_gate ? timers_at() : kNever});
 }
 
 }  // namespace perch::host

@@ -2,6 +2,7 @@
 
 #include "host/channels.h"
 #include "host/pacer.h"
+#include "host/publishing/send_window.h"
 #include "host/room.h"
 #include "host/scrapyard.h"
 #include "host/tally.h"
@@ -23,6 +24,7 @@ struct Surroundings {
   Scrapyard scrapyard;
   Request last_request{};
   Tally tally;
+  TableLinks table_links;
   bool is_leaderless = false;
 
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }

@@ -6,6 +6,7 @@
 #include "io/handover/crash_watch.h"
 #include "io/handover/handover_state.h"
 #include "io/handover/table_lease.h"
+#include "io/tables/received_table.h"
 #include "node/fabric.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
@@ -34,6 +35,7 @@ struct Customer : ForwardingState, HandoverState {
   ownership::GateFsm gate;
   std::optional<TableLease> lease;
   CounterTransfer counter_transfer{counters};
+  ReceivedTable table;
 
   std::vector<node::Watch> watches;
   std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts

@@ -17,6 +17,7 @@
 #include "io/label_log.h"
 #include "io/report.h"
 #include "io/site_clock.h"
+#include "io/tables/table_receiver.h"
 #include "io/underlay/path_comparison.h"
 #include "node/agenda.h"
 #include "node/dropped_customers.h"
@@ -108,6 +109,7 @@ class IoNode final : public node::Member {
   };
   absl::flat_hash_map<CustomerId, LastTerm> forgotten_;
   node::Agenda agenda_;
+  TableReceiver tables_{fabric(), network(), fib_, drops_, agenda_};
   struct Plea {
     ownership::Process standby;
     ownership::LeaveRequest request;
@@ -210,6 +212,9 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
       send_group();
       bundle.from_host ? fabric().reject(node::Rejection::wrong_role)
                        : comparison_.on_record(now, *bundle.from, record);
+    } else if (record.header.kind == wire::RecordKind::table) {
+      if (const auto found = customers_.find(record.header.customer); found != customers_.end())
+        tables_.on_record(now, *bundle.from, *found->second, record);
     } else if (wire::is_between_gates(record.header.kind)) {
       send_group();
       on_record_of_gate(now, bundle, record);
@@ -227,7 +232,9 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
 void IoNode::let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group) {
   outbound_.let_out_group(now, bundle, group);
   for (const auto& [record, customer, circuit] : group) {
-    if (wire::is_segment(record.header.kind) && customer->gate.needs_poll()) agenda_.wake(customer->id);
+    if (!wire::is_segment(record.header.kind)) continue;
+    if (TableReceiver::on_segment(*customer, record.header.epoch) || customer->gate.needs_poll())
+      agenda_.wake(customer->id);
   }
 }
 
@@ -331,6 +338,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.counters.configure(*config, clock_.unix_ms(now));
     configure_vrf(fib_, customer, *config);
     customer.lease->follow_vrf(customer.gate);
+    customer.table.is_wanted = config->site.forwarding == config::Forwarding::gate;
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
@@ -427,8 +435,9 @@ Time IoNode::work(Time now, bool liveness_changed) {
       inbound_.on_switch_back(now, *customers_.at(id), its_switch, answered_at);
   }
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
+  const bool has_chunks = tables_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
-  const Time fib_at = fib_.poll() ? now : kNever;
+  const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
                    probe_at, broadcast_at});
 }
@@ -489,6 +498,7 @@ void IoNode::attend(Time now, Customer& customer) {
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
       now, customer, [this] { return network().drained_at(runtime::Socket::outside); });
+  customer.gate.await_table(TableReceiver::awaited_until(now, customer) > now);
   const Time gate_at = open_at ? *open_at : customer.gate.poll(now, dispatcher_.can_hold(customer));
   interruptions_.note(now, customer.id, customer.gate.steering(), fabric(), customer.seen);
   if (customer.gate.epoch() != customer.logged_epoch) {
@@ -499,6 +509,7 @@ void IoNode::attend(Time now, Customer& customer) {
     if (!reachability_.troubled().empty()) update_paths(now, customer);
   }
   watch_peers(now, customer);
+  const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
   dispatcher_.review(customer);
   const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
@@ -507,7 +518,8 @@ void IoNode::attend(Time now, Customer& customer) {
                                         customer.steering == Kind::hold && customer.state == State::assigned,
                                         clock_.unix_ms(now));
 
-  agenda_.set(customer.id, std::min({gate_at, forget_at, retire_at, crashes_at, starvation_at, bypass_at}));
+  agenda_.set(customer.id,
+              std::min({gate_at, table_at, forget_at, retire_at, crashes_at, starvation_at, bypass_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);
@@ -608,6 +620,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   customer.attachment = {};
   customer.remove_vrf();
   customer.lease->follow_vrf(customer.gate);
+  tables_.forget(customer);
   customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
@@ -622,6 +635,7 @@ void IoNode::measure(Metrics& metrics) {
   dropped_.measure(metrics);
   dispatcher_.measure(metrics);
   reachability_.measure(metrics);
+  tables_.measure(metrics);
   for (const CustomerId id : held_) collect_counts(*customers_.at(id));
   measure_tables(fib_, drops_, metrics);
   metrics.add({"frames_admitted_total", "Frames that came from outside for a customer."},
@@ -631,6 +645,8 @@ void IoNode::measure(Metrics& metrics) {
 
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
+  report.set_table_bytes(fib_.used_bytes());
+  report.set_table_capacity_bytes(fib_.capacity_bytes());
   std::set<CustomerId> customers = take_changed();
   if (all) labels_.forget_expired(now);
   if (report.complete()) labels_.report(report);

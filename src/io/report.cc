@@ -1,5 +1,7 @@
 #include "io/report.h"
 
+#include "io/tables/table_receiver.h"
+
 namespace perch::io {
 namespace {
 
@@ -37,6 +39,7 @@ proto::GateReport report_of(const Customer& customer) {
   customer.crashes.for_each_crashed([&](Incarnation host) { report.add_crashed(raw(host)); });
   report.set_is_stuck_on_owner(customer.crashes.has_stuck_host());
   report.set_hangs_a_host(customer.crashes.hangs_a_host());
+  report.set_table(TableReceiver::state_of(customer));
   customer.counter_transfer.report_state(report);
   return report;
 }

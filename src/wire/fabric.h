@@ -84,6 +84,7 @@ enum class RecordKind : uint8_t {
   granted,   // gate to host: the Ticket of a frame that the host has kept, and that the gate will not reclaim
   verdict,   // host to gate: the Verdict on a frame from `port.vni`, then its Ticket if it was parked
   sessions,  // owner to gate: a 32-bit session_digest() for each BGP session that is up
+  table,     // between an owner and an I/O node: a message of fib/stream.h
 };
 
 constexpr bool is_between_gates(RecordKind kind) {
@@ -170,7 +171,7 @@ inline bool read_record(Reader& in, Record& record) {
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);
-  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::sessions;
+  return in.ok() && size <= kMaxPayloadBytes && record.header.kind <= RecordKind::table;
 }
 
 inline std::optional<Record> read_record(Reader& in) {

@@ -1,0 +1,124 @@
+#include "host/publishing/table_stream.h"
+
+namespace perch::host {
+namespace {
+
+using Start = fib::Chunk::Start;
+
+constexpr size_t kChunkBytes = 1200;  // so that it needs no more than one datagram on any path, as a rule
+constexpr uint64_t kChangesInChunk = kChunkBytes / 4;
+constexpr int kChunksInPoll = 4;
+constexpr Cost kRouteCost = 80;
+
+// The hosts could not carry all the traffic, so a gate goes on by a table that is behind. But the segments
+// that wait meanwhile include keepalives, and the shortest hold time is 3 s.
+constexpr Duration kMaxTableLag = 1s;
+
+}  // namespace
+
+void TableStream::on_message(Time now, const fib::Message& message) {
+  if (state_ == State::closed || message.stream != window_.stream()) return;
+  if (const auto* answer = std::get_if<fib::Answer>(&message.body);
+      answer != nullptr && state_ == State::offered) {
+    state_ = State::answered;
+    answer_ = *answer;
+    if (!first_answer_) first_answer_ = answer_;
+    may_be_in_use_ = is_to_gate_ && answer_.is_in_use;
+  } else if (const auto* ack = std::get_if<fib::Ack>(&message.body)) {
+    const std::optional<SendWindow::Receipt> receipt = window_.on_ack(now, *ack);
+    if (!receipt) return;
+    may_be_in_use_ = receipt->is_synchronous || window_.has_synchronous_chunk();
+    if (receipt->through > applied_through_) behind_since_ = receipt->sent_at;
+    applied_through_ = std::max(applied_through_, receipt->through);
+  } else if (std::holds_alternative<fib::Reset>(message.body)) {
+    state_ = State::closed;
+    window_.close();
+    publisher_.reset();
+    if (!first_answer_) first_answer_.emplace();
+    may_be_in_use_ = false;
+    offer_at_ = now + ownership::kRepeatSlowly;
+  }
+}
+
+Time TableStream::poll(Time now, const TableSource& source, const std::optional<fib::Answer>& gates_table,
+                       Cost& spent) {
+  if (state_ == State::closed && now < offer_at_) return offer_at_;
+  if (state_ == State::closed || (publisher_ && publisher_->has_gap(source.entries))) offer(now, source);
+  if (state_ == State::answered && (gates_table || !source.is_recovering))
+    open(source, gates_table.value_or(fib::Answer{}));
+
+  // A gate that is not heard lets no segment out anyway.
+  const bool is_behind = applied_through(source) < source.head.index && window_.hears_node();
+  behind_since_ = is_behind ? std::min(behind_since_, now) : kNever;
+
+  for (int chunks = 0; chunks < kChunksInPoll && next_chunk_at(now, source) <= now; ++chunks)
+    spent += send_chunk(now, source);
+  return std::min(next_chunk_at(now, source), window_.retransmit(now));
+}
+
+uint64_t TableStream::applied_through(const TableSource& source) const {
+  const bool is_in_step = publisher_ && window_.empty() && !publisher_->has_updates(source.entries);
+  return is_in_step || !may_be_in_use_ ? source.head.index : applied_through_;
+}
+
+void TableStream::offer(Time now, const TableSource& source) {
+  state_ = State::offered;
+  publisher_.reset();
+  window_.offer(now, {source.entries.table.prefixes()});
+}
+
+// A sandbox that has restarted overlays the table that its gate forwards by, and any other that is as recent.
+// After a gap it must replace even those, or the routes that it withdrew in the gap would stay.
+void TableStream::open(const TableSource& source, const fib::Answer& gates_table) {
+  const std::optional<uint64_t> cursor = source.history.cursor_for(answer_.version);
+  if (cursor && *cursor >= source.entries.log.begin()) {
+    start_ = Start::resume;
+    publisher_.emplace(*cursor);
+  } else {
+    const bool has_last_routes =
+        gates_table.is_in_use && (is_to_gate_ || answer_.version.complete >= gates_table.version.newest);
+    start_ = source.is_recovering && has_last_routes && !has_opened_ ? Start::overlay : Start::replace;
+    publisher_.emplace(source.entries);
+  }
+  state_ = State::open;
+  has_opened_ = true;
+  sent_ = {.is_synchronous = may_be_in_use_};
+}
+
+// As it is once the node has all that the publisher has given so far.
+fib::TableState TableStream::table_state(Time now, const TableSource& source) const {
+  const bool has_all = !publisher_->has_updates(source.entries);
+  fib::Version version = source.history.version_at(publisher_->cursor());
+  if (publisher_->is_walking()) version.complete = {};
+  // Otherwise it is left at the last change, so that a keepalive costs no chunk.
+  if (has_all && source.may_change_gate) version.complete = source.head;
+  version.complete = std::max(version.complete, sent_.version.complete);
+  const bool is_overdue = behind_since_ != kNever && now >= behind_since_ + kMaxTableLag;
+  return {.version = version,
+          .is_synchronous = is_to_gate_ && (has_all || (sent_.is_synchronous && !is_overdue)),
+          .is_recovering = source.is_recovering || (!has_all && sent_.is_recovering)};
+}
+
+// Nothing waits for a standby, so it gets the changes of all customers together, once in a heartbeat's time.
+Time TableStream::next_chunk_at(Time now, const TableSource& source) const {
+  if (state_ != State::open || !window_.has_room()) return kNever;
+  if (start_ != Start::none || publisher_->is_walking()) return now;
+  if (!publisher_->has_updates(source.entries) && table_state(now, source) == sent_) return kNever;
+  const bool fills_chunk = source.entries.log.end() - publisher_->cursor() >= kChangesInChunk;
+  if (is_to_gate_ || source.may_change_gate || fills_chunk) return now;
+  const Time since = source.history.changed_at(publisher_->cursor());
+  return since + (ownership::kHeartbeat - since.time_since_epoch() % ownership::kHeartbeat);
+}
+
+Cost TableStream::send_chunk(Time now, const TableSource& source) {
+  const fib::Update update = publisher_->take(source.entries, kChunkBytes);
+  sent_ = table_state(now, source);
+  may_be_in_use_ |= sent_.is_synchronous;
+  const bool has_all = !publisher_->has_updates(source.entries);
+  window_.send(now, {.start = start_, .state = sent_, .update = fib::encode(update)},
+               has_all ? source.head.index : sent_.version.complete.index);
+  start_ = Start::none;
+  return kRouteCost * update.routes.size();
+}
+
+}  // namespace perch::host

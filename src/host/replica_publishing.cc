@@ -1,0 +1,40 @@
+// The part of a Replica that publishes the sandbox's forwarding entries while it is the owner.
+
+#include "host/replica.h"
+
+namespace perch::host {
+
+void Replica::on_table_message(Time now, const node::Link& from, const fib::Message& message) {
+  if (publication_) publication_->on_message(now, from.incarnation(), message);
+}
+
+Time Replica::publish(Time now, bool hears_gate) {
+  // The gate may have a later config, by which it forwards again. So it is for the gate to end the stream.
+  if (!holding_.is_forwarded_at_gate() && !(publication_ && publication_->may_be_in_use())) {
+    stop_publishing();
+    return kNever;
+  }
+  if (!publication_) {
+    publication_ = std::make_unique<Publication>(
+        host_.fabric, host_.table_links, host_.fabric.watch(fsm_.gate()), port_.customer, fsm_.epoch());
+    publication_->set_io_nodes(gates_);
+  }
+  if (sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
+  const TableSource source{.entries = sandbox()->fib_source(now),
+                           .history = holding_.fib_history(),
+                           .head = holding_.journal().head(),
+                           .is_recovering = is_recovering(),
+                           .may_change_gate = !is_running() || !hears_gate};
+  Cost spent = 0;
+  const Time poll_at = publication_->poll(now, source, spent);
+  host_.network.note_work(spent);
+  holding_.fib_history().set_first_unsent(publication_->first_unsent());
+  return poll_at;
+}
+
+void Replica::stop_publishing() {
+  publication_.reset();
+  holding_.fib_history().set_first_unsent(UINT64_MAX);
+}
+
+}  // namespace perch::host

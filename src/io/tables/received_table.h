@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "fib/stream.h"
+#include "ownership/term.h"
+
+namespace perch::io {
+
+// What an I/O node knows of the table in a customer's fib::Vrf, and of the stream that writes it.
+struct ReceivedTable {
+  struct Stream {
+    enum class State : uint8_t {
+      open,
+      lost,  // the table has been dropped, which the owner may not know
+      refused,
+    };
+
+    ownership::Process owner;
+    Epoch epoch{};
+    fib::StreamNumber number{};
+    State state = State::open;
+    uint64_t offered_routes = 0;
+    uint64_t applied = 0;
+    std::map<uint64_t, fib::Chunk> waiting;  // by sequence
+
+    [[nodiscard]] bool has_next_chunk() const { return waiting.contains(applied + 1); }
+  };
+
+  // When the table last did not fit.
+  struct Overflow {
+    size_t routes = 0;      // that the owner had offered, or that it had grown to
+    size_t room_bytes = 0;  // that the other customers left
+  };
+
+  bool is_wanted = false;  // by the site's config
+  std::optional<Stream> stream;
+  fib::Version version;
+  uint32_t groups = 0;       // the highest id that is defined
+  bool is_overlaid = false;  // some entries are from before a restart, and yet to be swept
+  bool is_queued = false;
+  bool owes_ack = false;
+  std::optional<Overflow> overflow;
+  std::optional<Time> progress_at;  // of loading it
+  Time expired_at{};                // the last deadline of stale routes at which it was dropped
+  Epoch term{};                     // the latest that this node was seen to run
+
+  [[nodiscard]] bool is_complete() const { return version.complete != Position{}; }
+};
+
+}  // namespace perch::io

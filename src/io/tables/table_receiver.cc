@@ -1,0 +1,273 @@
+#include "io/tables/table_receiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/archive.h"
+
+namespace perch::io {
+namespace {
+
+using Start = fib::Chunk::Start;
+using Stream = ReceivedTable::Stream;
+
+constexpr Cost kChunkCost = 1 * kMicrosecond;
+constexpr Cost kEntryCost = 200;
+constexpr Cost kSliceCost = 400 * kMicrosecond;
+
+// So small a chunk is applied as it arrives, and so before the signal behind it that starts the next term.
+constexpr size_t kSmallChunkBytes = 200;
+
+void set_usable(Customer& customer, bool is_usable) {
+  if (customer.vrf && customer.vrf->is_usable() != is_usable) customer.vrf->set_usable(is_usable);
+}
+
+void drop_table(Customer& customer) {
+  ReceivedTable& table = customer.table;
+  set_usable(customer, false);
+  if (customer.vrf) customer.vrf->clear();
+  table.version = {};
+  table.groups = 0;
+  table.is_overlaid = false;
+  if (!table.stream || table.stream->state != Stream::State::open) return;
+  table.stream->state = Stream::State::lost;
+  table.stream->waiting.clear();
+}
+
+void enter(Customer& customer, const fib::TableState& state) {
+  ReceivedTable& table = customer.table;
+  table.version = state.version;
+  if (table.is_complete()) customer.vrf->commit_table();
+  if (table.is_complete() && table.is_overlaid && !state.is_recovering) {
+    table.is_overlaid = false;
+    customer.vrf->sweep();
+  }
+  const bool is_gate = customer.gate.epoch() == table.stream->epoch;
+  if (is_gate || !state.is_synchronous) set_usable(customer, state.is_synchronous);
+}
+
+}  // namespace
+
+void TableReceiver::on_record(Time now, const node::Link& from, Customer& customer,
+                              const wire::Record& record) {
+  const Epoch epoch = record.header.epoch;
+  // An owner repeats its offer until this node has been given the customer, and the term.
+  if (customer.state == Customer::State::dropped ||
+      !customer.gate.accepts_table_from(from.incarnation(), epoch))
+    return;
+  std::optional<fib::Message> message = load<fib::Message>(record.payload);
+  if (!message) return drops_.count(Drop::malformed);
+  const std::optional<Stream>& stream = customer.table.stream;
+  const auto order = stream ? std::pair(epoch, message->stream) <=> std::pair(stream->epoch, stream->number)
+                            : std::strong_ordering::greater;
+  const auto* offer = std::get_if<fib::Offer>(&message->body);
+  if (offer != nullptr && std::is_gt(order)) {
+    on_offer(now, customer, {from.peer(), epoch, message->stream}, *offer);
+  } else if (std::is_neq(order)) {
+    return;
+  }
+
+  if (stream->state != Stream::State::open) {
+    send(customer, fib::Reset{});
+  } else if (offer != nullptr) {
+    send(customer, fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable()});
+  } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
+    on_chunk(now, customer, std::move(*chunk));
+  }
+}
+
+void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const fib::Offer& offer) {
+  // No later owner may overlay routes whose time is up.
+  if (now >= customer.gate.routes_deadline()) drop_table(customer);
+  stream.offered_routes = offer.prefixes;
+  if (may_fit(customer, offer)) {
+    customer.table.progress_at = now;
+  } else {
+    stream.state = Stream::State::refused;
+  }
+  customer.table.stream = std::move(stream);
+}
+
+// A table that did not fit is tried again only once it is a good deal smaller, or the room larger. Each try
+// takes memory and time from the other customers.
+bool TableReceiver::may_fit(const Customer& customer, const fib::Offer& offer) const {
+  const std::optional<ReceivedTable::Overflow>& overflow = customer.table.overflow;
+  return customer.vrf && (!overflow || offer.prefixes < overflow->routes - overflow->routes / 8 ||
+                          room_for(customer) > overflow->room_bytes + overflow->room_bytes / 8);
+}
+
+size_t TableReceiver::room_for(const Customer& customer) const {
+  return fib_.capacity_bytes() - fib_.used_bytes() + customer.vrf->bytes();
+}
+
+void TableReceiver::on_chunk(Time now, Customer& customer, fib::Chunk chunk) {
+  Stream& stream = *customer.table.stream;
+  owe_ack(customer);
+  const uint64_t sequence = chunk.sequence;
+  if (sequence <= stream.applied || sequence > stream.applied + fib::kWindowChunks) return;
+  const bool is_quick = sequence == stream.applied + 1 && chunk.update.size() <= kSmallChunkBytes;
+  stream.waiting.try_emplace(sequence, std::move(chunk));
+  if (is_quick) apply_next(now, customer);
+  enqueue(customer);
+}
+
+void TableReceiver::enqueue(Customer& customer) {
+  if (customer.table.is_queued || !customer.table.stream->has_next_chunk()) return;
+  customer.table.is_queued = true;
+  queue_.push_back(&customer);
+}
+
+void TableReceiver::owe_ack(Customer& customer) {
+  if (!customer.table.owes_ack) unacknowledged_.push_back(&customer);
+  customer.table.owes_ack = true;
+}
+
+bool TableReceiver::poll(Time now) {
+  for (Cost spent = 0; spent < kSliceCost && !queue_.empty(); queue_.pop_front()) {
+    Customer& customer = *queue_.front();
+    customer.table.is_queued = false;
+    Stream& stream = *customer.table.stream;
+    if (!customer.gate.accepts_table_from(stream.owner.incarnation, stream.epoch)) stream.waiting.clear();
+    if (!stream.has_next_chunk()) continue;
+    spent += apply_next(now, customer);
+    owe_ack(customer);
+    enqueue(customer);
+  }
+  for (Customer* customer : unacknowledged_) {
+    customer->table.owes_ack = false;
+    const Stream& stream = *customer->table.stream;
+    fib::Ack ack{stream.applied};
+    for (const auto& [sequence, chunk] : stream.waiting) ack.waiting |= 1U << (sequence - stream.applied - 1);
+    if (stream.state == Stream::State::open) send(*customer, ack);
+  }
+  unacknowledged_.clear();
+  return !queue_.empty();
+}
+
+Cost TableReceiver::apply_next(Time now, Customer& customer) {
+  ReceivedTable& table = customer.table;
+  Stream& stream = *table.stream;
+  const auto before = state_of(customer);
+  const fib::Chunk chunk = std::move(stream.waiting.extract(++stream.applied).mapped());
+  const std::optional<fib::Update> update = fib::decode(chunk.update);
+  const bool is_sound =
+      update && (chunk.sequence == 1) == (chunk.start != Start::none) && chunk.start <= Start::overlay;
+  if (!is_sound || !customer.vrf) {
+    drops_.count(Drop::malformed);
+    drop_table(customer);
+    agenda_.wake(customer.id);
+    return kChunkCost;
+  }
+
+  Result<> applied = start(now, customer, chunk.start);
+  if (applied) applied = customer.vrf->apply(now, *update);
+  if (applied) {
+    for (const fib::Group& group : update->groups) table.groups = std::max(table.groups, raw(group.id));
+    if (update->released_groups.size() >= table.groups) table.groups = 0;
+    table.progress_at = now;
+    enter(customer, chunk.state);
+    if (table.is_complete()) table.overflow.reset();
+  } else {
+    spdlog::warn("event=table_refused customer={} epoch={} cause=\"{}\"", raw(customer.id), raw(stream.epoch),
+                 applied.error().message);
+    table.overflow = {std::max<size_t>(stream.offered_routes, customer.vrf->routes()), room_for(customer)};
+    drop_table(customer);
+  }
+  if (!applied || state_of(customer) != before) agenda_.wake(customer.id);
+  const Cost cost = kChunkCost + kEntryCost * (update->routes.size() + update->groups.size() +
+                                               update->neighbours.size() + update->pes.size());
+  network_.note_work(cost);
+  return cost;
+}
+
+Result<> TableReceiver::start(Time now, Customer& customer, Start how) {
+  if (how == Start::none) return Ok{};
+  ++starts_.at(raw(how) - 1);
+  ReceivedTable& table = customer.table;
+  fib::Update release;
+  if (how == Start::resume) {
+    for (uint32_t id = 1; id <= table.groups; ++id) release.released_groups.push_back(fib::GroupId{id});
+  } else if (how == Start::overlay) {
+    customer.vrf->begin_overlay();
+    table.is_overlaid = true;
+  } else {
+    customer.vrf->begin_table();
+    table.is_overlaid = false;
+  }
+  table.groups = 0;
+  return customer.vrf->apply(now, release);
+}
+
+void TableReceiver::send(const Customer& customer, decltype(fib::Message::body) body) {
+  const Stream& stream = *customer.table.stream;
+  const Buffer message = save(fib::Message{stream.number, std::move(body)});
+  const wire::RecordHeader header{wire::RecordKind::table, customer.id, stream.epoch};
+  Writer(fabric_.add(*fabric_.watch(stream.owner), header, message.size())).bytes(message);
+}
+
+// An owner that publishes sends no segment before its offer has been answered. This one has a config by which
+// hosts forward.
+bool TableReceiver::on_segment(Customer& customer, Epoch epoch) {
+  const std::optional<Stream>& stream = customer.table.stream;
+  const bool is_unpublished = stream && stream->epoch < epoch && epoch == customer.gate.epoch();
+  if (!is_unpublished || !customer.vrf || !customer.vrf->is_usable()) return false;
+  set_usable(customer, false);
+  return true;
+}
+
+Time TableReceiver::follow_gate(Time now, Customer& customer) {
+  using Kind = ownership::Steering::Kind;
+  ReceivedTable& table = customer.table;
+  const ownership::GateFsm& gate = customer.gate;
+  const Time deadline = gate.routes_deadline();
+  const bool has_expired = now >= deadline && table.expired_at != deadline;
+  if (has_expired) table.expired_at = deadline;
+  if (has_expired || !customer.vrf || (table.is_complete() && !customer.vrf->has_table()))
+    drop_table(customer);
+  if (customer.vrf && !table.progress_at) table.progress_at = now;
+
+  // A gate that stays the gate has had every change before the peers, through any change of hosts.
+  if (const Epoch term = ownership::term_of(gate.epoch()); term != Epoch{} && term != table.term) {
+    table.term = term;
+    if (gate.is_new_gate())
+      set_usable(customer, table.is_complete() && table.version.complete >= gate.high_water_mark());
+  }
+  if (const Kind steering = gate.steering().kind; steering == Kind::relay || steering == Kind::closed)
+    set_usable(customer, false);
+
+  Time call_at = deadline > now ? deadline : kNever;
+  if (const Time until = awaited_until(now, customer); until > now) call_at = std::min(call_at, until);
+  const bool owes_reset =
+      table.stream && table.stream->state == Stream::State::lost &&
+      std::ranges::count(customer.watches, table.stream->owner.incarnation, &node::Link::incarnation) != 0;
+  // The owner is also told when it next sends a chunk. Only a node that wants a table cannot wait for that.
+  if (!owes_reset || !customer.vrf) return call_at;
+  send(customer, fib::Reset{});
+  return std::min(call_at, now + ownership::kRepeatSlowly);
+}
+
+// An owner that does not reach this node must not hold up the move for ever.
+Time TableReceiver::awaited_until(Time now, const Customer& customer) {
+  const bool is_loading = state_of(customer) == proto::GateReport::TABLE_LOADING;
+  return is_loading ? customer.table.progress_at.value_or(now) + ownership::kGateCutOff : Time{};
+}
+
+void TableReceiver::forget(Customer& customer) {
+  if (customer.table.is_queued) std::erase(queue_, &customer);
+  if (customer.table.owes_ack) std::erase(unacknowledged_, &customer);
+  customer.table = {};
+}
+
+proto::GateReport::Table TableReceiver::state_of(const Customer& customer) {
+  if (!customer.table.is_wanted) return proto::GateReport::TABLE_NONE;
+  if (!customer.vrf || customer.table.overflow) return proto::GateReport::TABLE_NO_ROOM;
+  if (customer.vrf->is_usable() && customer.vrf->has_table()) return proto::GateReport::TABLE_IN_USE;
+  return customer.table.is_complete() ? proto::GateReport::TABLE_LOADED : proto::GateReport::TABLE_LOADING;
+}
+
+void TableReceiver::measure(Metrics& metrics) const {
+  metrics.add_each(
+      {"table_streams_total", "Streams by which owners have begun to write a customer's table here."},
+      starts_, "start", std::array{"resumed", "whole", "overlay"});
+}
+
+}  // namespace perch::io

@@ -1,0 +1,65 @@
+#pragma once
+
+// An I/O node's end of the streams of fib/stream.h. It writes what owners publish into each customer's
+// fib::Vrf, and decides whether that is recent enough to forward by. Whether this node may forward at all is
+// the lease's business.
+//
+// Large chunks wait in a queue of their customer's, and customers take turns. So a whole table delays another
+// customer's change, or the packets that user space forwards, by one slice.
+
+#include <deque>
+
+#include "io/customer.h"
+#include "node/agenda.h"
+
+namespace perch::io {
+
+class TableReceiver {
+ public:
+  // A customer whose state_of() changes is put on the agenda.
+  TableReceiver(node::Fabric& fabric, runtime::Network& network, const fib::Fib& fib, Drops& drops,
+                node::Agenda& agenda)
+      : fabric_(fabric), network_(network), fib_(fib), drops_(drops), agenda_(agenda) {}
+
+  void on_record(Time now, const node::Link& from, Customer& customer, const wire::Record& record);
+
+  // A segment of that epoch is about to leave. Returns whether that ends the table's use.
+  static bool on_segment(Customer& customer, Epoch epoch);
+
+  // After the customer's GateFsm has been polled, or its config has changed. Returns when to call it again.
+  Time follow_gate(Time now, Customer& customer);
+
+  // Until when a planned move to this node should wait for the table.
+  [[nodiscard]] static Time awaited_until(Time now, const Customer& customer);
+
+  // The customer's Vrf has been removed.
+  void forget(Customer& customer);
+
+  // Applies a slice of the waiting chunks, and acknowledges. Returns whether more are waiting.
+  bool poll(Time now);
+
+  [[nodiscard]] static proto::GateReport::Table state_of(const Customer& customer);
+  void measure(Metrics& metrics) const;
+
+ private:
+  void on_offer(Time now, Customer& customer, ReceivedTable::Stream stream, const fib::Offer& offer);
+  void on_chunk(Time now, Customer& customer, fib::Chunk chunk);
+  [[nodiscard]] bool may_fit(const Customer& customer, const fib::Offer& offer) const;
+  [[nodiscard]] size_t room_for(const Customer& customer) const;
+  void enqueue(Customer& customer);
+  void owe_ack(Customer& customer);
+  Cost apply_next(Time now, Customer& customer);
+  Result<> start(Time now, Customer& customer, fib::Chunk::Start how);
+  void send(const Customer& customer, decltype(fib::Message::body) body);
+
+  node::Fabric& fabric_;
+  runtime::Network& network_;
+  const fib::Fib& fib_;
+  Drops& drops_;
+  node::Agenda& agenda_;
+  std::deque<Customer*> queue_;
+  std::vector<Customer*> unacknowledged_;
+  std::array<uint64_t, 3> starts_{};  // resumed, replaced and overlaid
+};
+
+}  // namespace perch::io
