@@ -673,6 +673,7 @@ components:
         routes: *count
         memory_bytes: *count
         packets_per_s: *count
+        forwarding: {enum: [gate, host], description: "Where its packets are forwarded now"}
         sessions: *count
         established: *count
         resets: *count
@@ -724,6 +725,8 @@ components:
         packets_per_s: *count
         memory_bytes: *count
         memory_planned_bytes: *count
+        table_bytes: *count
+        table_capacity_bytes: *count
         counters: &counts {type: object, additionalProperties: *count}
         drain: {$ref: "#/components/schemas/Drain"}
     Drains:

@@ -236,7 +236,9 @@ class Tally {
     }
     double growth = 0;
     for (const NodeRecord& node : evidence_.nodes) {
-      if (node.node.role != Role::host || node.usage.empty() || !scope_.has_node(node.node)) continue;
+      if ((node.node.role != Role::host && node.node.role != Role::io) || node.usage.empty() ||
+          !scope_.has_node(node.node))
+        continue;
       growth += static_cast<double>(node.usage[0].resident_bytes) - static_cast<double>(node.empty_bytes);
     }
     report["customers"] = members_.size();

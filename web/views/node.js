@@ -9,7 +9,8 @@ import { customerColumns, PAGE } from "./customers.js";
 const facts = (node) => figures({
   Address: node.address,
   ...(node.role !== "controller" && { Rack: node.rack }),
-  ...(node.role === "io" && { Gates: number(node.gates), Standbys: number(node.standbys) }),
+  ...(node.role === "io" && { Gates: number(node.gates), Standbys: number(node.standbys),
+    Tables: html`${scaled(node.table_bytes, "B")}<small> / ${scaled(node.table_capacity_bytes, "B")}</small>` }),
   ...(node.role === "host" && {
     Owners: number(node.owners),
     Shadows: number(node.shadows),

@@ -11,7 +11,7 @@ const MOVES_SHOWN = 4;
 const EVENTS_SHOWN = 10;
 const MOST_SQUARES = 160;
 
-const forwarded = ({ nodes }) => sum(nodes, (node) => (node.role === "host" ? node.packets_per_s : 0));
+const forwarded = ({ nodes }) => sum(nodes, (node) => (node.role === "io" ? node.packets_per_s : 0));
 export const nodesOf = (site) => feed(site, "/v1/nodes", { sample: forwarded });
 
 export const problemList = (site, problems) => problems.length > 0 && html`<ul class="problems">${problems.map((problem) => html`

@@ -49,6 +49,7 @@ size_t print_customers(const Arguments& arguments) {
                      {"SHADOW", "shadow"},
                      {"SESSIONS", sessions},
                      {"ROUTES", "routes"},
+                     {"FORWARDING", "forwarding"},
                      {"STORED", "revision"},
                      {"IN-EFFECT", "revision_in_effect"},
                      {"MOVING-TO", "move/to"},
@@ -79,6 +80,7 @@ void nodes(const Arguments& arguments) {
               {"PPS", "packets_per_s"},
               bytes_column("PLANNED", "memory_planned_bytes"),
               bytes_column("MEMORY", "memory_bytes"),
+              bytes_column("TABLES", "table_bytes"),
               {"BUILD", "build"},
               {"FORMATS", formats},
               {"DRAIN", "drain/state"}});

@@ -6,6 +6,7 @@
 
 #include "controller/api/path_problems.h"
 #include "controller/api/session_problems.h"
+#include "controller/api/table_problems.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
 #include "controller/site/site_format.h"
@@ -205,6 +206,17 @@ void add_missing_roles(const Cell& cell, Json& status) {
   const auto names = std::views::keys(cell.ids);
   add("no_standby", Role::io, "no customer has a standby gate: the site has only one I/O node",
       {names.begin(), names.end()});
+}
+
+void add_tables(const Cell& cell, Json& status) {
+  for (auto& [node, customers] : find_refused_tables(cell)) {
+    const std::string message = fmt::format(
+        "{} has no room for the forwarding tables of {} {}, so hosts forward their packets while it is their "
+        "gate, "
+        "which is far slower; give it more memory, or add an I/O node",
+        node, customers.size(), customers.size() == 1 ? "customer" : "customers");
+    status["problems"].push_back(customers_problem("tables_full", message, {node}, std::move(customers)));
+  }
 }
 
 void add_sessions(const Cell& cell, Json& status) {
@@ -444,6 +456,7 @@ Json status_view(const LeaderState& leader) {
   add_nodes(leader, status);
   add_missing_roles(cell, status);
   add_sessions(cell, status);
+  add_tables(cell, status);
   add_deletions(leader, status);
   add_racks(leader, status);
   add_hosts_together(cell, status);

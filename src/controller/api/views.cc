@@ -3,6 +3,7 @@
 #include "config/route_targets.h"
 #include "config/secrets.h"
 #include "config/text.h"
+#include "controller/api/table_problems.h"
 #include "controller/planning/placement.h"
 
 namespace perch::controller {
@@ -56,6 +57,7 @@ struct CustomerFacts {
   proto::ReplicaReport figures;
   Json move;
   std::string problem;
+  bool is_forwarded_at_gate = false;
 };
 
 Json to_json(const CustomerFacts& facts, bool with_config) {
@@ -66,6 +68,7 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
                {"routes", facts.figures.routes()},
                {"memory_bytes", facts.figures.memory_bytes()},
                {"packets_per_s", facts.figures.packets_per_s()},
+               {"forwarding", facts.is_forwarded_at_gate ? "gate" : "host"},
                {"sessions", facts.figures.sessions()},
                {"established", facts.figures.established()},
                {"resets", facts.figures.resets()}});
@@ -135,7 +138,8 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
                       .revision_in_effect = customer.revision_in_effect(),
                       .whereabouts = whereabouts_of(cell, customer),
                       .move = first_move(cell, customer),
-                      .problem = customer.obstacle};
+                      .problem = customer.obstacle,
+                      .is_forwarded_at_gate = is_forwarded_at_gate(customer)};
   // The reason for which it is held back may name another customer.
   if (reader == Access::customer && !customer.latest() && !facts.problem.empty())
     facts.problem = "it cannot be started yet; the site's operators can see why";
@@ -149,6 +153,10 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
     const proto::GateReport* at_gate = customer.gate_report(customer.running()->gate);
     if (!is_vouched_for) facts.figures.set_established(0);
     facts.figures.set_packets_per_s(is_vouched_for && at_gate ? at_gate->packets_per_s() : 0);
+  }
+  if (facts.is_forwarded_at_gate) {
+    const Process& gate = customer.running()->gate;
+    facts.figures.set_packets_per_s(cell.fleet.up(gate) ? customer.gate_report(gate)->packets_per_s() : 0);
   }
 
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
@@ -218,6 +226,8 @@ Json node_view(const LeaderState& leader, const Node& node) {
             {"memory_bytes", node.record.memory_bytes},
             {"memory_planned_bytes", node.usage.memory},
             {"counters", node.counters}};
+  if (node.record.role == Role::io)
+    view.update({{"table_bytes", node.table_bytes}, {"table_capacity_bytes", node.table_capacity_bytes}});
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));

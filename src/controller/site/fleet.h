@@ -92,6 +92,8 @@ struct Node {
   bool overloaded = false;         // likewise
   bool short_of_cpu = false;       // likewise
   std::set<CustomerId> strays;     // deleted, but it still holds them
+  uint64_t table_bytes = 0;        // of an I/O node's forwarding tables
+  uint64_t table_capacity_bytes = 0;
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
 

@@ -277,6 +277,8 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
     return node.record.role == Role::io || shares_a_term(cell, node, subject);
   });
   count_divergences(cell, node, report);
+  node.table_bytes = report.table_bytes();
+  node.table_capacity_bytes = report.table_capacity_bytes();
   node.reserves.assign(report.reserves().begin(), report.reserves().end());
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {

@@ -11,6 +11,13 @@ constexpr Duration kRest = 90s;
 
 bool can_spare_time(const Node& node) { return !node.short_of_cpu && !node.overloaded; }
 
+// Otherwise the table at the gate outlives the hosts, and a reserve would add nothing.
+bool is_forwarded_on_hosts(const Cell& cell, const Customer& customer) {
+  const proto::GateReport* report = customer.gate_report(customer.running()->gate);
+  return cell.site->forwarding == config::Forwarding::host ||
+         (report != nullptr && report->table() == proto::GateReport::TABLE_NO_ROOM);
+}
+
 bool can_hold_reserve(const Node& host, const Customer& customer, const Fleet& fleet) {
   return host.record.role == Role::host && host.in_service() && can_spare_time(host) &&
          !fleet.gone(host.process()) && !host.customers.contains(customer.id) &&
@@ -73,7 +80,8 @@ void dispatch_reserve(Cell& cell, Customer& customer) {
   const Node* owner = cell.fleet.running(*customer.serving());
   const Node* held_by = reserve.holder ? cell.fleet.running(*reserve.holder) : nullptr;
   if (!owner) return;
-  const bool is_wanted = customer.strikes() == 0 && can_spare_time(*owner);
+  const bool is_wanted =
+      is_forwarded_on_hosts(cell, customer) && customer.strikes() == 0 && can_spare_time(*owner);
   if (reserve.holder && (!is_wanted || (held_by && !can_spare_time(*held_by)))) {
     const Reserve former = std::exchange(reserve, {.rests_until = cell.now() + kRest});
     return tell(cell, customer, former.holder);
