@@ -177,8 +177,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
     return p.is_from_backbone != 0 ? drop(memory, p, Drop::congestion) : Verdict::punt;
   if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
-  // Multicast and link-local destinations are among the martians, and may be for the sandbox itself.
-  if (is_martian(p.is_ipv6 != 0, p.destination) ||
+  if ((p.is_from_backbone == 0 && has_link_scope(p.is_ipv6 != 0, p.destination)) ||
       find(memory, vrf.local_addresses[p.is_ipv6 & 1], p.destination) != 0)
     return Verdict::punt;
   if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
@@ -327,7 +326,8 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
     if (p.stage == Stage::kernel) return Verdict::punt;
     p.has_sender_moved = 1;
   }
-  if (is_martian(p.is_ipv6 != 0, p.source)) return drop(memory, p, Drop::martian);
+  if (is_martian(p.is_ipv6 != 0, p.source) || is_martian(p.is_ipv6 != 0, p.destination))
+    return drop(memory, p, Drop::martian);
   if (const Urpf urpf{once(in.urpf)}; urpf != Urpf::off) {
     const Ref way_back = longest_match(memory, routes_of(memory, p), p.source, kKeyBits).value;
     if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.vni)) return drop(memory, p, Drop::urpf);

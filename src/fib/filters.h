@@ -8,12 +8,17 @@ namespace perch::fib {
 
 inline constexpr Nanos kNanosPerSecond = 1'000'000'000;
 
+// Multicast or link-local.
+PERCH_FIB_INLINE bool has_link_scope(bool is_ipv6, Key address) {
+  if (is_ipv6) return address.high >> 56 == 0xff || address.high >> 54 == 0xfe80 >> 6;
+  return address.high >> 60 == 0xe || address.high >> 48 == 0xa9fe;
+}
+
 // An address that no router forwards from or to.
 PERCH_FIB_INLINE bool is_martian(bool is_ipv6, Key address) {
-  const u64 first = address.high >> 56;
-  if (is_ipv6) return first == 0xff || address.high >> 54 == 0xfe80 >> 6 || address.high == 0;
-  return first == 0 || first == 127 || first >> 4 == 0xe || address.high >> 48 == 0xa9fe ||
-         address.high >> 32 == 0xffffffff;
+  if (has_link_scope(is_ipv6, address)) return true;
+  if (is_ipv6) return address.high == 0;
+  return address.high >> 56 == 0 || address.high >> 56 == 127 || address.high >> 32 == 0xffffffff;
 }
 
 PERCH_FIB_INLINE bool matches(const AclRule& rule, const Packet& p) {
