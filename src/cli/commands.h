@@ -60,6 +60,7 @@ void status(const Arguments& arguments);
 
 // seeing/listings.cc
 void nodes(const Arguments& arguments);
+void get_borders(const Arguments& arguments);
 void get_customers(const Arguments& arguments);
 void find(const Arguments& arguments);
 void list_tokens(const Arguments& arguments);

@@ -112,6 +112,7 @@ class Syntax : public CommandLine {
         "Only those that lack an owner, a shadow, a standby gate or a session");
     with_customer(
         add(get, "customer", get_customer, "One customer's config", "get customer acme > acme.yaml"));
+    add(get, "borders", get_borders, "List the borders and where they run", "get borders");
     add(get, "site", get_site, "The site's config", "get site");
     add(get, "config", get_config, "The site and all its customers", "get config > site.yaml");
 

@@ -55,7 +55,7 @@ class Differ {
     if (either.is_object() && !(before.empty() && after.empty())) return compare_objects(path, before, after);
     if (either.is_array()) return compare_lists(path, before, after);
     const auto shown = [&](const Json& value) {
-      return !value.is_null() && path.ends_with("md5_password") ? Json(kRedacted) : value;
+      return !value.is_null() && path.ends_with("_password") ? Json(kRedacted) : value;
     };
     found.push_back({path, shown(before), shown(after)});
   }

@@ -32,7 +32,7 @@ void measure_customers(const Leader& leader, Metrics& metrics) {
   size_t quarantined = 0;
   Time down_since = cell.now();
   for (const auto& [id, customer] : cell.customers) {
-    if (customer.deleted) continue;
+    if (customer.deleted || customer.is_border()) continue;
     const std::string_view state = state_of(customer, cell.fleet);
     states.count(state);
     unprotected += state == "serving" && !is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
@@ -51,6 +51,19 @@ void measure_customers(const Leader& leader, Metrics& metrics) {
   metrics.add({"customers_quarantined", "Customers that have crashed two hosts."}, quarantined);
   metrics.add({"longest_outage_seconds", "Since the oldest fault from which a customer has not recovered."},
               to_seconds(cell.now() - down_since));
+}
+
+void measure_borders(const Cell& cell, Metrics& metrics) {
+  size_t down = 0;
+  size_t sessions_down = 0;
+  for (const auto& [name, id] : cell.border_ids) {
+    down += is_served(cell.customers.at(id), cell.fleet) ? 0 : 1;
+    sessions_down += backbone_sessions_down(cell.customers.at(id), cell).size();
+  }
+  metrics.add({"borders_down", "Borders that are not being served."}, down);
+  metrics.add(
+      {"border_sessions_down", "Sessions between borders and routers outside the site that are down."},
+      sessions_down);
 }
 
 void measure_sessions(const Cell& cell, Metrics& metrics) {
@@ -136,6 +149,7 @@ void measure_site(const Leader& leader, Metrics& metrics) {
   const Cell& cell = leader.cell;
   if (cell.fleet.warming(cell.now())) return;
   measure_customers(leader, metrics);
+  measure_borders(cell, metrics);
   measure_sessions(cell, metrics);
   measure_nodes(leader, metrics);
   measure_paths(leader, metrics);

@@ -21,7 +21,7 @@ Laggards find_laggards(Client& client, const Awaited& awaited, uint64_t revision
   Laggards laggards{awaited.deleted.size()};
   std::set<std::string> unseen = awaited.names;
   const Json answer = client.get("/v1/customers");
-  for (const Json& customer : answer.at("customers")) {
+  for (const Json& customer : sandboxes_in(answer)) {
     if (unseen.erase(customer.at("name")) == 0 && !awaited.all) continue;
     ++laggards.of;
     if (customer.at("revision_in_effect") < std::min(customer.at("revision").get<uint64_t>(), revision))

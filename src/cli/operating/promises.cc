@@ -1,6 +1,7 @@
 #include "cli/operating/promises.h"
 
 #include "cli/output.h"
+#include "config/borders.h"
 
 namespace perch::cli {
 namespace {
@@ -50,21 +51,20 @@ void Promises::check_nodes(Doubts& doubts) {
 }
 
 void Promises::check_customers(Doubts& doubts) {
-  const Json answer = client_.get("/v1/customers");
-  for (const Json& customer : answer.at("customers")) {
+  for (const Json& customer : sandboxes_in(client_.get("/v1/customers"))) {
     const std::string name = customer.at("name");
+    const std::string subject = config::is_border_name(name) ? name : "customer " + name;
     const uint64_t id = customer.at("id");
     const uint64_t resets = customer.at("resets");
     if (customer.at("state") != "serving") {
-      doubts[fmt::format("customer {} is not being served", name)] = kUnheard;
+      doubts[subject + " is not being served"] = kUnheard;
       continue;
     }
-    if (customer.at("protected_as_site_allows") != true)
-      doubts[fmt::format("customer {} is not protected", name)] = kUnprotected;
+    if (customer.at("protected_as_site_allows") != true) doubts[subject + " is not protected"] = kUnprotected;
     uint64_t& known = resets_.emplace(id, resets).first->second;
     if (resets <= known) continue;
     if (resets - known > resets_left_)
-      give_up(Cause::failed, "a session of customer {0} was reset; see `perch show peers {0}`", name);
+      give_up(Cause::failed, "a session of {} was reset; see `perch show peers {}`", subject, name);
     resets_left_ -= resets - known;
     known = resets;
   }

@@ -35,10 +35,11 @@ size_t print_list(const Arguments& arguments, const char* name, std::vector<Colu
   return list.at(name).size();
 }
 
+std::string sessions_up(const Json& row) {
+  return text_at(row, "established") + "/" + text_at(row, "sessions");
+}
+
 size_t print_customers(const Arguments& arguments) {
-  const auto sessions = [](const Json& row) {
-    return text_at(row, "established") + "/" + text_at(row, "sessions");
-  };
   return print_list(arguments, "customers",
                     {name_column(),
                      {"STATE", "state"},
@@ -47,7 +48,7 @@ size_t print_customers(const Arguments& arguments) {
                      {"STANDBY", "standby"},
                      {"OWNER", "owner"},
                      {"SHADOW", "shadow"},
-                     {"SESSIONS", sessions},
+                     {"SESSIONS", sessions_up},
                      {"ROUTES", "routes"},
                      {"FORWARDING", "forwarding"},
                      {"STORED", "revision"},
@@ -57,6 +58,22 @@ size_t print_customers(const Arguments& arguments) {
 }
 
 }  // namespace
+
+void get_borders(const Arguments& arguments) {
+  print_list(arguments, "borders",
+             {name_column(),
+              {"ADDRESS", "address"},
+              {"STATE", "state"},
+              {"PROTECTED", "protected"},
+              {"GATE", "gate"},
+              {"OWNER", "owner"},
+              {"SHADOW", "shadow"},
+              {"PEERS", sessions_up},
+              {"ROUTES", "routes"},
+              bytes_column("MEMORY", "memory_bytes"),
+              {"MOVING-TO", "move/to"},
+              {"PROBLEM", "problem"}});
+}
 
 void nodes(const Arguments& arguments) {
   const auto role = [](const Json& node) {

@@ -16,6 +16,7 @@ void print_counts(const Json& status) {
                                    {"Hosts", "hosts"},
                                    {"I/O nodes", "io_nodes"},
                                    {"Switches", "switches"},
+                                   {"Borders", "borders"},
                                    {"Customers", "customers"}}) {
     if (!status.contains(key)) continue;
     const Json& count = status[key];

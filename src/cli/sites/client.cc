@@ -82,6 +82,12 @@ struct Client::Race {
   }
 };
 
+Json sandboxes_in(Json listing) {
+  Json sandboxes = std::move(listing.at("customers"));
+  for (Json& border : listing["borders"]) sandboxes.push_back(std::move(border));
+  return sandboxes;
+}
+
 std::string customer_path(std::string_view name) { return "/v1/customers/" + path_part(name); }
 std::string token_path(std::string_view name) { return "/v1/tokens/" + path_part(name); }
 std::string node_path(std::string_view name) { return "/v1/nodes/" + path_part(name); }

@@ -69,6 +69,9 @@ class Client {
 };
 
 // The paths of things in the API.
+// The customers and the borders in an answer to GET /v1/customers.
+Json sandboxes_in(Json listing);
+
 std::string customer_path(std::string_view name);
 std::string node_path(std::string_view name);
 std::string token_path(std::string_view name);

@@ -87,6 +87,11 @@ config::Backup describe_backup(const Stored& stored, const std::vector<SharedCus
     backup.ids.push_back(raw(id));
     backup.own_targets.push_back(record->own_target);
   }
+  for (const config::BorderId border : config::kBorderIds) {
+    for (const auto& [id, record] : stored.customers) {
+      if (record.config.name == config::name_of(border)) backup.border_ids.push_back(raw(id));
+    }
+  }
   backup.io_nodes = io_nodes_for_backup(stored.era, stored.nodes);
   backup.holds = holds_for_backup(stored.vacated);
   for (const auto& [hash, token] : stored.tokens) {
@@ -98,13 +103,17 @@ config::Backup describe_backup(const Stored& stored, const std::vector<SharedCus
 }  // namespace
 
 std::string redacted_text(const config::Document& head, const std::vector<SharedCustomer>& customers) {
-  return join(head, customers_text(customers, /*with_secrets=*/false));
+  config::Document shown = head;
+  if (shown.site) shown.site = config::redacted(*shown.site);
+  return join(shown, customers_text(customers, /*with_secrets=*/false));
 }
 
 std::string backup_text(const Stored& stored) {
   std::vector<SharedCustomer> customers;
-  for (const auto& [id, record] : stored.customers)
-    customers.push_back({id, std::make_shared<CustomerRecord>(record)});
+  for (const auto& [id, record] : stored.customers) {
+    if (!config::is_border_name(record.config.name))
+      customers.push_back({id, std::make_shared<CustomerRecord>(record)});
+  }
   std::ranges::sort(customers, {},
                     [](const SharedCustomer& customer) { return customer.record->config.name; });
   return backup_text(stored, customers);

@@ -35,6 +35,7 @@ Answer get_backup(const Call& call);
 Answer restore(const Call& call);
 
 Answer list_customers(const Call& call);
+Answer list_borders(const Call& call);
 Answer list_placements(const Call& call);
 Answer get_customer(const Call& call);
 Answer move_customer(const Call& call);

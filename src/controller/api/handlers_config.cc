@@ -1,5 +1,6 @@
 // The requests that read and change config, its history and its backups.
 
+#include "config/secrets.h"
 #include "config/text.h"
 #include "controller/api/backup.h"
 #include "controller/api/handlers.h"
@@ -119,6 +120,8 @@ Stored state_for_backup(const LeaderState& leader) {
                 .audit = leader.audit.records(),
                 .era = leader.cell.era};
   for (const auto& [name, node] : leader.cell.fleet.nodes()) stored.nodes[name] = node.record;
+  for (const auto& [name, id] : leader.cell.border_ids)
+    stored.customers[id] = *leader.cell.customers.at(id).stored;
   leader.catalog.history().copy_to(stored);
   return stored;
 }
@@ -139,12 +142,14 @@ bool is_backup(const config::Document& document) {
   const size_t customers = document.customers.size();
   const auto was_given_out = [&](uint32_t id) { return id > 0 && id <= backup.last_id; };
   const auto may_be_held = [&](uint32_t id) { return was_given_out(id) || id == raw(Vacated::kUnknown); };
-  return std::ranges::all_of(backup.ids, was_given_out) && has_valid_io_nodes(backup) &&
-         std::ranges::all_of(backup.holds, may_be_held, &config::Hold::id) && *document.based_on > 0 &&
-         backup.own_targets.size() == customers && backup.ids.size() == customers &&
-         std::set(backup.ids.begin(), backup.ids.end()).size() == customers &&
-         Tokens::are_hashes(backup.revoked_tokens) && backup.last_id <= raw(kMaxCustomerId) &&
-         *document.based_on / kRevisionsPerEra < kLastEra;
+  std::set ids(backup.ids.begin(), backup.ids.end());
+  ids.insert(backup.border_ids.begin(), backup.border_ids.end());
+  const size_t borders = document.site->borders ? config::kBorderIds.size() : 0;
+  return std::ranges::all_of(ids, was_given_out) && backup.border_ids.size() == borders &&
+         has_valid_io_nodes(backup) && std::ranges::all_of(backup.holds, may_be_held, &config::Hold::id) &&
+         *document.based_on > 0 && backup.own_targets.size() == customers && backup.ids.size() == customers &&
+         ids.size() == customers + borders && Tokens::are_hashes(backup.revoked_tokens) &&
+         backup.last_id <= raw(kMaxCustomerId) && *document.based_on / kRevisionsPerEra < kLastEra;
 }
 
 }  // namespace
@@ -202,7 +207,7 @@ Answer get_site(const Call& call) {
   });
   return ok({{"revision", raw(cell.site_revision)},
              {"customers_behind", behind},
-             {"config", config::to_json(*cell.site)}});
+             {"config", config::to_json(config::redacted(*cell.site))}});
 }
 
 Answer delete_site(const Call& call) { return submit_deletion(call, {.deletes_site = true}); }

@@ -1,5 +1,6 @@
 #include "base/archive.h"
 #include "config/text.h"
+#include "controller/api/border_views.h"
 #include "controller/api/handlers.h"
 #include "controller/api/search.h"
 #include "controller/api/views.h"
@@ -59,13 +60,15 @@ Answer list_customers(const Call& call) {
   Json deleting = Json::array();
   for (const Vacated::Deletion& each : call.leader.catalog.vacated().deletions_not_in_effect())
     deleting.push_back({{"name", each.customer}, {"revision", raw(each.revision)}, {"nodes", each.nodes}});
-  return deferred([views = std::move(views), deleting = std::move(deleting), total, more] {
-    Json page{{"customers", Json::array()}, {"total", total}};
-    if (!deleting.empty()) page["deleting"] = deleting;
-    for (const Deferred& view : views) page["customers"].push_back(view());
-    if (more) page["next"] = page["customers"].back()["name"];
-    return page;
-  });
+  return deferred(
+      [views = std::move(views), deleting = std::move(deleting), borders = borders_view(cell), total, more] {
+        Json page{{"customers", Json::array()}, {"total", total}};
+        if (!borders.empty()) page["borders"] = borders;
+        if (!deleting.empty()) page["deleting"] = deleting;
+        for (const Deferred& view : views) page["customers"].push_back(view());
+        if (more) page["next"] = page["customers"].back()["name"];
+        return page;
+      });
 }
 
 Answer list_placements(const Call& call) {

@@ -20,7 +20,8 @@ Json lost_path_problem(const Cell& cell, const Node& node) {
   for (const CustomerId id : node.customers) {
     const Customer& customer = cell.customers.at(id);
     const Process* gate = customer.seated(Seat::gate);
-    if (gate && *gate == node.process() && node.paths.lost_switch_of(customer.config()))
+    if (gate && *gate == node.process() && !customer.is_border() &&
+        node.paths.lost_switch_of(customer.config()))
       customers.push_back(customer.name());
   }
   return problem("path_lost",

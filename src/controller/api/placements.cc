@@ -35,7 +35,8 @@ Response Placements::since(const Cell& cell, const std::string& cursor) {
   }
   return deferred([changed = std::move(changed), known, next = fmt::format("{}-{}", generation_, looks_)] {
     Json answer{{"cursor", next}, {"whole", known == 0}, {"customers", Json::array()}};
-    for (const Whereabouts& one : changed) answer["customers"].push_back(whereabouts_view(one));
+    for (const Whereabouts& one : changed)
+      answer[config::is_border_name(one.name) ? "borders" : "customers"].push_back(whereabouts_view(one));
     return answer;
   });
 }

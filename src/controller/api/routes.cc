@@ -22,6 +22,7 @@ constexpr std::array kRoutes{
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
     Route{"GET", "/v1/customers", list_customers, Needs::barrier, Access::operations, Reports::of_site},
+    Route{"GET", "/v1/borders", list_borders, Needs::barrier, Access::operations, Reports::of_site},
     Route{"GET", "/v1/placements", list_placements, Needs::barrier, Access::operations, Reports::of_site},
     Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer, Reports::of_customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit},

@@ -88,6 +88,16 @@ void add_refused_routes(const Cell& cell, std::vector<SessionFault>& faults) {
 
 }  // namespace
 
+std::vector<Ipv4Address> backbone_sessions_down(const Customer& customer, const Cell& cell) {
+  std::vector<Ipv4Address> peers;
+  const Sessions* sessions = sessions_of(customer, cell);
+  if (!sessions) return peers;
+  if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
+    return peers;
+  for (const uint32_t peer : sessions->reflectors_down()) peers.push_back({peer});
+  return peers;
+}
+
 std::vector<SessionFault> find_session_faults(const Cell& cell) {
   std::map<Ipv4Address, std::vector<std::string>> lacking;
   std::vector<std::string> without_gateway;
@@ -103,17 +113,18 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
       full.customers.push_back(name);
       full.nodes.insert(customer.serving()->node);
     }
-    if (!sessions->has_reflector_fallen() && cell.now() - kTimeToConnect < customer.lacks_reflector_since)
-      continue;
-    for (const uint32_t reflector : sessions->reflectors_down()) {
-      if (cell.site && std::ranges::count(cell.site->reflectors, Ipv4Address{reflector}) != 0)
-        lacking[{reflector}].push_back(name);
+    for (const Ipv4Address peer : backbone_sessions_down(customer, cell)) {
+      if (cell.site && (std::ranges::count(cell.site->reflectors, peer) != 0 || cell.site->border_at(peer)))
+        lacking[peer].push_back(name);
     }
   }
   std::vector<SessionFault> faults;
   for (auto& [reflector, customers] : lacking) {
-    std::string message = fmt::format("{} {} no session to reflector {}", customers.size(),
-                                      customers.size() == 1 ? "customer has" : "customers have", reflector);
+    const auto border = cell.site->border_at(reflector);
+    const std::string peer =
+        border ? std::string(config::name_of(*border)) : fmt::format("reflector {}", reflector);
+    std::string message = fmt::format("{} {} no session to {}", customers.size(),
+                                      customers.size() == 1 ? "customer has" : "customers have", peer);
     faults.push_back({"reflector_down", std::move(message), {}, std::move(customers)});
   }
   if (!without_gateway.empty()) {

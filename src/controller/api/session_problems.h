@@ -18,4 +18,7 @@ struct SessionFault {
 // whose host had no memory for a session, and for those that refuse routes for their tenant.
 std::vector<SessionFault> find_session_faults(const Cell& cell);
 
+// The reflectors and borders to which the sandbox lacks a session; for a border, its peers.
+std::vector<Ipv4Address> backbone_sessions_down(const Customer& customer, const Cell& cell);
+
 }  // namespace perch::controller

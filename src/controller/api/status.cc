@@ -4,6 +4,7 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/api/border_views.h"
 #include "controller/api/path_problems.h"
 #include "controller/api/session_problems.h"
 #include "controller/api/table_problems.h"
@@ -103,7 +104,9 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
   return trouble;
 }
 
-Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
+// Of some customers, or of one border.
+Json problem_view(const Trouble& trouble, std::vector<std::string> customers,
+                  const std::string& border = "") {
   static constexpr std::array kKinds{"waiting_for_fence", "out_of_reach", "not_serving",
                                      "unplaced",          "recovering",   "config_not_in_effect",
                                      "unprotected",       "no_standby"};
@@ -114,12 +117,15 @@ Json problem_view(const Trouble& trouble, std::vector<std::string> customers) {
       "without a shadow in step",  "without a standby gate"};
   const size_t count = customers.size();
   customers.resize(std::min(count, kMaxCustomersShown));
-  std::string message = fmt::format("{} {} {}", count, count == 1 ? "customer is" : "customers are",
-                                    kPhrases[raw(trouble.kind)]);
+  const std::string subject = border.empty()
+                                  ? fmt::format("{} {}", count, count == 1 ? "customer is" : "customers are")
+                                  : border + " is";
+  std::string message = fmt::format("{} {}", subject, kPhrases[raw(trouble.kind)]);
   Json view{{"kind", kKinds[raw(trouble.kind)]},
             {"nodes", trouble.nodes},
             {"customers", customers},
             {"count", count}};
+  if (!border.empty()) view["border"] = border;
   if (trouble.kind == Trouble::Kind::waiting_for_fence) {
     message += fmt::format(" {}; if they are switched off, fence them", fmt::join(trouble.nodes, " and "));
     view["command"] = fmt::format("perch fence {}", fmt::join(trouble.nodes, " "));
@@ -178,6 +184,22 @@ void add_customers(const Cell& cell, Json& status) {
   status["customers"]["in_effect"] = in_effect;
   status["routes"] = routes;
   if (served.ready < served.desired) status["verdict"] = "down";
+}
+
+void add_borders(const Cell& cell, Json& status) {
+  if (cell.border_ids.empty()) return;
+  Count served;
+  for (const auto& [name, id] : cell.border_ids) {
+    const Customer& border = cell.customers.at(id);
+    const std::string_view state = state_of(border, cell.fleet);
+    served.add(state == "serving" || state == "recovering");
+    if (const auto trouble = trouble_of(border, state, cell))
+      status["problems"].push_back(problem_view(*trouble, {}, name));
+    if (border.strikes() > 0) status["problems"].push_back(quarantine_problem(border));
+  }
+  for (const SessionFault& fault : find_border_faults(cell))
+    status["problems"].push_back(customers_problem(fault.kind, fault.message, {}, {}));
+  status["borders"] = served.view();
 }
 
 // Too few nodes of a role are in service, whether or not those are up.
@@ -453,6 +475,7 @@ Json status_view(const LeaderState& leader) {
   if (cell.site) status["numbering"] = numbering_view(*cell.site);
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
   add_customers(cell, status);
+  add_borders(cell, status);
   add_nodes(leader, status);
   add_missing_roles(cell, status);
   add_sessions(cell, status);

@@ -198,6 +198,7 @@ Json node_view(const LeaderState& leader, const Node& node) {
   uint64_t packets_per_s = 0;
   for (const CustomerId id : node.customers) {
     const Customer& customer = cell.customers.at(id);
+    if (customer.is_border()) continue;
     Company company = seated(customer);
     for (const Seat seat : kSeats) seats[seat] += company[seat] && *company[seat] == node.process() ? 1 : 0;
     if (const Process* standby = standby_of(customer); standby && *standby == node.process()) ++standbys;

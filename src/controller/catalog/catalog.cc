@@ -10,7 +10,9 @@ namespace {
 
 using config::Problem;
 
-std::string path_of(size_t index) { return fmt::format("customers[{}]", index); }
+std::string path_of(size_t index) {
+  return index == SIZE_MAX ? "site.borders" : fmt::format("customers[{}]", index);
+}
 
 bool is_ibgp(const config::Neighbour& neighbour, const config::Site& site) {
   return neighbour.asn == neighbour.local_as.value_or(site.asn);
@@ -98,10 +100,20 @@ Catalog::Catalog(Cell& cell, const Stored& stored)
 
 std::vector<CustomerEdit> Catalog::Plan::customer_edits() const {
   std::vector<CustomerEdit> edits;
-  for (const Change& change : changes)
-    edits.push_back({change.before ? &change.before->config() : nullptr, &change.record->config});
-  for (const Customer* customer : deletions) edits.push_back({&customer->config(), nullptr});
+  for (const Change& change : changes) {
+    if (change.index != Change::kBorder)
+      edits.push_back({change.before ? &change.before->config() : nullptr, &change.record->config});
+  }
+  for (const Customer* customer : deletions) {
+    if (!customer->is_border()) edits.push_back({&customer->config(), nullptr});
+  }
   return edits;
+}
+
+// Of a border's sandbox, only the address is the operator's to choose.
+Problem Catalog::Change::locate(Problem problem) const {
+  if (index == kBorder) problem.path = "addresses";
+  return problem.under(path_of(index));
 }
 
 Problem Catalog::Plan::locate(const TargetConflict& conflict) const {
@@ -135,23 +147,31 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
 Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   const config::Document& document = *edit.document;
   Plan plan{.site = edit.deletes_site ? nullptr : cell_.site};
-  if (document.site && (!cell_.site || *cell_.site != *document.site)) {
-    plan.site = std::make_shared<config::Site>(*document.site);
+  if (document.site) {
+    auto site = complete(*document.site);
+    if (!site) return site.error();
+    if (!cell_.site || *cell_.site != *site) plan.site = std::make_shared<config::Site>(*std::move(site));
   }
   plan.changes_site = plan.site != cell_.site;
   for (const std::string& name : edit.deletions) {
+    if (config::is_border_name(name))
+      return Problem{"", name + " is no customer; to end it, remove site.borders"};
     if (Customer* customer = cell_.find(name)) plan.deletions.push_back(customer);
   }
   if (!plan.site && !document.customers.empty()) {
     return Problem{"site", "is not stored yet; give it before the customers, or with them"};
   }
-  if (!plan.site) return plan;
+  if (!plan.site) {
+    std::ignore = plan_borders(edit, plan);  // deleting them cannot fail
+    return plan;
+  }
   const Plan without_changes = plan;
   if (auto problem = find_changes(edit, {}, plan)) return *problem;
   const auto heirs =
       edit.replaces ? target_users_.find_heirs(plan.customer_edits()) : std::set<std::string>();
   if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
     return *problem;
+  if (auto problem = plan_borders(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
     return *problem;
@@ -169,7 +189,7 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
   const std::optional<config::Backup>& backup = document.backup;
   CustomerId last_id = last_id_before(document);
   // The nodes of a blank site may still be serving the backup's customers, whether or not we have heard so.
-  plan.keeps_ids = cell_.is_blank() && backup && !backup->ids.empty();
+  plan.keeps_ids = cell_.is_blank() && backup && !(backup->ids.empty() && backup->border_ids.empty());
   for (size_t i = 0; i < document.customers.size(); ++i) {
     Customer* before = cell_.find(document.customers[i].name);
     const Customer* replaced = nullptr;
@@ -226,6 +246,7 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
     }
   }
   if (fixed && !cell_.ids.empty()) return Problem{fixed, "cannot change while the site has customers"};
+  if (fixed && !cell_.border_ids.empty()) return Problem{fixed, "cannot change while the site has borders"};
   return std::nullopt;
 }
 
@@ -235,7 +256,7 @@ std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan)
   for (const Change& change : plan.changes) {
     if (change.before) continue;
     if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
-      return problem->under(path_of(change.index));
+      return change.locate(*problem);
   }
   return std::nullopt;
 }
@@ -247,7 +268,7 @@ std::optional<Problem> Catalog::check_sessions_are_ebgp(const Edit& edit, const 
   for (const Change& change : plan.changes) {
     const CustomerEdit configs{change.before ? &change.before->config() : nullptr, &change.record->config};
     if (const auto problem = find_new_ibgp_neighbour(configs, cell_.site.get(), *plan.site))
-      return problem->under(path_of(change.index));
+      return change.locate(*problem);
     edited.insert(change.before);
   }
   if (!cell_.site || cell_.site->asn == plan.site->asn) return std::nullopt;
@@ -262,9 +283,8 @@ std::optional<Problem> Catalog::check_sessions_are_ebgp(const Edit& edit, const 
 }
 
 Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
-  Applied applied{{.revision = revision_,
-                   .signature = edit.signature,
-                   .unchanged = edit.document->customers.size() - plan.changes.size()}};
+  Applied applied{
+      {.revision = revision_, .signature = edit.signature, .unchanged = edit.document->customers.size()}};
   RevisionRecord& record = applied.record;
   if (plan.changes_site) {
     record.site = !plan.site ? "deleted" : cell_.site ? "changed" : "created";
@@ -272,12 +292,15 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
   }
   std::set<const Customer*> replaced;
   for (const Change& change : plan.changes) {
+    if (change.index == Change::kBorder) continue;
+    --record.unchanged;
     (change.before ? record.changed : record.created).push_back(change.record->config.name);
     const Customer* earlier = change.before ? change.before : change.replaced;
     applied.changes.customers.push_back({earlier ? earlier->stored : nullptr, change.record});
     replaced.insert(change.replaced);
   }
   for (const Customer* customer : plan.deletions) {
+    if (customer->is_border()) continue;
     record.deleted.push_back(customer->name());
     if (!replaced.contains(customer)) applied.changes.customers.push_back({customer->stored, nullptr});
   }
@@ -304,7 +327,7 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
   const auto conflict = [](std::string message) {
     return Rejection{{"", std::move(message)}, Rejection::Kind::conflict};
   };
-  if (!plan.site && cell_.ids.size() != plan.deletions.size()) {
+  if (!plan.site && cell_.ids.size() + cell_.border_ids.size() != plan.deletions.size()) {
     return conflict(fmt::format("the site still has {} customers", cell_.ids.size()));
   }
   if (!edit.based_on) return std::nullopt;
@@ -366,9 +389,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
     const bool returns = edit.document->backup.has_value();
     if (const auto problem =
             change.before ? std::nullopt : vacated_.check_label(change.record->config, returns))
-      return Rejection{problem->under(path_of(change.index)), Rejection::Kind::conflict};
+      return Rejection{change.locate(*problem), Rejection::Kind::conflict};
     if (const auto free = vacated_.check(change.record->config, change.id); !free) {
-      return Rejection{{path_of(change.index), free.error().message}, Rejection::Kind::not_free_yet};
+      return Rejection{change.locate({"", free.error().message}), Rejection::Kind::not_free_yet};
     }
     if (!change.before && hears_no_awaited_gate(cell_) && !plan.keeps_ids) {
       return Rejection{{path_of(change.index),
@@ -390,6 +413,9 @@ std::optional<Problem> Catalog::claim_in_place_of_the_present(Plan& plan) {
   for (const auto& [before, after] : plan.customer_edits()) {
     if (before) claims_.remove(*present.emplace_back(before));
   }
+  for (const Customer* deleted : plan.deletions) {
+    if (deleted->is_border()) claims_.remove(*present.emplace_back(&deleted->config()));
+  }
   auto problem = claim(plan.changes, *plan.site);
   for (const config::Customer* customer : present) claims_.add(*customer);
   return problem;
@@ -403,7 +429,7 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
   for (; claimed < changes.size(); ++claimed) {
     const Change& change = changes[claimed];
     if ((problem = claims_.check(change.record->config, site))) {
-      problem = problem->under(path_of(change.index));
+      problem = change.locate(*problem);
       break;
     }
     claims_.add(change.record->config);
@@ -412,7 +438,7 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
     if (problem || change.before) continue;
     problem = claims_.complete(change.record->config.identity, change.id, site,
                                std::bind_front(&Vacated::has_label, &vacated_));
-    if (problem) problem = problem->under(path_of(change.index));
+    if (problem) problem = change.locate(*problem);
     claims_.add(change.record->config);
   }
   for (const Change& change : std::span(changes).first(claimed)) {
@@ -467,7 +493,7 @@ void Catalog::store(Change& change) {
   }
   claims_.add(config);
   target_users_.add(config);
-  cell_.ids[config.name] = customer.id = change.id;
+  cell_.index_for(config.name)[config.name] = customer.id = change.id;
   last_id_ = std::max(last_id_, change.id);
   customer.stored = change.record;
   cell_.switches.set_customer(change.id, config);
@@ -481,7 +507,7 @@ void Catalog::remove(Customer& customer) {
   vacated_.note(customer, nullptr, revision_);
   claims_.remove(customer.config());
   target_users_.remove(customer.config());
-  cell_.ids.erase(customer.name());
+  cell_.index_for(customer.name()).erase(customer.name());
   customer.deleted = true;
   cell_.switches.remove_customer(customer.id);
   cell_.ledger.erase(keys::customer(customer.id));

@@ -60,11 +60,15 @@ class Catalog {
 
  private:
   struct Change {
+    static constexpr size_t kBorder = SIZE_MAX;  // the index of a sandbox that is in no document
+
     CustomerId id{};
     size_t index = 0;  // in the document
     const Customer* before = nullptr;
     std::shared_ptr<CustomerRecord> record;
     const Customer* replaced = nullptr;  // of the same name, and among the deletions
+
+    [[nodiscard]] config::Problem locate(config::Problem problem) const;
   };
 
   struct Plan {
@@ -82,6 +86,10 @@ class Catalog {
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, const std::set<std::string>& heirs,
                                               Plan& plan) const;
+  // catalog_borders.cc
+  [[nodiscard]] Result<config::Site, config::Problem> complete(config::Site site) const;
+  std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
+
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);

@@ -53,9 +53,22 @@ const Process* choose_source(const Cell& cell, const Customer& customer, const W
   return has_room(*customer.serving()) ? customer.serving() : nullptr;
 }
 
+// The borders move in turn, so that one of them always has its hosts to itself. One that lacks a shadow waits
+// for nobody, nor does anybody wait for one that is stuck.
+bool awaits_other_border(const Cell& cell, const Customer& customer, const Waiting& waiting) {
+  if (!customer.is_border() || !waiting.is_protected) return false;
+  return std::ranges::any_of(cell.border_ids, [&](const auto& entry) {
+    const Customer& other = cell.customers.at(entry.second);
+    return other.id != customer.id && other.obstacle.empty() &&
+           std::ranges::any_of(other.moves,
+                               [](const auto& move) { return move.second.phase != Phase::queued; });
+  });
+}
+
 void try_to_begin(Cell& cell, const Waiting& waiting, Lanes& lanes) {
   Customer& customer = cell.customers.at(waiting.id);
   Move& move = customer.moves.at(waiting.seat);
+  if (awaits_other_border(cell, customer, waiting)) return;
   // A target that has the customer already, from an earlier leader or an earlier term, waits for nobody.
   const bool under_way = customer.replica(move.to) != nullptr;
   if (!under_way && !lanes.has_room(move.to, Lanes::Way::in, waiting)) return;

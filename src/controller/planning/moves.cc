@@ -26,7 +26,7 @@ constexpr Duration kSettled = 3s;
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
-                              lagging, cut_link, unreached)
+                              lagging, cut_link, unreached, other_border)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -155,6 +155,7 @@ class Review {
     if (pinched && owner_.node != preferred && !can_take_tables(owner_)) return Reason::crowded;
     if (owner_.node != preferred && spoils_standby(Seat::owner)) return Reason::standby;
     if (owner_.node != preferred && should_swap_for_lag()) return Reason::lagging;
+    if (is_beside_other_border(Seat::owner)) return Reason::other_border;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
   }
@@ -206,7 +207,8 @@ class Review {
   // A host that is being refilled, and should have the seat. A move that is under way keeps to its target.
   [[nodiscard]] const Node* refill_target(Seat seat) const {
     const bool pinned = seat == Seat::owner && owner_.node == customer_.config().preferred_host;
-    if (pinned || !is_quiet_but_for(seat) || !customer_.in_step(*shadow_)) return nullptr;
+    if (pinned || customer_.is_border() || !is_quiet_but_for(seat) || !customer_.in_step(*shadow_))
+      return nullptr;
     const Move* move = customer_.move(seat);
     for (const Node* host : hosts_short_of(seat, *present()[seat], fleet_)) {
       Company after = present();
@@ -255,6 +257,7 @@ class Review {
     if (gate_past_a_cut()) return Reason::cut_link;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
+    if (is_beside_other_border(Seat::gate)) return Reason::other_border;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
     const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, fleet_) : nullptr;
     return idle && !would_overload(customer_, Seat::gate, *idle, fleet_) ? Reason::idle_gate : Reason::none;
@@ -276,7 +279,15 @@ class Review {
     if (spoils_standby(Seat::shadow)) return Reason::standby;
     if (customer_.shadow_lag.is_too_long() || customer_.shadow_lag.is_flapping()) return Reason::lagging;
     if (refill_target(Seat::shadow)) return Reason::refill;
+    if (is_beside_other_border(Seat::shadow)) return Reason::other_border;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
+  }
+
+  // An owner that was moved by request stays where it was put.
+  [[nodiscard]] bool is_beside_other_border(Seat seat) const {
+    return customer_.is_border() && is_quiet_but_for(seat) &&
+           !(seat == Seat::owner && customer_.record.left_preferred) &&
+           meets_other_border(customer_, fleet_.running(*present()[seat]));
   }
 
   // The only I/O node that can be the standby has long been cut off from this host.
@@ -379,9 +390,15 @@ class Review {
     if (reason == Reason::lossy_path)
       return !has_poor_path(target) && !fleet_.is_lossy(target, seat == Seat::gate ? owner_ : gate_);
     if (reason == Reason::standby && fleet_.cut(*lasting_standby(customer_, fleet_), target)) return false;
-    const bool is_improvement =
-        reason == Reason::racks || reason == Reason::load || reason == Reason::standby;
+    const bool is_improvement = reason == Reason::racks || reason == Reason::other_border ||
+                                reason == Reason::load || reason == Reason::standby;
     if (is_improvement && customer_.cut_from_standby.contains(target.node)) return false;
+    const bool joins_borders = meets_other_border(customer_, fleet_.running(target));
+    if (joins_borders && (reason == Reason::idle_gate || reason == Reason::load)) return false;
+    if (reason == Reason::other_border) {
+      const int added_risk = rack_risk(after, fleet_) - rack_risk(present(), fleet_);
+      return target != *shadow_ && (added_risk < 0 || (added_risk == 0 && !joins_borders));
+    }
     if (reason == Reason::idle_gate || reason == Reason::load || reason == Reason::standby)
       return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
@@ -439,9 +456,9 @@ class Review {
     // A host that still has a copy is asked for no room, but it may be the one that was just given up.
     if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
       return on_no_target(seat, reason, "no host has room for its shadow");
-    const bool optional = reason == Reason::racks || reason == Reason::crowded ||
-                          reason == Reason::idle_gate || reason == Reason::load ||
-                          reason == Reason::standby || reason == Reason::lossy_path;
+    const bool optional = reason == Reason::racks || reason == Reason::other_border ||
+                          reason == Reason::crowded || reason == Reason::idle_gate ||
+                          reason == Reason::load || reason == Reason::standby || reason == Reason::lossy_path;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     // Or the seat would go back and forth.

@@ -176,8 +176,8 @@ class Search {
       company[vacancy_.seat] = &node->process();
       return std::tuple(!node->paths.has_passed_for(customer_.config()), node->overloaded, flaws(*node),
                         customer_.failed_targets.turns(node->name()), rack_risk(company, fleet_),
-                        !is_familiar(*node, means), !is_favoured(*node, means), !is_partner(*node, means),
-                        cost(*node, means));
+                        meets_other_border(customer_, node), !is_familiar(*node, means),
+                        !is_favoured(*node, means), !is_partner(*node, means), cost(*node, means));
     };
     return std::ranges::min(fitting, {}, rank)->process();
   }

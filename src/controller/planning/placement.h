@@ -4,9 +4,9 @@
 //
 // A node must be up, undrained, speak the site's format and have room, and an I/O node must not have lost
 // a switch of the customer's. Of those, a passed test of the paths decides first; then overload; then their
-// quality; then racks; then a copy that is there already; then the cost, which is how much the customer would
-// add to the unevenness of memory and load. The customer must be discharged, so that it is not counted
-// against itself.
+// quality; then racks; then keeping the borders apart; then a copy that is there already; then the cost,
+// which is how much the customer would add to the unevenness of memory and load. The customer must be
+// discharged, so that it is not counted against itself.
 
 #include "base/result.h"
 #include "controller/site/customer.h"
@@ -62,6 +62,11 @@ int rack_risk(const Company& company, const Fleet& fleet);
 
 // The part of that which is for owner and shadow on one machine. It outweighs the rest.
 int machine_risk(const Company& company, const Fleet& fleet);
+
+// Whether the customer, which is discharged, is a border, and the other border has a seat on the node.
+inline bool meets_other_border(const Customer& customer, const Node* node) {
+  return node != nullptr && node->usage.borders > 0 && customer.is_border();
+}
 
 // Why `node` cannot take the seat, if it cannot.
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);

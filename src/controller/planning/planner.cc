@@ -53,7 +53,7 @@ std::string describe_fault(const Fleet& fleet, const Process& gate, const Proces
 void finish_moves(Cell& cell, Customer& customer) {
   for (const Seat seat : kSeats) {
     if (!is_handing_over(customer, seat)) continue;
-    if (seat != Seat::shadow) ++cell.totals.moves;
+    if (seat != Seat::shadow && !customer.is_border()) ++cell.totals.moves;
     const Move& move = *customer.move(seat);
     cell.log({"moved", customer.name(), seat, describe(seat, move), move.from, move.to.node,
               std::string(move.cause), cell.now() - move.began_at,

@@ -44,7 +44,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
     resume_moves(customer, now());
     recharge(customer, fleet);
     switches.set_customer(id, customer.config());
-    ids[customer.name()] = id;
+    index_for(customer.name())[customer.name()] = id;
     to_plan.insert(id);
   }
 }
@@ -55,8 +55,9 @@ Customer* Cell::find(CustomerId id) {
 }
 
 Customer* Cell::find(const std::string& name) {
-  const auto found = ids.find(name);
-  return found == ids.end() ? nullptr : find(found->second);
+  const auto& index = index_for(name);
+  const auto found = index.find(name);
+  return found == index.end() ? nullptr : find(found->second);
 }
 
 Revision Cell::revision_of(const Customer& customer) const {

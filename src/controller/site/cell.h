@@ -18,7 +18,10 @@ struct Cell {
 
   [[nodiscard]] Time now() const { return network.now(); }
   Customer* find(CustomerId id);
-  Customer* find(const std::string& name);
+  Customer* find(const std::string& name);  // or a border
+  std::map<std::string, CustomerId>& index_for(std::string_view name) {
+    return config::is_border_name(name) ? border_ids : ids;
+  }
 
   // No config has ever been stored. Nodes that hold customers all the same are waiting for `perch restore`.
   [[nodiscard]] bool is_blank() const { return site_revision == Revision{}; }
@@ -55,7 +58,8 @@ struct Cell {
   std::shared_ptr<const config::Site> site;
   Revision site_revision{};
   std::map<CustomerId, Customer> customers;
-  std::map<std::string, CustomerId> ids;  // of those that are not deleted
+  std::map<std::string, CustomerId> ids;  // of those that are not deleted, and are no borders
+  std::map<std::string, CustomerId> border_ids;
 
   // The list of switches that I/O nodes may be sent, and the version that is on its way to being it.
   struct {

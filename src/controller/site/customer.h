@@ -32,6 +32,8 @@ struct Customer : ObservedState, PlannerState {
 
   [[nodiscard]] const config::Customer& config() const { return stored->config; }
   [[nodiscard]] const std::string& name() const { return config().name; }
+  // A border is placed, moved and repaired as a customer is, but is not listed or counted as one.
+  [[nodiscard]] bool is_border() const { return config::is_border_name(name()); }
   [[nodiscard]] const Members* latest() const { return record.term ? &record.term->members : nullptr; }
 
   [[nodiscard]] Revision revision_in_effect() const { return std::min(revision_at_owner, revision_at_gate); }

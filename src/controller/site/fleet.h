@@ -25,6 +25,7 @@ struct Usage {
   int64_t load = 0;
   int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;
+  int64_t borders = 0;   // that have a seat here
   int64_t sessions = 0;  // of owners and shadows alike, as both work on every keepalive
   std::map<std::string, int64_t>
       load_with;  // a host's load, by the node that is its gate or its shadow; a gate's, by its standby

@@ -47,6 +47,7 @@ struct Charge {
   bool arriving = false;
   bool leaving = false;
   bool shadow = false;
+  bool border = false;
   int64_t load = 0;
   int64_t sessions = 0;
   std::vector<std::string> partners;

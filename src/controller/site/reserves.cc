@@ -75,7 +75,7 @@ const Node* reserve_holder(const Customer& customer, const Fleet& fleet) {
 
 void dispatch_reserve(Cell& cell, Customer& customer) {
   // While a customer is in trouble, its reserve may turn out to be its last copy.
-  if (customer.stuck_since || !customer.serving() || cell.era.is_gathering) return;
+  if (customer.stuck_since || customer.is_border() || !customer.serving() || cell.era.is_gathering) return;
   Reserve& reserve = customer.reserve;
   const Node* owner = cell.fleet.running(*customer.serving());
   const Node* held_by = reserve.holder ? cell.fleet.running(*reserve.holder) : nullptr;

@@ -12,6 +12,7 @@ void apply(const Charge& charge, int64_t sign) {
   if (charge.load != 0) usage.customers += sign;
   usage.sessions += sign * charge.sessions;
   if (charge.shadow) usage.shadows += sign;
+  if (charge.border) usage.borders += sign;
   for (const std::string& partner : charge.partners) {
     if ((usage.load_with[partner] += sign * charge.load) == 0) usage.load_with.erase(partner);
   }
@@ -44,6 +45,7 @@ std::vector<Charge> charges_of(const Customer& customer, Fleet& fleet) {
       charge.leaving = !stays;
     }
     if (stays) charge.sessions = customer.sessions();
+    charge.border = customer.is_border() && (stays || is(gate, *node));
     charge.shadow = is(shadow, *node) && !is(owner, *node);
     if (is(owner, *node) || is(gate, *node)) charge.load = customer.load();
     if (is(owner, *node) && gate) charge.partners.push_back(gate->node);

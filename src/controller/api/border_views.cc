@@ -1,0 +1,35 @@
+#include "controller/api/border_views.h"
+
+#include "controller/api/handlers.h"
+
+namespace perch::controller {
+
+Json borders_view(const Cell& cell) {
+  Json views = Json::array();
+  for (const auto& [name, id] : cell.border_ids) {
+    const Customer& border = cell.customers.at(id);
+    Json& view = views.emplace_back(customer_view(cell, border, /*with_config=*/false)());
+    view["address"] = to_string(border.config().identity.address.value_or(Ipv4Address{}));
+  }
+  return views;
+}
+
+Answer list_borders(const Call& call) { return ok({{"borders", borders_view(call.cell())}}); }
+
+std::vector<SessionFault> find_border_faults(const Cell& cell) {
+  std::vector<SessionFault> faults;
+  if (!cell.site || !cell.site->borders) return faults;
+  for (const auto& [name, id] : cell.border_ids) {
+    const std::vector<Ipv4Address> down = backbone_sessions_down(cell.customers.at(id), cell);
+    std::vector<std::string> peers;
+    for (const config::BorderPeer& peer : cell.site->borders->peers) {
+      if (!peer.shutdown && std::ranges::count(down, peer.address) != 0)
+        peers.push_back(to_string(peer.address));
+    }
+    if (!peers.empty())
+      faults.push_back({"border_peer_down", fmt::format("{} has no session to {}", name, list_some(peers))});
+  }
+  return faults;
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,191 @@
+// The controller makes the two borders from the site's config, and looks after them as it does customers.
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+Json site_with(const Json& borders) {
+  Json site = site_config();
+  site.erase("reflectors");
+  site["core"]["gateways"] = {"100.64.0.1"};
+  site["borders"] = borders;
+  return {{"site", site}};
+}
+
+Json borders_of(TestSite& site) { return site.get("/v1/borders")["borders"]; }
+
+bool are_settled(TestSite& site) {
+  const Json borders = borders_of(site);
+  return borders.size() == 2 && std::ranges::all_of(borders, [](const Json& border) {
+           return border["protected_as_site_allows"] == true && !border.contains("move");
+         });
+}
+
+void add_borders(TestSite& site, const Json& borders = Json::object()) {
+  const Answer answer = site.call("POST", "/v1/apply", site_with(borders));
+  ASSERT_EQ(answer.status, 200) << answer.body;
+  ASSERT_TRUE(site.within(10s, [&] { return are_settled(site); })) << borders_of(site);
+}
+
+std::set<std::string> nodes_of(const Json& borders, const Names& seats) {
+  std::set<std::string> nodes;
+  for (const Json& border : borders) {
+    for (const std::string& seat : seats) nodes.insert(border[seat].dump());
+  }
+  return nodes;
+}
+
+size_t hosts_used(TestSite& site) { return nodes_of(borders_of(site), {"owner", "shadow"}).size(); }
+
+TEST(Borders, GetTheTopOfThePoolAndKeepItWhenThePoolChanges) {
+  TestSite site;
+  add_borders(site);
+  Json grown = site_with(Json::object());
+  grown["site"]["core"]["sandbox_addresses"] = "100.64.128.0/18";
+  ASSERT_EQ(site.call("POST", "/v1/apply", grown).status, 200);
+  EXPECT_EQ(site.get("/v1/site")["config"]["borders"]["addresses"],
+            Json({"100.64.255.253", "100.64.255.254"}));
+  EXPECT_EQ(site.call("POST", "/v1/apply", grown).body["site"], "unchanged");
+}
+
+TEST(Borders, AreNoCustomers) {
+  TestSite site;
+  const Answer applied = site.call("POST", "/v1/apply", site_with(Json::object()));
+  EXPECT_EQ(applied.body["created"], Json::array());
+  site.provision("acme", 3);
+  EXPECT_EQ(site.customers().size(), 3);
+  EXPECT_EQ(site.get("/v1/config")["customers"].size(), 3);
+  EXPECT_EQ(site.get("/v1/placements")["customers"].size(), 3);
+  const Json status = site.get("/v1/status");
+  EXPECT_EQ(status["customers"]["desired"], 3);
+  EXPECT_EQ(status["borders"], Json({{"ready", 2}, {"desired", 2}}));
+  const Json nodes = site.get("/v1/nodes")["nodes"];
+  int owners = 0;
+  for (const Json& node : nodes) owners += node.value("owners", 0);
+  EXPECT_EQ(owners, 3);
+  EXPECT_EQ(site.call("DELETE", "/v1/customers/border:a").message(),
+            "border:a is no customer; to end it, remove site.borders");
+}
+
+TEST(Borders, HaveFourHostsAndTwoGatesAndSpreadOutAgainAfterADrain) {
+  TestSite site({.hosts = 4});
+  site.provision("acme", 8);
+  add_borders(site);
+  EXPECT_EQ(hosts_used(site), 4);
+  EXPECT_EQ(nodes_of(borders_of(site), {"gate"}).size(), 2);
+  for (const std::string& host : site.names("host")) {
+    site.post("drain", {host});
+    ASSERT_TRUE(site.drain_becomes("done", {host}));
+    site.post("undrain", {host});
+    EXPECT_TRUE(site.within(20s, [&] { return are_settled(site) && hosts_used(site) == 4; }))
+        << borders_of(site);
+  }
+}
+
+TEST(Borders, ShareTheHostsOfASmallSiteAndStayPut) {
+  for (const int hosts : {2, 3}) {
+    TestSite site({.hosts = hosts});
+    add_borders(site);
+    site.run_for(10s);
+    const Json before = borders_of(site);
+    site.run_for(60s);
+    EXPECT_EQ(hosts_used(site), hosts);
+    EXPECT_EQ(nodes_of(borders_of(site), {"epoch"}), nodes_of(before, {"epoch"}));
+    EXPECT_EQ(site.get("/v1/status")["verdict"], "healthy");
+  }
+}
+
+TEST(Borders, MoveOneAtATime) {
+  TestSite site({.hosts = 6});
+  add_borders(site);
+  const Names owners{borders_of(site)[0]["owner"], borders_of(site)[1]["owner"]};
+  const std::string after = site.get("/v1/events")["last"].dump();
+  site.post("drain", owners);
+  ASSERT_TRUE(site.drain_becomes("done", owners));
+  const Json events = site.get("/v1/events?after=" + after)["events"];
+  Names steps;
+  for (const Json& event : events) {
+    if (event["kind"] == "copying" || event["kind"] == "moved") steps.push_back(event["kind"]);
+  }
+  EXPECT_EQ(steps, Names({"copying", "moved", "copying", "moved"}));
+}
+
+TEST(Borders, AreNamedByTheStatusWhenInTrouble) {
+  TestSite site({.hosts = 2});
+  add_borders(site);
+  site.power_off("host-0");
+  site.run_for(10s);
+  const Json problems = site.get("/v1/status")["problems"];
+  EXPECT_EQ(problems[0]["border"], "border:a");
+  EXPECT_TRUE(problems[0]["message"].get<std::string>().starts_with("border:a is without a shadow in step"));
+}
+
+TEST(Borders, ShowNoPasswordAndKeepTheStoredOnes) {
+  TestSite site;
+  const Json peers = Json::parse(R"([{"address": "10.0.0.1", "md5_password": "hunter2"}])");
+  const Answer applied = site.call("POST", "/v1/apply?diff=true", site_with({{"peers", peers}}));
+  const std::string drawn = site.get("/v1/backup")["site"]["borders"]["client_password"];
+  EXPECT_GE(drawn.size(), 64);
+  for (const Json& shown : {applied.body, site.get("/v1/site"), site.get("/v1/config")}) {
+    EXPECT_EQ(shown.dump().find("hunter2"), std::string::npos) << shown;
+    EXPECT_EQ(shown.dump().find(drawn), std::string::npos) << shown;
+  }
+  EXPECT_EQ(site.call("POST", "/v1/apply", site.get("/v1/config")).body["site"], "unchanged");
+}
+
+TEST(Borders, CannotTakeACustomersAddressNorLoseTheirsToOne) {
+  TestSite site;
+  const Json at_the_top{{"identity", {{"address", "100.64.255.253"}}}};
+  site.apply({customer_config("acme", 1001, at_the_top)});
+  const Answer refused = site.call("POST", "/v1/apply", site_with(Json::object()));
+  EXPECT_NE(refused.message().find("100.64.255.253 belongs to customer acme"), std::string::npos)
+      << refused.body;
+  add_borders(site, {{"addresses", {"100.64.255.1", "100.64.255.2"}}});
+  EXPECT_EQ(
+      site.apply({customer_config("globex", 1002, {{"identity", {{"address", "100.64.255.1"}}}})}).status,
+      400);
+}
+
+TEST(Borders, ComeAndGoWithARollback) {
+  TestSite site;
+  site.provision("acme", 2);
+  const Json without = site.get("/v1/status")["revision"];
+  add_borders(site);
+  const Json with = site.get("/v1/status")["revision"];
+  ASSERT_EQ(site.call("POST", "/v1/rollback", {{"to", without}}).status, 200);
+  EXPECT_EQ(borders_of(site), Json::array());
+  ASSERT_EQ(site.call("POST", "/v1/rollback", {{"to", with}}).status, 200);
+  EXPECT_TRUE(site.within(10s, [&] { return are_settled(site); })) << borders_of(site);
+}
+
+TEST(Borders, OneIsMadeAnewForANewAddressAndBothGoWithTheSite) {
+  TestSite site;
+  add_borders(site);
+  const Json before = borders_of(site);
+  add_borders(site, {{"addresses", {"100.64.255.253", "100.64.0.9"}}});
+  EXPECT_EQ(borders_of(site)[0]["id"], before[0]["id"]);
+  EXPECT_EQ(borders_of(site)[1]["address"], "100.64.0.9");
+  EXPECT_EQ(site.call("DELETE", "/v1/site").status, 200);
+  EXPECT_EQ(borders_of(site), Json::array());
+}
+
+TEST(Borders, KeepRunningThroughARestoreOntoEmptyDisks) {
+  TestSite site;
+  site.provision("acme", 2);
+  add_borders(site);
+  site.provision("globex", 2);
+  const Json before = borders_of(site);
+  const Json backup = site.get("/v1/backup");
+  site.set_etcd_back_to({});
+  site.run_for(10s);
+  const Answer restored = site.call("POST", "/v1/restore", backup);
+  ASSERT_EQ(restored.status, 200) << restored.body;
+  ASSERT_TRUE(site.within(30s, [&] { return are_settled(site); })) << borders_of(site);
+  for (const char* same : {"id", "owner"})
+    EXPECT_EQ(nodes_of(borders_of(site), {same}), nodes_of(before, {same}));
+  EXPECT_EQ(site.get("/v1/backup")["site"], backup["site"]);
+}
+
+}  // namespace
+}  // namespace perch::controller::test
