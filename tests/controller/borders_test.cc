@@ -187,5 +187,28 @@ TEST(Borders, KeepRunningThroughARestoreOntoEmptyDisks) {
   EXPECT_EQ(site.get("/v1/backup")["site"], backup["site"]);
 }
 
+TEST(InternetAccess, NeedsTheSitesTargetsAndPrefixesThatNoOtherTenantHas) {
+  TestSite site;
+  const auto selling = [](const char* name, uint32_t vni, const char* tenant, const char* prefix) {
+    return customer_config(name, vni,
+                           {{"tenant", tenant}, {"internet", "default"}, {"public_prefixes", {prefix}}});
+  };
+  const Json acme = selling("acme", 1001, "acme", "203.0.113.128/25");
+  EXPECT_EQ(site.apply({acme}).message(), "customers[0].internet: needs site.borders.internet_targets");
+  add_borders(
+      site, Json::parse(R"({"internet_targets": {"table": "1:1", "defaults": "1:2", "customers": "1:3"}})"));
+  ASSERT_EQ(site.apply({acme}).status, 200);
+
+  for (const char* overlapping : {"203.0.113.0/24", "203.0.113.128/25", "203.0.113.192/26"})
+    EXPECT_EQ(site.apply({selling("globex", 1002, "globex", overlapping)}).status, 400) << overlapping;
+  EXPECT_EQ(site.apply({selling("globex", 1002, "globex", "203.0.113.0/25")}).status, 200);
+  EXPECT_EQ(site.apply({selling("acme-2", 1003, "acme", "203.0.113.192/26")}).status, 200);
+  EXPECT_EQ(
+      site.apply({customer_config("initech", 1004, Json::parse(R"({"vpn": {"export_targets": ["1:3"]}})"))})
+          .status,
+      400);
+  EXPECT_EQ(site.call("POST", "/v1/apply", site_with(Json::object())).status, 400);
+}
+
 }  // namespace
 }  // namespace perch::controller::test

@@ -212,7 +212,7 @@ bool TestSite::settles(Duration limit) {
                                   ? std::ranges::all_of(customers(), has_shadow)
                                   : counts["protected"] == counts["desired"];
     return is_protected && counts["in_effect"] == counts["desired"] && status["moving"] == 0 &&
-           with_second_copy() == counts["desired"];
+           with_second_copy() == counts["desired"].get<int>() + (status.contains("borders") ? 2 : 0);
   });
 }
 

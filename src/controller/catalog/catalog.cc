@@ -177,6 +177,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
   if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
+  if (auto problem = check_internet(plan)) return *problem;
   if (auto conflict = target_users_.check(plan.customer_edits(), edit.replaces))
     return plan.locate(*conflict);
   return plan;
@@ -254,7 +255,7 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
 std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan) {
   if (edit.document->backup) return std::nullopt;
   for (const Change& change : plan.changes) {
-    if (change.before) continue;
+    if (change.before || change.index == Change::kBorder) continue;
     if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
       return change.locate(*problem);
   }

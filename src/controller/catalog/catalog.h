@@ -89,6 +89,7 @@ class Catalog {
   // catalog_borders.cc
   [[nodiscard]] Result<config::Site, config::Problem> complete(config::Site site) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
 
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;

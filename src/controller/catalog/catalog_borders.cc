@@ -1,12 +1,65 @@
 // The part of Catalog that makes and deletes the borders' sandboxes, in the revision that changes the site.
 // They follow from the site's config alone, so no document, diff or history names them.
 
+#include "config/route_targets.h"
 #include "config/secrets.h"
+#include "config/text.h"
 #include "config/validate.h"
 #include "controller/catalog/catalog.h"
 #include "security/token.h"
 
 namespace perch::controller {
+namespace {
+
+// The customers of a site, as far as Internet access concerns them.
+class InternetUsers {
+ public:
+  explicit InternetUsers(const config::Site& site)
+      : targets_(site.borders ? site.borders->internet_targets : std::nullopt) {}
+
+  std::optional<config::Problem> add(const config::Customer& customer) {
+    if (!targets_) {
+      if (customer.internet == config::Internet::none) return std::nullopt;
+      return config::Problem{"internet", "needs site.borders.internet_targets"};
+    }
+    for (const config::SharedTarget& use : config::targets_used_by(customer)) {
+      if (use.target == targets_->table || use.target == targets_->defaults ||
+          use.target == targets_->customers) {
+        return config::Problem{"vpn",
+                               fmt::format("{} is one of the site's internet_targets; set `internet` instead",
+                                           config::to_string(use.target))};
+      }
+    }
+    for (size_t index = 0; index < customer.public_prefixes.size(); ++index) {
+      const Prefix& prefix = customer.public_prefixes[index];
+      if (const config::Customer* other = stranger_at(prefix, customer.tenant_or_name())) {
+        return config::Problem{fmt::format("public_prefixes[{}]", index),
+                               fmt::format("{} overlaps a prefix of customer {}, which is of another tenant",
+                                           prefix, other->name)};
+      }
+      holders_.emplace(std::pair(prefix.address, prefix.length), &customer);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  [[nodiscard]] const config::Customer* stranger_at(const Prefix& prefix, const std::string& tenant) const {
+    for (uint8_t length = 0; length < prefix.length; ++length) {
+      const auto around = holders_.find({Prefix{prefix.address, length}.network().address, length});
+      if (around != holders_.end() && around->second->tenant_or_name() != tenant) return around->second;
+    }
+    for (auto within = holders_.lower_bound({prefix.address, prefix.length});
+         within != holders_.end() && prefix.contains(within->first.first); ++within) {
+      if (within->second->tenant_or_name() != tenant) return within->second;
+    }
+    return nullptr;
+  }
+
+  std::optional<config::InternetTargets> targets_;
+  std::map<std::pair<IpAddress, uint8_t>, const config::Customer*> holders_;
+};
+
+}  // namespace
 
 Result<config::Site, config::Problem> Catalog::complete(config::Site site) const {
   if (!site.borders) return site;
@@ -50,6 +103,26 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
       return config::Problem{"site.borders", "the site has run out of customer ids"};
     }
     plan.changes.push_back(std::move(change));
+  }
+  return std::nullopt;
+}
+
+std::optional<config::Problem> Catalog::check_internet(const Plan& plan) const {
+  InternetUsers users(*plan.site);
+  std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
+  bool concerns_others = plan.changes_site;
+  for (const Change& change : plan.changes) {
+    edited.insert(change.before);
+    concerns_others |= !change.record->config.public_prefixes.empty();
+  }
+  for (auto entry = cell_.ids.begin(); concerns_others && entry != cell_.ids.end(); ++entry) {
+    const Customer& customer = cell_.customers.at(entry->second);
+    if (const auto problem = edited.contains(&customer) ? std::nullopt : users.add(customer.config()))
+      return config::Problem{"site",
+                             fmt::format("does not suit customer {}: {}", entry->first, to_string(*problem))};
+  }
+  for (const Change& change : plan.changes) {
+    if (const auto problem = users.add(change.record->config)) return change.locate(*problem);
   }
   return std::nullopt;
 }
