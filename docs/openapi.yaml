@@ -166,6 +166,13 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Customers"}}}}
         default: *error
+  /v1/borders:
+    get:
+      summary: The site's borders, whose `sessions` are those to routers outside
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Borders"}}}}
+        default: *error
   /v1/placements:
     get:
       summary: Where the customers are; cheap enough to follow closely
@@ -573,6 +580,7 @@ components:
         hosts: *ready
         io_nodes: *ready
         switches: *ready
+        borders: *ready
         customers:
           type: object
           required: [ready, desired, protected, in_effect]
@@ -598,7 +606,7 @@ components:
     Problem:
       type: object
       required: [kind, message, nodes, customers, count]
-      properties: {kind: *text, message: *text, nodes: *names, customers: *names, count: *count, command: *text}
+      properties: {kind: *text, message: *text, nodes: *names, customers: *names, count: *count, command: *text, border: *text}
     Events:
       type: object
       required: [generation, last, events]
@@ -644,11 +652,17 @@ components:
         phase: {enum: [queued, copying, handover]}
         bytes_copied: *count
 
+    Borders:
+      type: object
+      required: [borders]
+      properties:
+        borders: &borders {type: array, items: {$ref: "#/components/schemas/Customer"}}
     Customers:
       type: object
       required: [customers]
       properties:
         customers: {type: array, items: {$ref: "#/components/schemas/Customer"}}
+        borders: *borders
         total: *count
         next: *text
     Customer:
@@ -657,6 +671,7 @@ components:
                  memory_bytes, packets_per_s, sessions, established]
       properties:
         name: *text
+        address: {type: string, description: Of a border}
         id: *count
         revision: *count
         revision_in_effect: *count
@@ -687,13 +702,14 @@ components:
       properties:
         cursor: *text
         whole: {type: boolean, description: "It lists every customer, not only those that have changed"}
-        customers:
+        customers: &placed
           type: array
           items:
             type: object
             required: [name, state, protected, protected_as_site_allows, shadow_in_step, epoch, gate, owner, shadow, standby, holders]
             properties: {name: *text, state: *text, protected: *flag, protected_as_site_allows: *flag, shadow_in_step: *flag, epoch: *count, gate: *node, owner: *node,
                          shadow: *node, standby: *node, holders: *names}
+        borders: *placed
 
     Nodes:
       type: object
@@ -761,7 +777,7 @@ components:
                  advertised, last_error, counters]
       properties:
         peer: *text
-        role: {enum: [customer, reflector]}
+        role: {enum: [customer, reflector, client, site]}
         vni: *count
         asn: *count
         local_address: *text

@@ -12,6 +12,7 @@ struct Arguments {
   std::string file;
   std::optional<uint64_t> seed;
   std::optional<std::string> forwarding;
+  std::optional<std::string> backbone;
   bool check = false;
   Options options;
   std::string lab;
@@ -27,6 +28,8 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
   command->add_option("--seed", arguments.seed, "In place of the file's");
   command->add_option("--forwarding", arguments.forwarding, "In place of the file's fleet.forwarding")
       ->check(CLI::IsMember({"gate", "host"}));
+  command->add_option("--backbone", arguments.backbone, "In place of the file's fleet.backbone")
+      ->check(CLI::IsMember({"borders", "direct"}));
   command->add_flag("--check", arguments.check, "Only validate the file");
   return command;
 }
@@ -95,6 +98,8 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   if (!scenario) return give_up(scenario.error(), kBadInput);
   scenario->seed = arguments.seed.value_or(scenario->seed);
   scenario->fleet.forwarding = arguments.forwarding.value_or(scenario->fleet.forwarding);
+  if (arguments.backbone)
+    scenario->fleet.backbone = arguments.backbone == "borders" ? Backbone::borders : Backbone::direct;
   if (arguments.options.linger_us != 0) scenario->lab.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {
     say("{} is valid.", arguments.file);

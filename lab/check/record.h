@@ -108,6 +108,7 @@ struct Incident {
   CustomerIndex customer = 0;
   Duration at{};
   std::string evidence;
+  std::optional<PeerIndex> peer;  // of a session that was reset
 };
 
 std::string_view to_string(Incident::Kind kind);

@@ -41,10 +41,10 @@ class Recorder {
 
   // Counts it, and calls `evidence()` for its text if that is still worth keeping.
   template <class Evidence>
-  void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence,
-                uint64_t count = 1) {
+  void incident(Incident::Kind kind, CustomerIndex customer, Time at, Evidence&& evidence, uint64_t count = 1,
+                std::optional<PeerIndex> peer = std::nullopt) {
     if (count_incident(kind, customer, at, count)) {
-      record_.incidents.push_back({kind, customer, since_zero(at), evidence()});
+      record_.incidents.push_back({kind, customer, since_zero(at), evidence(), peer});
     }
   }
 

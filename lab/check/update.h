@@ -13,11 +13,20 @@ struct Destination {
   uint64_t distinguisher = 0;
 };
 
+// RFC 4456. A reflector adds it to what it passes on.
+struct Reflection {
+  Ipv4Address originator;
+  Ipv4Address cluster;
+
+  bool operator==(const Reflection&) const = default;
+};
+
 struct Path {
   Attributes attributes;
   IpAddress next_hop;
   boost::container::small_vector<uint64_t, 2> targets;
-  bool foreign = false;  // it has something that no route of the lab's could have acquired
+  bool foreign = false;   // it has something that no route of the lab's could have acquired
+  Reflection reflection;  // as it was received
 };
 
 }  // namespace perch::lab

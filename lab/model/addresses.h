@@ -22,6 +22,16 @@ constexpr Ipv4Address reflector_address(uint32_t site, PeerIndex reflector) {
   return core_address(site, 1 + reflector);
 }
 
+constexpr Ipv4Address border_address(uint32_t site, PeerIndex border) {
+  return core_address(site, 11 + border);
+}
+inline std::string border_name(PeerIndex border) { return border == 0 ? "border:a" : "border:b"; }
+
+// Toward the borders, each shard plays a reflector at an address of its own.
+constexpr Ipv4Address backbone_reflector_address(uint32_t site, uint32_t shard, PeerIndex reflector) {
+  return core_address(site, 0x100 + shard * kReflectors + reflector);
+}
+
 inline Ipv4Address sandbox_address(const CustomerPlan& customer) {
   return core_address(customer.name.site, kFirstSandboxHost + customer.in_site);
 }
@@ -33,6 +43,9 @@ constexpr MacAddress make_mac(uint8_t kind, uint32_t number) {
 
 inline MacAddress sandbox_mac(const CustomerPlan& customer) { return make_mac(0x1a, customer.index); }
 constexpr MacAddress peer_mac(PeerIndex peer) { return make_mac(0x1b, peer); }
+constexpr MacAddress backbone_reflector_mac(uint32_t shard, PeerIndex reflector) {
+  return make_mac(0x1c, shard * kReflectors + reflector);
+}
 
 inline std::optional<uint32_t> number_in(const MacAddress& mac, uint8_t kind) {
   return mac.octets[0] == 0x02 && mac.octets[1] == kind ? std::optional(load_be<uint32_t>(&mac.octets[2]))

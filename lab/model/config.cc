@@ -71,6 +71,20 @@ json policies(const CustomerPlan& customer, ConfigVersion version) {
        {{"name", "to-backbone"}, {"terms", to_backbone}}});
 }
 
+json borders(const Plan& plan, uint32_t site) {
+  json borders;
+  for (PeerIndex number = 0; number < kBorders; ++number) {
+    borders["addresses"].push_back(to_string(border_address(site, number)));
+    for (uint32_t shard = 0; shard < plan.shards(); ++shard) {
+      if (!plan.serves(shard, site)) continue;
+      borders["peers"].push_back({{"address", to_string(backbone_reflector_address(site, shard, number))},
+                                  {"border", number == 0 ? "a" : "b"},
+                                  {"vpns", "all"}});
+    }
+  }
+  return borders;
+}
+
 }  // namespace
 
 std::string marker_prefix(ConfigVersion version) {
@@ -103,6 +117,10 @@ json site_config(const Plan& plan, const Underlay& underlay, uint32_t site) {
               {"core", core},
               {"reflectors", reflectors},
               {"hold_s", plan.scenario().hold_s}};
+  if (plan.has_borders()) {
+    config.erase("reflectors");
+    config["borders"] = borders(plan, site);
+  }
   if (const std::string& forwarding = plan.scenario().fleet.forwarding; !forwarding.empty())
     config["forwarding"] = forwarding;
   return config;
@@ -127,6 +145,10 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
               {"static_routes", json::array({json{{"prefix", marker_prefix(version)}}})},
               {"policies", policies(customer, version)},
               {"expected_routes", customer.routes}};
+  // The backbone's packets come from the reflectors, also to a customer that has no route of theirs.
+  for (PeerIndex reflector = 0; customer.behind_borders && reflector < kReflectors; ++reflector)
+    config["vpn"]["tunnel_sources"].push_back(
+        fmt::format("{}/32", reflector_address(customer.name.site, reflector)));
   const Endpoint its_switch = underlay[customer.name.site].shards[customer.shard].customers;
   for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
     config["circuits"].push_back(circuit(plan, customer, router, its_switch));

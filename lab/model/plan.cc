@@ -110,6 +110,7 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
     add_site(site);
     share_load(site);
   }
+  for (CustomerPlan& customer : customers_) customer.behind_borders = has_borders();
   assign_shards();
 }
 

@@ -23,6 +23,7 @@ struct CustomerPlan {
   uint32_t in_site = 0;    // numbers its address, MAC and label
   uint32_t shard = 0;
   bool provisioned = false;  // absent until a step adds it
+  bool behind_borders = false;
   uint64_t seed = 0;
 
   uint32_t routes = 0;
@@ -85,6 +86,14 @@ class Plan {
   [[nodiscard]] CustomerIndex index_of(CustomerName name) const;
   [[nodiscard]] bool serves(uint32_t shard, uint32_t site) const;
   [[nodiscard]] uint32_t customers_per_site() const { return group_starts_.back(); }
+  // In the records of where sandboxes are, the borders follow the customers.
+  [[nodiscard]] CustomerIndex border_index(uint32_t site, PeerIndex border) const {
+    return static_cast<CustomerIndex>(customers_.size()) + site * kBorders + border;
+  }
+  [[nodiscard]] bool has_borders() const { return scenario_.fleet.backbone == Backbone::borders; }
+  [[nodiscard]] size_t sandboxes() const {
+    return border_index(has_borders() ? scenario_.fleet.sites : 0, 0);
+  }
 
  private:
   void add_site(uint32_t site);

@@ -101,10 +101,18 @@ Customers Desk::unwell() const {
     allows_shadows.push_back(can_protect(site));
     allows_standbys.push_back(has_two(site, Role::io, layout.fleet().io_nodes));
   }
-  return observer.find([&](uint32_t site, const Placement& placement) {
+  const auto is_unwell = [&](uint32_t site, const Placement& placement) {
     const bool is_protected = allows_standbys[site] ? placement.is_protected : placement.shadow_in_step;
     return !placement.serving || (allows_shadows[site] && !is_protected);
-  });
+  };
+  Customers found = observer.find(is_unwell);
+  for (uint32_t site = 0; plan.has_borders() && site < apis.size(); ++site) {
+    for (PeerIndex border = 0; border < kBorders; ++border) {
+      const CustomerIndex index = plan.border_index(site, border);
+      if (is_unwell(site, observer.placement(index).value_or(Placement{}))) found.push_back(index);
+    }
+  }
+  return found;
 }
 
 void Desk::set_drained(const Nodes& nodes, bool drained) {

@@ -41,7 +41,7 @@ class Desk {
 
   // Whether two hosts are in service.
   [[nodiscard]] bool can_protect(uint32_t site) const;
-  // Not served, or not protected though they could be.
+  // Not served, or not protected though they could be. Borders are among them.
   [[nodiscard]] Customers unwell() const;
 
   void set_drained(const Nodes& nodes, bool drained);

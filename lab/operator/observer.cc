@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "lab/model/addresses.h"
+
 namespace perch::lab {
 namespace {
 
@@ -46,10 +48,14 @@ Observer::Observer(const Plan& plan, std::deque<Api>& apis, const Clock& clock)
       apis_(apis),
       clock_(clock),
       sites_(apis.size()),
-      sightings_(plan.customers().size(), {Sighting{}}),
-      moving_(plan.customers().size()) {
+      sightings_(plan.sandboxes(), {Sighting{}}),
+      moving_(plan.sandboxes()) {
   for (const CustomerPlan& customer : plan.customers()) {
     by_name_[std::pair(customer.name.site, customer.local_name)] = customer.index;
+  }
+  for (uint32_t site = 0; plan.has_borders() && site < sites_.size(); ++site) {
+    for (PeerIndex border = 0; border < kBorders; ++border)
+      by_name_[std::pair(site, border_name(border))] = plan.border_index(site, border);
   }
   for (uint32_t site = 0; site < sites_.size(); ++site) {
     threads_.emplace_back([this, site](const std::stop_token& stop) { watch_customers(site, stop); });
@@ -105,9 +111,11 @@ bool Observer::refresh(uint32_t number) {
   for (const CustomerPlan& customer :
        plan_.customers_in(number).first(whole ? plan_.customers_per_site() : 0))
     news[customer.index] = std::nullopt;
-  for (const Json& customer : list(answer.body, "customers")) {
-    if (const auto index = index_of(number, field<std::string>(customer, "name")))
-      news[*index] = placement_of(customer, number);
+  for (const char* kind : {"customers", "borders"}) {
+    for (const Json& customer : list(answer.body, kind)) {
+      if (const auto index = index_of(number, field<std::string>(customer, "name")))
+        news[*index] = placement_of(customer, number);
+    }
   }
 
   const std::lock_guard lock(mutex_);
@@ -215,7 +223,7 @@ Customers Observer::find(const std::function<bool(uint32_t, const Placement&)>& 
 Customers Observer::moving_since(Duration moment) const {
   const std::lock_guard lock(mutex_);
   Customers found;
-  for (CustomerIndex customer = 0; customer < moving_.size(); ++customer) {
+  for (CustomerIndex customer = 0; customer < plan_.customers().size(); ++customer) {
     if (!moving_[customer].empty() && moving_[customer].back().until >= moment) found.push_back(customer);
   }
   return found;

@@ -176,7 +176,7 @@ class PromiseChecks {
     std::set<CustomerIndex> named;
     for (const Incident& reset : evidence_.peers.incidents) {
       const Story& story = stories_[reset.customer];
-      if (reset.kind != Kind::session_reset || story.is_reset_excused(reset.at) ||
+      if (reset.kind != Kind::session_reset || story.is_reset_excused(reset.at, reset.peer) ||
           !named.insert(reset.customer).second)
         continue;
       if (story.is_failing_over(reset.at)) {

@@ -57,6 +57,13 @@ class Teller {
   void add_gap(const LossRun& gap) { gaps_.push_back(gap); }
   void add(const CoveredChange& change) { skipped_.push_back(change); }
 
+  // For a border, which has no packets. Its peers may notice a fault as late as their hold time.
+  std::vector<Span> reset_excuses() {
+    for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
+    for (Span& excuse : story_.reset_excuses) excuse.until += customer_.slowest_notice();
+    return story_.reset_excuses;
+  }
+
   Story tell() {
     for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
     find_floods();
@@ -357,7 +364,10 @@ class Teller {
 
 bool Story::is_excused(Duration moment) const { return any_holds(excuses, moment); }
 
-bool Story::is_reset_excused(Duration moment) const { return any_holds(reset_excuses, moment); }
+bool Story::is_reset_excused(Duration moment, std::optional<PeerIndex> peer) const {
+  return any_holds(reset_excuses, moment) ||
+         (peer && is_reflector(*peer) && any_holds(border_reset_excuses.at(*peer), moment));
+}
 
 bool Story::is_failing_over(Duration moment) const { return any_holds(failovers, moment); }
 
@@ -376,6 +386,16 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
 
   std::vector<Story> stories;
   for (Teller& teller : tellers) stories.push_back(teller.tell());
+  // A border is held to the same rules as a customer. No fault of its excuses a lost packet.
+  for (uint32_t site = 0; plan.has_borders() && site < plan.scenario().fleet.sites; ++site) {
+    for (PeerIndex number = 0; number < kBorders; ++number) {
+      const CustomerPlan border{
+          .index = plan.border_index(site, number), .name = {.site = site}, .hold_s = plan.scenario().hold_s};
+      const std::vector<Span> excuses = Teller(border, plan.scenario(), evidence.history).reset_excuses();
+      for (const CustomerPlan& customer : plan.customers_in(site))
+        stories[customer.index].border_reset_excuses.at(number) = excuses;
+    }
+  }
   return stories;
 }
 

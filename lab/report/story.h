@@ -23,14 +23,15 @@ struct Story {
   std::map<uint32_t, Duration> recoveries;
   std::vector<Span> excuses;  // for lost packets: by faults, and by its own floods
   std::vector<Span> reset_excuses;
-  std::vector<Span> failovers;                        // in which a reset would be put down to one
+  std::array<std::vector<Span>, kBorders> border_reset_excuses;  // for its sessions through each border alone
+  std::vector<Span> failovers;                                   // in which a reset would be put down to one
   std::map<ConfigVersion, Duration> changes_skipped;  // for no reason; with when each was acknowledged
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near
   uint64_t relocations = 0;           // changes of owner or gate that no fault forced
 
   [[nodiscard]] bool is_excused(Duration moment) const;
-  [[nodiscard]] bool is_reset_excused(Duration moment) const;
+  [[nodiscard]] bool is_reset_excused(Duration moment, std::optional<PeerIndex> peer = std::nullopt) const;
   [[nodiscard]] bool is_failing_over(Duration moment) const;
   [[nodiscard]] bool is_moving(Duration moment) const;
 };

@@ -20,7 +20,7 @@ constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
 
 FleetSpec parse_fleet(const Value& value) {
   const Fields fields(value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
-                              "cores_per_node", "forwarding"});
+                              "cores_per_node", "forwarding", "backbone"});
   FleetSpec fleet;
   fields.read("sites", fleet.sites, 1, kMaxSites);
   fields.read("controllers", fleet.controllers, 1, 9);
@@ -32,6 +32,8 @@ FleetSpec parse_fleet(const Value& value) {
   if (const Value* port = fields.find("port")) fleet.port = port->choice<IoPort>({"udp", "xdp"});
   if (const Value* forwarding = fields.find("forwarding"))
     fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";
+  if (const Value* backbone = fields.find("backbone"))
+    fleet.backbone = backbone->choice<Backbone>({"direct", "borders"});
   return fleet;
 }
 

@@ -13,6 +13,9 @@ namespace perch::lab {
 
 enum class IoPort : uint8_t { udp, xdp };
 
+// With whom the sandboxes peer: the lab's reflectors, or their site's borders.
+enum class Backbone : uint8_t { direct, borders };
+
 struct FleetSpec {
   uint32_t sites = 1;
   uint32_t controllers = 3;
@@ -23,9 +26,11 @@ struct FleetSpec {
   uint32_t cores_per_node = 1;
   IoPort port = IoPort::udp;
   std::string forwarding;  // "gate" or "host", for the sites' config; empty leaves it to Perch
+  Backbone backbone = Backbone::direct;
 };
 
-inline constexpr uint32_t kReflectors = 2;  // in each site
+inline constexpr uint32_t kReflectors = 2;         // in each site
+inline constexpr uint32_t kBorders = kReflectors;  // each peers with the reflector of its number
 
 // What the lab's plan of loopback addresses has room for.
 inline constexpr uint32_t kMaxSites = 31;

@@ -55,11 +55,16 @@ void Customer::set_present(Time now, bool present) {
   if (mesh_) context_.schedule.wake(*mesh_);
 }
 
-void Customer::on_session_lost(Time now, PeerIndex peer, std::string_view why) {
+void Customer::count_reset(Time now, PeerIndex peer, std::string_view why) {
   if (!present_) return;
   ++sessions_lost_;
-  context_.recorder.incident(Incident::Kind::session_reset, plan_.index, now,
-                             [&] { return fmt::format("{}: {}", peer_name(peer), why); });
+  context_.recorder.incident(
+      Incident::Kind::session_reset, plan_.index, now,
+      [&] { return fmt::format("{}: {}", peer_name(peer), why); }, 1, peer);
+}
+
+void Customer::on_session_lost(Time now, PeerIndex peer) {
+  if (!present_) return;
   context_.recorder.begin_outage(plan_.index, now);
   forget_old_lapses(now);
   if (std::ranges::none_of(lapses_,

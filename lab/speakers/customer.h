@@ -35,7 +35,8 @@ class Customer {
     return context_.underlay[plan_.name.site].io_nodes;
   }
 
-  void on_session_lost(Time now, PeerIndex peer, std::string_view why);
+  void count_reset(Time now, PeerIndex peer, std::string_view why);
+  void on_session_lost(Time now, PeerIndex peer);
   void on_hold_expired() { ++hold_expiries_; }
   // So the sandbox has given up a session that the peer has not.
   void on_caller_refused(Time now, PeerIndex peer);

@@ -72,7 +72,9 @@ void Feed::start() {
   walks_.clear();
   for (const Family family : {Family::ipv6, Family::ipv4}) {
     if (!carries(customer_, family)) continue;
-    walks_.push_back({family, routes_.table().routes_of(family, self_), true});
+    // A session that customers share has one End-of-RIB for all.
+    const bool has_own_session = !(customer_.behind_borders && self_.is_backbone());
+    walks_.push_back({family, routes_.table().routes_of(family, self_), has_own_session});
     for (uint32_t member = 0; self_.is_backbone() && member < customer_.vpn.size(); ++member) {
       if (member != self_.member)
         walks_.push_back({family, routes_.table().routes_of_member(family, member)});

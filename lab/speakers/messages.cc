@@ -12,6 +12,7 @@ constexpr uint8_t kCapabilitiesParameter = 2;
 constexpr uint16_t kNotificationBit = 0x4000;
 constexpr uint16_t kRestartTimeMask = 0x0fff;
 constexpr uint8_t kForwardingBit = 0x80;
+constexpr uint32_t kRtConstraintFamily = 1 << 16 | raw(Safi::rt_constraint);
 
 enum class Capability : uint8_t {
   multiprotocol = 1,
@@ -31,6 +32,7 @@ OpenFamily& read_family(Reader& in, Safi safi, bool padded, Open& open, OpenFami
 
 bool read_capability(Capability code, Reader in, Safi safi, Open& open) {
   OpenFamily ignored;
+  if (code == Capability::multiprotocol) open.rt_constraint |= Reader(in).u32() == kRtConstraintFamily;
   if (code == Capability::multiprotocol) read_family(in, safi, true, open, ignored).offered = true;
   if (code == Capability::four_byte_as) open.asn = in.u32();
   if (code == Capability::graceful_restart) {
@@ -64,6 +66,7 @@ void write_capabilities(Buffer& buffer, const Open& open, Safi safi) {
     if (!open.families[raw(family)].offered) continue;
     capability(Capability::multiprotocol, [&] { out.u32(uint32_t{afi_of(family)} << 16 | raw(safi)); });
   }
+  if (open.rt_constraint) capability(Capability::multiprotocol, [&] { out.u32(kRtConstraintFamily); });
   capability(Capability::route_refresh, [] {});
   capability(Capability::four_byte_as, [&] { out.u32(open.asn); });
   const auto each_family = [&](auto&& wanted, auto&& fill) {

@@ -16,7 +16,7 @@ inline constexpr size_t kMaxBgpMessageBytes = 4096;
 enum class MessageType : uint8_t { open = 1, update, notification, keepalive, route_refresh };
 
 // A session carries IPv4 and IPv6 either plain or, with a reflector, as VPN routes (RFC 4364, 4659).
-enum class Safi : uint8_t { unicast = 1, vpn = 128 };
+enum class Safi : uint8_t { unicast = 1, vpn = 128, rt_constraint = 132 };
 
 struct Message {
   MessageType type{};
@@ -44,6 +44,7 @@ struct Open {
   bool graceful_notification = false;  // RFC 8538's N bit
   bool long_lived_restart = false;
   Duration restart_time{};
+  bool rt_constraint = false;  // RFC 4684
 };
 
 Result<Open> decode_open(Bytes body, Safi safi);
@@ -67,6 +68,13 @@ inline constexpr Notification kBfdDown{6, 10};   // RFC 9384
 void encode_notification(Buffer& out, Notification notification);
 void encode_keepalive(Buffer& out);
 
+// The route targets that a peer asks for, or no longer does (RFC 4684).
+struct Membership {
+  uint64_t first_target = 0;
+  uint64_t last_target = 0;
+  bool is_wanted = false;
+};
+
 struct Update {
   Path path;
   std::vector<Destination> withdrawn;
@@ -74,21 +82,20 @@ struct Update {
   std::vector<Destination> announced_extended;  // in MP_REACH_NLRI
   IpAddress extended_next_hop;
   std::optional<Family> end_of_rib;
+  std::vector<Membership> memberships;
+  bool end_of_memberships = false;
 };
 
 // Into an Update that is reused, to spare its memory.
 Result<> decode_update(Bytes body, Safi safi, Update& update);
-
-// RFC 4456. A reflector adds it to what it passes on.
-struct Reflection {
-  Ipv4Address originator;
-  Ipv4Address cluster;
-};
 
 // The destinations are of one family, and at most kDestinationsPerUpdate. Withdrawing none is End-of-RIB.
 inline constexpr size_t kDestinationsPerUpdate = 150;
 void encode_announcement(Buffer& out, Safi safi, const Path& path, std::optional<Reflection> reflection,
                          std::span<const Destination> destinations);
 void encode_withdrawal(Buffer& out, Safi safi, Family family, std::span<const Destination> destinations);
+
+void encode_membership(Buffer& out, Ipv4Address next_hop, uint64_t target);
+void encode_end_of_memberships(Buffer& out);
 
 }  // namespace perch::lab

@@ -1,5 +1,6 @@
 #include "lab/speakers/peer.h"
 
+#include "lab/speakers/backbone_reflector.h"
 #include "lab/speakers/customer.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
@@ -8,7 +9,6 @@ namespace perch::lab {
 namespace {
 
 constexpr size_t kCircuitMtu = 1500;
-constexpr size_t kCoreMtu = 9000;
 constexpr Duration kBacklog = 200ms;
 
 RouterTraits traits_of_peer(const CustomerPlan& customer, PeerIndex peer) {
@@ -21,6 +21,13 @@ Manner manner_of(const LabSpec& lab, const CustomerPlan& customer, PeerIndex pee
   return peer % 2 == 0 ? Manner::like_bird : Manner::like_frr;
 }
 
+Session::Settings settings_of(const CustomerPlan& customer, PeerIndex peer) {
+  const RouterTraits traits = traits_of_peer(customer, peer);
+  return {is_reflector(peer) ? Safi::vpn : Safi::unicast,
+          tcp::mss_for(transport_of(customer, peer), is_reflector(peer) ? kCoreMtu : kCircuitMtu),
+          traits.md5 ? md5_password(customer, peer) : "", traits.slow_reader};
+}
+
 }  // namespace
 
 Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
@@ -30,12 +37,19 @@ Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
       index_(index),
       random_{mix(plan_.seed + plan_.index) + mix(index)},
       link_(*context.switches[SwitchId{plan_.name.site, switch_of(index)}.index()], plan_, index),
-      listener_(link_, tcp::mss_for(transport_of(plan_, index), is_reflector(index) ? kCoreMtu : kCircuitMtu),
-                traits_of_peer(plan_, index).md5 ? md5_password(plan_, index) : "", random_.next()),
+      reflector_(plan_.behind_borders && is_reflector(index)
+                     ? context.reflectors[plan_.name.site * kReflectors + index]
+                     : nullptr),
+      session_(reflector_ != nullptr
+                   ? reflector_->session()
+                   : own_session_.emplace(*this, link_, settings_of(plan_, index), random_, context.update)),
       view_(plan_, index, customer.routes(), customer.config(), context.recorder),
       feed_(context.plan, plan_, index, customer.routes()),
-      helper_(manner_of(context.plan.scenario().lab, plan_, index), view_),
-      slow_(traits_of_peer(plan_, index).slow_reader) {}
+      helper_(manner_of(context.plan.scenario().lab, plan_, index), view_) {
+  if (reflector_ == nullptr) return;
+  reflector_->add(plan_, *this);
+  client_ = std::make_unique<ClientWatch>(std::chrono::seconds(plan_.hold_s));
+}
 
 bool Peer::has_address(const IpAddress& address) const {
   return address == address_of(plan_, index_, End::peer, address.family);
@@ -55,7 +69,7 @@ void Peer::on_control_packet(Time now, const wire::IpPacket& packet) {
   if (packet.protocol == wire::Protocol::icmpv6) return on_solicitation(packet);
   if (!has_address(packet.destination)) return;
   if (packet.protocol == wire::Protocol::tcp) on_segment(now, packet);
-  if (packet.protocol == wire::Protocol::udp && running_ != Running::killed &&
+  if (packet.protocol == wire::Protocol::udp && session_.running() != Running::killed &&
       traits_of_peer(plan_, index_).bfd) {
     const auto control = wire::parse_bfd(packet);
     if (!control) return;
@@ -98,28 +112,51 @@ void Peer::on_solicitation(const wire::IpPacket& packet) {
 
 void Peer::on_segment(Time now, const wire::IpPacket& packet) {
   if (packet.source != address_of(plan_, index_, End::sandbox, transport_of(plan_, index_))) return;
-  const auto segment = tcp::decode(packet.source, packet.destination, packet.payload);
-  if (!segment) return;
-  if (const auto evidence = listener_.on_segment(now, *segment, running_ != Running::killed)) {
+  if (const auto evidence = own_session_ ? own_session_->on_segment(now, packet) : std::nullopt) {
     context_.recorder.incident(Incident::Kind::stale_accepted, plan_.index, now,
                                [&] { return fmt::format("{}: {}", peer_name(index_), *evidence); });
   }
 }
 
-// A paused daemon's kernel goes on with TCP.
+void Peer::on_client_segment(Time now, ClientWatch::Sender sender, const wire::IpPacket& packet) {
+  const auto segment = tcp::decode(packet.source, packet.destination, packet.payload);
+  if (segment && client_->on_segment(now, sender, *segment)) context_.schedule.wake(*this);
+}
+
+Time Peer::next_deadline() const {
+  const Time below = own_session_ ? own_session_->next_deadline() : client_->next_deadline();
+  if (!running()) return below;
+  if (own_session_ && established() && !feed_.empty() && session_.tcp().writable() != 0) return Time{};
+  return std::min(below, helper_.next_deadline());
+}
+
 size_t Peer::poll(Time now) {
-  size_t bytes = 0;
-  if (running_ == Running::yes) {
-    bytes += read(now);
-    if (listener_.has_caller()) answer_caller(now);
-    run_timers(now);
-    bytes += write(now);
+  size_t bytes = own_session_ ? own_session_->poll(now) : 0;
+  if (running()) helper_.poll(now);
+  if (client_) follow_client(now);
+  if (running() && session_.established()) {
+    follow_acknowledgements(now);
+    if (own_session_) bytes += write(now);
+    if (reflector_ != nullptr && !feed_.empty()) reflector_->wait_for_turn(*this);
   }
-  listener_.poll(now);
+  if (own_session_) own_session_->flush(now);
   if (stale_since_ != kNever && !view_.holds_stale())
     note_staleness(std::exchange(stale_since_, kNever), now);
   customer_.on_peer_polled(now, index_);
   return bytes;
+}
+
+size_t Peer::BfdTurns::poll(Time now) {
+  if (!peer_.bfd_ || !peer_.running() || !peer_.bfd_->poll(now, peer_.link_) || !peer_.established())
+    return 0;
+  peer_.session_.notify(now, kBfdDown, Ending::hard_reset,
+                        peer_.bfd_->timed_out() ? "BFD heard nothing" : "BFD was told that the path is down");
+  peer_.context_.schedule.wake(peer_);
+  return 0;
+}
+
+Time Peer::BfdTurns::next_deadline() const {
+  return peer_.bfd_ && peer_.running() ? peer_.bfd_->next_deadline() : kNever;
 }
 
 void Peer::originate(RouteIndex route) {
@@ -141,11 +178,11 @@ void Peer::advertise(RouteIndex route) {
 }
 
 void Peer::set_running(Time now, Running running) {
-  running_ = running;
+  if (reflector_ != nullptr) reflector_->set_running(now, running);
+  if (own_session_) own_session_->set_running(now, running);
   if (running == Running::killed) {
-    leave_session(now, Ending::own_crash, "it was killed");
-    helper_.on_down(now, theirs_, Ending::own_crash);  // for the routes that it held from an earlier session
-    listener_.hang_up(now);
+    helper_.on_down(now, session_.theirs(),
+                    Ending::own_crash);  // for the routes that it held from an earlier session
     bfd_.reset();
   }
   context_.bfd_schedule.wake(bfd_turns_);
@@ -153,14 +190,15 @@ void Peer::set_running(Time now, Running running) {
 }
 
 void Peer::read_at_full_speed() {
-  if (std::exchange(slow_, false)) context_.schedule.wake(*this);
+  if (session_.read_at_full_speed()) context_.schedule.wake(*this);
 }
 
 bool Peer::backlogged(Time now) const { return unacknowledged_since_ < now - kBacklog; }
 
 void Peer::finish(Time now) {
-  if (stale_since_ != kNever) note_staleness(stale_since_, now);
-  const uint64_t differences = running_ == Running::yes ? view_.differences() : 0;
+  if (const Time since = std::min(stale_since_, client_stale_since_); since != kNever)
+    note_staleness(since, now);
+  const uint64_t differences = running() ? view_.differences() : 0;
   if (differences == 0) return;
   context_.recorder.incident(
       Incident::Kind::wrong_route, plan_.index, now,
@@ -169,13 +207,17 @@ void Peer::finish(Time now) {
 }
 
 std::string Peer::describe_wait() const {
+  if (client_ && !client_->established()) return fmt::format("it has no session to {}", border_name(index_));
   if (!established()) {
+    const std::string& last_ending = session_.last_ending();
     return fmt::format("{} has no session: {}", peer_name(index_),
-                       !last_ending_.empty() ? last_ending_
-                       : link_.knows_gate()  ? "it has not been opened"
-                                             : "nothing has been heard on its circuit");
+                       !last_ending.empty() ? last_ending
+                       : link_.knows_gate() ? "it has not been opened"
+                                            : "nothing has been heard on its circuit");
   }
   if (!view_.whole()) return view_.describe_difference();
+  if (table_delivered_)
+    return fmt::format("End-of-RIB has yet to pass between it and {}", border_name(index_));
   return fmt::format("{} is still sending its table", peer_name(index_));
 }
 

@@ -1,18 +1,18 @@
 #pragma once
 
-// One customer router, or one reflector as one sandbox knows it: a BGP session (RFC 4271, 8) that waits to
-// be called. It knows nothing of moves, and its hold timer fires up to a quarter early, as BIRD's does.
+// One customer router, or one reflector as one sandbox knows it. Behind borders, a reflector's session is one
+// for many customers (backbone_reflector.h), and the sandbox's own ends at the border (check/client_watch.h).
 
-#include "base/token_bucket.h"
-#include "lab/check/progress.h"
+#include "lab/check/client_watch.h"
 #include "lab/speakers/bfd_session.h"
 #include "lab/speakers/feed.h"
-#include "lab/speakers/listener.h"
-#include "lab/speakers/restart_helper.h"
 #include "lab/speakers/schedule.h"
+#include "lab/speakers/session.h"
 #include "lab/speakers/unread_changes.h"
 
 namespace perch::lab {
+
+class BackboneReflector;
 
 // What all of a shard's peers share.
 struct ShardContext {
@@ -24,17 +24,20 @@ struct ShardContext {
   std::vector<std::shared_ptr<Switch>> switches;  // by SwitchId::index(); neighbours may be one
   Update update;                                  // scratch
   Buffer output;
+  std::vector<BackboneReflector*> reflectors;  // by site and number, if the sites have borders
 };
 
 class Customer;
 
-class Peer final : public Scheduled {
+class Peer final : public Scheduled, public SessionUser {
  public:
   Peer(ShardContext& context, Customer& customer, PeerIndex index);
 
   // For ARP, and for packets to the peer's own address.
   void on_arp(Bytes payload);
   void on_control_packet(Time now, const wire::IpPacket& packet);
+  // For a packet between the sandbox and this reflector's border.
+  void on_client_segment(Time now, ClientWatch::Sender sender, const wire::IpPacket& packet);
 
   size_t poll(Time now) override;
   [[nodiscard]] Time next_deadline() const override;
@@ -46,25 +49,44 @@ class Peer final : public Scheduled {
   void read_at_full_speed();
   void finish(Time now);
 
-  [[nodiscard]] bool established() const { return state_ == State::established; }
-  [[nodiscard]] bool running() const { return running_ == Running::yes; }
-  [[nodiscard]] bool speaking() const { return established() && running_ == Running::yes; }
+  // From its session, or from the reflector whose session it shares.
+  [[nodiscard]] Open offer() const override;
+  [[nodiscard]] Result<> check(const Open& theirs) const override;
+  void on_up(Time now) override;
+  Result<> on_update(Time now, Update& update) override;
+  void on_routes(Time now, Update& update, std::span<const Destination> withdrawn,
+                 std::span<const Destination> announced_extended);
+  void on_end_of_rib(Time now, Family family) { helper_.on_end_of_rib(now, family); }
+  void on_route_refresh() override { start_feed(); }
+  void on_silence_ended(Time since, Time now) override;
+  void on_hold_expired() override;
+  void on_caller_refused(Time now) override;
+  void on_down(Time now, Ending ending, std::string_view why) override;
+  void start_feed();
+  size_t write(Time now);
+
+  [[nodiscard]] bool established() const {
+    return session_.established() && (!client_ || client_->established());
+  }
+  [[nodiscard]] bool running() const { return session_.running() == Running::yes; }
+  [[nodiscard]] bool speaking() const { return established() && running(); }
 
   [[nodiscard]] bool backlogged(Time now) const;
   [[nodiscard]] bool converged() const {
     // A peer that the lab itself has stopped is not waited for.
-    return !running() || (established() && table_delivered_ && view_.whole());
+    return !running() ||
+           (established() && table_delivered_ &&
+            (!client_ || (client_->has_got_table() && client_->has_sent_table())) && view_.whole());
   }
   [[nodiscard]] std::string describe_wait() const;
 
+  Customer& customer() { return customer_; }
   Link& link() { return link_; }
   View& view() { return view_; }
   Feed& feed() { return feed_; }
   [[nodiscard]] const View& view() const { return view_; }
 
  private:
-  enum class State : uint8_t { idle, open_sent, open_confirm, established };
-
   class BfdTurns final : public Scheduled {
    public:
     explicit BfdTurns(Peer& peer) : peer_(peer) {}
@@ -75,31 +97,20 @@ class Peer final : public Scheduled {
     Peer& peer_;
   };
 
-  [[nodiscard]] Safi safi() const { return is_reflector(index_) ? Safi::vpn : Safi::unicast; }
-  // Keepalives come three to a hold time, so half of one without a message is silence.
-  [[nodiscard]] bool silent(Time at) const { return hold_time_ > 0s && at - last_heard_ > hold_time_ / 2; }
+  static constexpr uint64_t kUnwritten = UINT64_MAX;
+
   [[nodiscard]] bool has_address(const IpAddress& address) const;
   void solicit();
   void on_solicitation(const wire::IpPacket& packet);
   void on_segment(Time now, const wire::IpPacket& packet);
 
-  // session.cc
-  void answer_caller(Time now);
-  size_t read(Time now);
-  void on_message(Time now, const Message& message);
-  void on_open(Time now, Bytes body);
-  void on_update(Time now, Bytes body);
-  void establish(Time now);
-  void heard(Time now);
-  void run_timers(Time now);
-  void note_unread_changes(Time now, const tcp::Connection& connection);
-  size_t write(Time now);
-  void send_keepalive(Time now);
-  void notify(Time now, Notification notification, Ending ending, std::string_view why);
-  void leave_session(Time now, Ending ending, std::string_view why);
   void stop_awaiting_delivery(Time now);
+
+  // peer_routes.cc
+  void note_unread_changes(Time now);
+  void follow_acknowledgements(Time now);
+  void follow_client(Time now);
   void note_staleness(Time since, Time until);
-  [[nodiscard]] Duration jittered(Duration time) { return time * (750 + random_.below(251)) / 1000; }
 
   ShardContext& context_;
   Customer& customer_;
@@ -107,30 +118,27 @@ class Peer final : public Scheduled {
   PeerIndex index_;
   Random random_;
   Link link_;
-  Listener listener_;
+  BackboneReflector* reflector_;  // whose session it shares, if any
+  std::optional<Session> own_session_;
+  Session& session_;
+  std::unique_ptr<ClientWatch> client_;
   View view_;
   Feed feed_;
   RestartHelper helper_;
   std::unique_ptr<BfdSession> bfd_;
   BfdTurns bfd_turns_{*this};
 
-  State state_ = State::idle;
-  Running running_ = Running::yes;
-  bool slow_;
-  bool unread_ = false;  // it stopped reading before the end
-  size_t bytes_after_table_ = 0;
+  // Places in the session's stream.
+  uint64_t table_end_ = kUnwritten;
+  uint64_t routes_end_ = 0;
+  uint64_t counted_bytes_ = 0;  // by `unread_changes_`
+
   bool table_delivered_ = false;
-  Open theirs_;
-  Duration hold_time_{};
-  Time hold_deadline_ = kNever;
-  Time keepalive_at_ = kNever;
-  Time last_heard_{};
   Time stale_since_ = kNever;
+  Time client_stale_since_ = kNever;
   Time unacknowledged_since_ = kNever;
   std::vector<RouteIndex> undelivered_;  // that came or went, and that TCP may not have acknowledged
   UnreadChanges unread_changes_;
-  TokenBucket reading_;
-  std::string last_ending_;
 };
 
 }  // namespace perch::lab

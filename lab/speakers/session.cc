@@ -1,8 +1,6 @@
-// The BGP half of a Peer.
+#include "lab/speakers/session.h"
 
 #include "base/reader.h"
-#include "lab/speakers/customer.h"
-#include "lab/speakers/peer.h"
 
 namespace perch::lab {
 namespace {
@@ -13,37 +11,65 @@ constexpr Rate kSlowReading{.per_s = 10'000};
 
 }  // namespace
 
-Time Peer::next_deadline() const {
+Session::Session(SessionUser& user, Link& link, Settings settings, Random& random, Update& scratch)
+    : user_(user),
+      random_(random),
+      update_(scratch),
+      listener_(link, settings.mss, std::move(settings.md5_key), random.next()),
+      safi_(settings.safi),
+      slow_(settings.reads_slowly) {}
+
+std::optional<std::string> Session::on_segment(Time now, const wire::IpPacket& packet) {
+  const auto segment = tcp::decode(packet.source, packet.destination, packet.payload);
+  return segment ? listener_.on_segment(now, *segment, running_ != Running::killed) : std::nullopt;
+}
+
+// A paused daemon's kernel goes on with TCP.
+size_t Session::poll(Time now) {
+  if (running_ != Running::yes) return 0;
+  const size_t bytes = read(now);
+  if (listener_.has_caller()) answer_caller(now);
+  run_timers(now);
+  return bytes;
+}
+
+Time Session::next_deadline() const {
   const Time tcp = listener_.next_deadline();
   if (running_ != Running::yes) return tcp;
-  if (established() && !feed_.empty() && listener_.connection().writable() != 0) return Time{};
   const Time reading = !unread_ ? kNever : slow_ ? reading_.ready_at(kSlowReading) : Time{};
-  return std::min({tcp, reading, hold_deadline_, keepalive_at_, helper_.next_deadline()});
+  return std::min({tcp, reading, hold_deadline_, keepalive_at_});
+}
+
+void Session::write(Bytes messages) {
+  listener_.connection().write(messages);
+  written_ += messages.size();
+}
+
+void Session::set_running(Time now, Running running) {
+  running_ = running;
+  if (running != Running::killed) return;
+  leave(now, Ending::own_crash, "it was killed");
+  listener_.hang_up(now);
 }
 
 // A new connection replaces an established session only under graceful restart (RFC 4724, 4.2).
-void Peer::answer_caller(Time now) {
-  if (established() && !helper_.agreed(theirs_)) {
-    customer_.on_caller_refused(now, index_);
+void Session::answer_caller(Time now) {
+  const Open ours = user_.offer();
+  if (established() && !(ours.graceful_restart && theirs_.graceful_restart)) {
+    user_.on_caller_refused(now);
     return listener_.refuse_caller();
   }
   listener_.answer_caller(now, established());
-  leave_session(now, Ending::connection_lost, "a new connection replaced it");
-
-  Open ours{.asn = peer_as(index_),
-            .hold_time = std::chrono::seconds(plan_.hold_s),
-            .router_id = address_of(plan_, index_, End::peer, Family::ipv4).v4()};
-  for (const Family family : kFamilies) ours.families[raw(family)].offered = carries(plan_, family);
-  helper_.offer(ours);
-  context_.output.clear();
-  encode_open(context_.output, ours, safi());
-  listener_.connection().write(context_.output);
+  leave(now, Ending::connection_lost, "a new connection replaced it");
+  Buffer message;
+  encode_open(message, ours, safi_);
+  write(message);
   state_ = State::open_sent;
   hold_deadline_ = now + kOpenHoldTime;
   unread_ = true;
 }
 
-size_t Peer::read(Time now) {
+size_t Session::read(Time now) {
   size_t bytes = 0;
   unread_ = false;
   while (state_ != State::idle) {
@@ -52,7 +78,7 @@ size_t Peer::read(Time now) {
       notify(now, kHeaderError, Ending::hard_reset, message.error().message);
     } else if (!*message) {
       if (!listener_.connection().peer_closed()) break;
-      leave_session(now, Ending::connection_lost, "the connection was closed");
+      leave(now, Ending::connection_lost, "the connection was closed");
       listener_.hang_up(now);
     } else if (bytes >= kBytesPerTurn || (slow_ && !reading_.take(now, kSlowReading, (*message)->size()))) {
       unread_ = true;
@@ -66,17 +92,21 @@ size_t Peer::read(Time now) {
   return bytes;
 }
 
-void Peer::on_message(Time now, const Message& message) {
+void Session::on_message(Time now, const Message& message) {
   if (message.type == MessageType::notification) {
     Reader in(message.body);
     const Notification notification{in.u8(), in.u8()};
-    if (notification.code == kHoldTimerExpired.code) customer_.on_hold_expired();
-    leave_session(now, notification == kHardReset ? Ending::hard_reset : Ending::notification,
-                  fmt::format("it was sent NOTIFICATION {}/{}", notification.code, notification.subcode));
+    if (notification.code == kHoldTimerExpired.code) user_.on_hold_expired();
+    leave(now, notification == kHardReset ? Ending::hard_reset : Ending::notification,
+          fmt::format("it was sent NOTIFICATION {}/{}", notification.code, notification.subcode));
     return listener_.hang_up(now);
   }
   if (state_ == State::open_sent && message.type == MessageType::open) return on_open(now, message.body);
-  if (state_ == State::open_confirm && message.type == MessageType::keepalive) return establish(now);
+  if (state_ == State::open_confirm && message.type == MessageType::keepalive) {
+    heard(now);
+    state_ = State::established;
+    return user_.on_up(now);
+  }
   if (!established() || message.type == MessageType::open) {
     return notify(now, kStateMachineError, Ending::hard_reset,
                   fmt::format("a message of type {} came out of turn", raw(message.type)));
@@ -84,141 +114,70 @@ void Peer::on_message(Time now, const Message& message) {
   heard(now);
   if (message.type == MessageType::update) on_update(now, message.body);
   if (message.type == MessageType::keepalive) listener_.on_idle();
-  if (message.type == MessageType::route_refresh) feed_.start();
+  if (message.type == MessageType::route_refresh) user_.on_route_refresh();
 }
 
-void Peer::on_open(Time now, Bytes body) {
+void Session::on_open(Time now, Bytes body) {
   const auto refuse = [&](std::string_view why) { notify(now, kOpenError, Ending::hard_reset, why); };
-  const auto open = decode_open(body, safi());
+  const auto open = decode_open(body, safi_);
   if (!open) return refuse(open.error().message);
   if (open->asn != kProviderAs) return refuse(fmt::format("the OPEN names AS {}", open->asn));
-  if (open->router_id != sandbox_address(plan_))
-    return refuse(fmt::format("the router ID is {}", open->router_id));
+  if (const Result<> suits = user_.check(*open); !suits) return refuse(suits.error().message);
+  const Open ours = user_.offer();
   for (const Family family : kFamilies) {
-    if (carries(plan_, family) && !open->families[raw(family)].offered) {
+    if (ours.families[raw(family)].offered && !open->families[raw(family)].offered)
       return refuse(fmt::format("the OPEN does not offer {}", family));
-    }
   }
   theirs_ = *open;
-  hold_time_ = std::min<Duration>(open->hold_time, std::chrono::seconds(plan_.hold_s));
+  hold_time_ = std::min(open->hold_time, ours.hold_time);
   state_ = State::open_confirm;
   heard(now);
   send_keepalive(now);
 }
 
-void Peer::establish(Time now) {
-  heard(now);
-  state_ = State::established;
-  helper_.on_up(now, theirs_);
-  solicit();
-  feed_.start();
+void Session::on_update(Time now, Bytes body) {
+  Result<> taken = decode_update(body, safi_, update_);
+  if (taken) taken = user_.on_update(now, update_);
+  if (!taken) notify(now, kUpdateError, Ending::hard_reset, taken.error().message);
 }
 
-void Peer::on_update(Time now, Bytes body) {
-  Update& update = context_.update;
-  if (const auto decoded = decode_update(body, safi(), update); !decoded) {
-    return notify(now, kUpdateError, Ending::hard_reset, decoded.error().message);
-  }
-  view_.on_withdrawn(now, update.withdrawn);
-  view_.on_announced(now, update.path, update.announced);
-  update.path.next_hop = update.extended_next_hop;
-  view_.on_announced(now, update.path, update.announced_extended);
-  if (update.end_of_rib) helper_.on_end_of_rib(now, *update.end_of_rib);
-}
-
-void Peer::heard(Time now) {
-  if (established() && silent(now) && view_.holds_any()) note_staleness(last_heard_, now);
+// Keepalives come three to a hold time, so half of one without a message is silence.
+void Session::heard(Time now) {
+  if (established() && hold_time_ > 0s && now - last_heard_ > hold_time_ / 2)
+    user_.on_silence_ended(last_heard_, now);
   last_heard_ = now;
   hold_deadline_ = hold_time_ > 0s ? now + jittered(hold_time_) : kNever;
 }
 
-void Peer::run_timers(Time now) {
+void Session::run_timers(Time now) {
   if (now >= hold_deadline_ && !unread_) {
-    customer_.on_hold_expired();
+    user_.on_hold_expired();
     notify(now, kHoldTimerExpired, Ending::silence,
            fmt::format("its hold timer expired after {:.1f} s of silence", to_seconds(now - last_heard_)));
   }
   if (now >= keepalive_at_) send_keepalive(now);
-  helper_.poll(now);
 }
 
-size_t Peer::BfdTurns::poll(Time now) {
-  if (!peer_.bfd_ || !peer_.running() || !peer_.bfd_->poll(now, peer_.link_) || !peer_.established())
-    return 0;
-  peer_.notify(now, kBfdDown, Ending::hard_reset,
-               peer_.bfd_->timed_out() ? "BFD heard nothing" : "BFD was told that the path is down");
-  peer_.context_.schedule.wake(peer_);
-  return 0;
-}
-
-Time Peer::BfdTurns::next_deadline() const {
-  return peer_.bfd_ && peer_.running() ? peer_.bfd_->next_deadline() : kNever;
-}
-
-// A change that waits to be read counts toward the route delay, though no peer may ever hear of it.
-void Peer::note_unread_changes(Time now, const tcp::Connection& connection) {
-  Routes& routes = customer_.routes();
-  const auto late =
-      unread_changes_.look(now, connection.unacknowledged(), connection.unread_by_peer(), routes);
-  if (!late || !routes.last_change(*late)->timed) return;
-  const Time sent = routes.last_change(*late)->sent;
-  context_.recorder.note(plan_.index, sent, [&](Figures& figures) { figures.route_delay.add(now - sent); });
-}
-
-size_t Peer::write(Time now) {
-  tcp::Connection& connection = listener_.connection();
-  if (connection.unacknowledged() == 0) unacknowledged_since_ = kNever;
-  if (!established()) return 0;
-  const bool table_written = !feed_.sending_table();
-  if (!table_written) bytes_after_table_ = 0;
-  if (table_written && connection.unacknowledged() <= bytes_after_table_) table_delivered_ = true;
-  if (feed_.backlog() == 0 && connection.unacknowledged() == 0) stop_awaiting_delivery(now);
-  note_unread_changes(now, connection);
-  if (feed_.empty() || connection.writable() == 0) return 0;
-  context_.output.clear();
-  feed_.write(context_.output, std::min(connection.writable(), kBytesPerTurn));
-  if (table_written) bytes_after_table_ += context_.output.size();
-  connection.write(context_.output);
-  unread_changes_.on_written(context_.output.size(), feed_.backlog() == 0);
-  unacknowledged_since_ = std::min(unacknowledged_since_, now);
-  return context_.output.size();
-}
-
-void Peer::send_keepalive(Time now) {
-  context_.output.clear();
-  encode_keepalive(context_.output);
-  listener_.connection().write(context_.output);
-  unread_changes_.on_written(context_.output.size(), false);
+void Session::send_keepalive(Time now) {
+  Buffer message;
+  encode_keepalive(message);
+  write(message);
   keepalive_at_ = hold_time_ > 0s ? now + jittered(hold_time_ / 3) : kNever;
 }
 
-void Peer::notify(Time now, Notification notification, Ending ending, std::string_view why) {
-  context_.output.clear();
-  encode_notification(context_.output, notification);
-  listener_.connection().write(context_.output);
-  leave_session(now, ending, why);
+void Session::notify(Time now, Notification notification, Ending ending, std::string_view why) {
+  Buffer message;
+  encode_notification(message, notification);
+  write(message);
+  leave(now, ending, why);
   listener_.hang_up(now);
 }
 
-void Peer::leave_session(Time now, Ending ending, std::string_view why) {
+void Session::leave(Time now, Ending ending, std::string_view why) {
   const State left = std::exchange(state_, State::idle);
-  hold_deadline_ = keepalive_at_ = unacknowledged_since_ = kNever;
-  table_delivered_ = false;
+  hold_deadline_ = keepalive_at_ = kNever;
   if (left != State::idle) last_ending_ = why;
-  if (left != State::established) return;
-  if (ending != Ending::own_crash && view_.holds_any()) stale_since_ = std::min(stale_since_, last_heard_);
-  feed_.stop();
-  unread_changes_.clear();
-  stop_awaiting_delivery(now);
-  helper_.on_down(now, theirs_, ending);
-  customer_.on_session_lost(now, index_, why);
-}
-
-void Peer::note_staleness(Time since, Time until) {
-  if (!is_reflector(index_) || !context_.recorder.started()) return;
-  context_.recorder.note(plan_.index, until, [&](Figures& figures) {
-    figures.longest_stale = std::max(figures.longest_stale, until - since);
-  });
+  if (left == State::established) user_.on_down(now, ending, why);
 }
 
 }  // namespace perch::lab

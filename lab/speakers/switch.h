@@ -52,8 +52,13 @@ class Link final : public wire::FrameSink, public tcp::SegmentSink {
  public:
   Link(Switch& its_switch, const CustomerPlan& customer, PeerIndex peer)
       : switch_(its_switch), hop_{{vni_of(customer, peer)}, peer_mac(peer), sandbox_mac(customer)} {}
+  Link(Switch& its_switch, const wire::Hop& hop) : switch_(its_switch), hop_(hop) {}
 
   void learn(Endpoint gate) { gate_ = gate; }
+  void learn(Endpoint gate, const MacAddress& mac) {
+    gate_ = gate;
+    hop_.to = mac;
+  }
   [[nodiscard]] bool knows_gate() const { return gate_.port != 0; }
   [[nodiscard]] Endpoint gate() const { return gate_; }
   [[nodiscard]] const wire::Hop& hop() const { return hop_; }

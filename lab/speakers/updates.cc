@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "base/ids.h"
+#include "lab/model/addresses.h"
 #include "lab/speakers/fields.h"
 
 namespace perch::lab {
@@ -84,7 +85,34 @@ std::optional<Family> read_family(Reader& in, Safi safi) {
   return family;
 }
 
+// Reads the AFI and SAFI if they are those of RT constraint.
+bool read_rt_constraint_family(Reader& in, Safi safi) {
+  Reader ahead = in;
+  if (safi != Safi::vpn || ahead.u16() != 1 || Safi{ahead.u8()} != Safi::rt_constraint) return false;
+  in = ahead;
+  return true;
+}
+
+// Each is a prefix of an AS number followed by a route target.
+void read_memberships(Reader& in, bool are_wanted, Update& update) {
+  constexpr int kAsBits = 32;
+  while (!in.empty()) {
+    const int length = in.u8();
+    if (length > kAsBits + 64) return in.fail();
+    std::array<uint8_t, 12> prefix{};
+    std::ranges::copy(in.take(static_cast<size_t>(length + 7) / 8), prefix.begin());
+    const int target_bits = std::max(length - kAsBits, 0);
+    const uint64_t rest = target_bits == 64 ? 0 : ~uint64_t{0} >> target_bits;
+    const auto target = load_be<uint64_t>(&prefix[4]);
+    update.memberships.push_back({target & ~rest, target | rest, are_wanted});
+  }
+}
+
 void read_mp_reach(Reader& in, Safi safi, Update& update) {
+  if (read_rt_constraint_family(in, safi)) {
+    in.skip(in.u8() + size_t{1});  // the next hop
+    return read_memberships(in, /*are_wanted=*/true, update);
+  }
   const auto family = read_family(in, safi);
   if (!family) return;
   Reader next_hop(in.take(in.u8()));
@@ -101,6 +129,10 @@ void read_mp_reach(Reader& in, Safi safi, Update& update) {
 }
 
 void read_mp_unreach(Reader& in, Safi safi, Update& update) {
+  if (read_rt_constraint_family(in, safi)) {
+    update.end_of_memberships = in.empty();
+    return read_memberships(in, /*are_wanted=*/false, update);
+  }
   const auto family = read_family(in, safi);
   if (!family) return;
   if (in.empty()) update.end_of_rib = family;
@@ -150,6 +182,12 @@ bool read_attribute(Code code, Reader& in, Safi safi, Update& update) {
     case Code::communities:
       while (!in.empty()) attributes.add_community(in.u32());
       return true;
+    case Code::originator_id:
+      update.path.reflection.originator = {in.u32()};
+      return true;
+    case Code::cluster_list:
+      update.path.reflection.cluster = {in.u32()};
+      return in.empty();
     case Code::mp_reach:
       read_mp_reach(in, safi, update);
       return true;
@@ -264,6 +302,8 @@ Result<> decode_update(Bytes body, Safi safi, Update& update) {
   update.announced.clear();
   update.announced_extended.clear();
   update.end_of_rib.reset();
+  update.memberships.clear();
+  update.end_of_memberships = false;
 
   Reader in(body);
   Reader withdrawn(in.take(in.u16()));
@@ -326,5 +366,28 @@ void encode_withdrawal(Buffer& buffer, Safi safi, Family family, std::span<const
     });
   });
 }
+
+void encode_membership(Buffer& buffer, Ipv4Address next_hop, uint64_t target) {
+  Appender out(buffer);
+  Path path;
+  path.attributes.local_pref = 100;
+  with_header(buffer, MessageType::update, [&] {
+    out.u16(0);
+    with_length<uint16_t>(buffer, [&] {
+      write_path(buffer, path, /*with_next_hop=*/false);
+      write_attribute(buffer, Code::mp_reach, [&] {
+        out.u16(afi_of(Family::ipv4));
+        out.u8(raw(Safi::rt_constraint));
+        with_length<uint8_t>(buffer, [&] { out.u32(next_hop.value); });
+        out.u8(0);
+        out.u8(96);
+        out.u32(kProviderAs);
+        out.u64(target);
+      });
+    });
+  });
+}
+
+void encode_end_of_memberships(Buffer& out) { encode_withdrawal(out, Safi::rt_constraint, Family::ipv4, {}); }
 
 }  // namespace perch::lab

@@ -24,9 +24,11 @@ bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
 
 }  // namespace
 
-Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder)
+Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deque<CoreRouter>& core_routers,
+             Traffic& traffic, Recorder& recorder)
     : plan_(plan),
       customers_(customers),
+      core_routers_(core_routers),
       traffic_(traffic),
       recorder_(recorder),
       circuits_(plan.scenario().fleet.sites) {
@@ -103,6 +105,9 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
   if (customer != nullptr) customer->learn(now, reflector, from, is_announcement(frame));
+  if (plan_.has_borders() &&
+      core_routers_[at.site * kReflectors + reflector].on_frame(now, from, frame, customer))
+    return;
   if (!is_for(reflector, frame)) return;
   if (customer != nullptr && frame.type == wire::EtherType::arp)
     customer->peer(reflector).on_arp(frame.payload);

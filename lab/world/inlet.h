@@ -3,6 +3,7 @@
 // Sorts the frames that reach a shard's switches: data packets to be checked, and the rest to their peers.
 
 #include "lab/traffic/traffic.h"
+#include "lab/world/core_router.h"
 
 namespace perch::lab {
 
@@ -15,7 +16,8 @@ struct Delivery {
 
 class Inlet {
  public:
-  Inlet(const Plan& plan, const std::vector<Customer*>& customers, Traffic& traffic, Recorder& recorder);
+  Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deque<CoreRouter>& core_routers,
+        Traffic& traffic, Recorder& recorder);
 
   void on_datagram(const Delivery& delivery, Bytes datagram);
 
@@ -30,6 +32,7 @@ class Inlet {
 
   const Plan& plan_;
   const std::vector<Customer*>& customers_;
+  std::deque<CoreRouter>& core_routers_;
   Traffic& traffic_;
   Recorder& recorder_;
   std::vector<std::vector<Exit>> circuits_;  // by site and VNI

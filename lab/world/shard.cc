@@ -19,9 +19,14 @@ Shard::Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& s
       traffic_(plan, number, customers_, recorder_),
       churn_(mix(mix(plan.scenario().seed + 3) + number), recorder_),
       floods_(context_, mix(mix(plan.scenario().seed + 4) + number)),
-      inlet_(plan, customers_, traffic_, recorder_) {
+      inlet_(plan, customers_, core_routers_, traffic_, recorder_) {
   for (uint32_t site = 0; site < plan.scenario().fleet.sites; ++site)
     add_switches(site, underlay_[site].shards[number], send);
+  for (uint32_t site = 0; plan.has_borders() && site < plan.scenario().fleet.sites; ++site) {
+    for (PeerIndex router = 0; router < kReflectors; ++router)
+      context_.reflectors.push_back(
+          &core_routers_.emplace_back(context_, customers_, site, number, router).reflector());
+  }
   for (const CustomerPlan& customer : plan.customers()) {
     present_.push_back(!customer.provisioned);
     if (customer.shard == number)

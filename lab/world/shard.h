@@ -38,7 +38,9 @@ class Shard {
     churn_.flap(*customers_[customer], share, back_at);
   }
   void flood(Time now, CustomerIndex customer, FloodKind kind, uint64_t pps);
-  void on_restart(Time now, CustomerIndex customer) { customers_[customer]->on_restart(now); }
+  void on_restart(Time now, CustomerIndex customer) {
+    if (customer < customers_.size()) customers_[customer]->on_restart(now);  // or else it is a border
+  }
   ConfigWatch& config_of(CustomerIndex customer) { return customers_[customer]->config(); }
 
   // This takes any, as the others' shares of the load change.
@@ -58,6 +60,7 @@ class Shard {
   Underlay underlay_;
   Recorder recorder_;
   ShardContext context_;
+  std::deque<CoreRouter> core_routers_;  // by site and number, if the sites have borders
   std::vector<std::unique_ptr<Customer>> own_;
   std::vector<Customer*> customers_;  // by index; null for other shards'
   std::vector<bool> present_;         // of every shard's

@@ -1,0 +1,102 @@
+#include "lab/world/core_router.h"
+
+#include "lab/speakers/customer.h"
+#include "wire/arp.h"
+
+namespace perch::lab {
+namespace {
+
+void send_on(Link link, const wire::IpPacket& packet) {
+  if (packet.ttl <= 1 || !link.knows_gate()) return;
+  const MutableBytes room =
+      wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, packet.bytes.size());
+  std::ranges::copy(packet.bytes, room.begin());
+  wire::set_ttl(room, packet.ttl - 1);
+}
+
+void send_arp(Link link, const MacAddress& to, const wire::Arp& arp) {
+  Writer out(link.add_frame(link.hop().port, wire::kArpFrameBytes));
+  wire::write_arp_frame(out, to, arp);
+}
+
+}  // namespace
+
+CoreRouter::CoreRouter(ShardContext& context, const std::vector<Customer*>& customers, uint32_t site,
+                       uint32_t shard, PeerIndex number)
+    : context_(context),
+      customers_(customers),
+      site_(site),
+      shard_(shard),
+      number_(number),
+      reflector_(context, site, shard, number),
+      to_borders_(kBorders, Link(*context.switches[SwitchId{site, switch_of(number)}.index()],
+                                 {{kCoreVni}, peer_mac(number)})) {}
+
+std::optional<PeerIndex> CoreRouter::border_at(Ipv4Address address) const {
+  const uint32_t border = address.value - border_address(site_, 0).value;
+  return border < kBorders ? std::optional(border) : std::nullopt;
+}
+
+void CoreRouter::learn(PeerIndex border, Endpoint gate, const MacAddress& mac) {
+  to_borders_[border].learn(gate, mac);
+  if (border == number_) reflector_.link().learn(gate, mac);
+}
+
+bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender) {
+  if (frame.type == wire::EtherType::arp) return on_arp(from, frame);
+  const auto packet = wire::parse_ip(frame);
+  if (!packet || packet->protocol != wire::Protocol::tcp) return false;
+  const bool is_for_gateway = frame.destination == peer_mac(number_);
+  if (const auto border = border_at(packet->source.v4())) {
+    const bool is_from_other_shard = peer_with_mac(frame.source).has_value();
+    if (!is_from_other_shard) learn(*border, from, frame.source);
+    if (is_for_gateway) forward_to_sandbox(now, *border, *packet);
+    if (*border == number_ && frame.destination == reflector_.link().hop().from)
+      reflector_.on_packet(now, *packet);
+    return true;
+  }
+  const auto border = border_at(packet->destination.v4());
+  if (!border || !is_for_gateway || sender == nullptr) return border.has_value();
+  sender->peer(*border).on_client_segment(now, ClientWatch::Sender::client, *packet);
+  send_on(to_borders_[*border], *packet);
+  if (to_borders_[*border].knows_gate()) return true;
+  for (const Endpoint io_node : sender->io_nodes()) {
+    Link branch = to_borders_[*border];
+    branch.learn(io_node);
+    send_arp(branch, MacAddress::broadcast(),
+             {.sender_mac = peer_mac(number_),
+              .sender = reflector_address(site_, number_),
+              .target = packet->destination.v4()});
+  }
+  return true;
+}
+
+bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
+  const auto arp = wire::parse_arp(frame.payload);
+  const auto border = arp ? border_at(arp->sender) : std::nullopt;
+  if (!border) return false;
+  learn(*border, from, frame.source);
+  const bool asks_for_gateway = arp->target == reflector_address(site_, number_);
+  const bool asks_for_reflector =
+      *border == number_ && arp->target == backbone_reflector_address(site_, shard_, number_);
+  if (arp->operation != wire::ArpOperation::request || !(asks_for_gateway || asks_for_reflector)) return true;
+  const Link& link = asks_for_gateway ? to_borders_[*border] : reflector_.link();
+  send_arp(link, frame.source,
+           {wire::ArpOperation::reply, link.hop().from, arp->target, frame.source, arp->sender});
+  return true;
+}
+
+void CoreRouter::forward_to_sandbox(Time now, PeerIndex border, const wire::IpPacket& packet) {
+  const uint32_t in_site = packet.destination.v4().value - core_address(site_, kFirstSandboxHost).value;
+  if (in_site >= context_.plan.customers_per_site()) return;
+  const CustomerPlan& plan = context_.plan.customers_in(site_)[in_site];
+  if (Customer* customer = customers_[plan.index]) {
+    customer->peer(border).on_client_segment(now, ClientWatch::Sender::border, packet);
+    return send_on(customer->link_of(number_), packet);
+  }
+  Link to_its_shard = to_borders_[border];
+  to_its_shard.learn(context_.underlay[site_].shards[plan.shard].reflectors.at(number_), peer_mac(number_));
+  send_on(to_its_shard, packet);
+}
+
+}  // namespace perch::lab

@@ -1,0 +1,38 @@
+#pragma once
+
+// One of the two routers on the core circuit of a site with borders, as one shard plays it. It is a gateway,
+// which forwards the segments between sandboxes and borders, and a reflector outside the borders.
+//
+// Every shard answers for the gateway's address, so a border may hand any of them a segment. That shard
+// passes it to the one that knows where the sandbox is.
+
+#include "lab/speakers/backbone_reflector.h"
+
+namespace perch::lab {
+
+class CoreRouter {
+ public:
+  CoreRouter(ShardContext& context, const std::vector<Customer*>& customers, uint32_t site, uint32_t shard,
+             PeerIndex number);
+
+  // False unless the frame is from a border or for one. `sender` is null unless it is one of this shard's.
+  bool on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender);
+
+  BackboneReflector& reflector() { return reflector_; }
+
+ private:
+  [[nodiscard]] std::optional<PeerIndex> border_at(Ipv4Address address) const;
+  void learn(PeerIndex border, Endpoint gate, const MacAddress& mac);
+  bool on_arp(Endpoint from, const wire::EthernetFrame& frame);
+  void forward_to_sandbox(Time now, PeerIndex border, const wire::IpPacket& packet);
+
+  ShardContext& context_;
+  const std::vector<Customer*>& customers_;
+  uint32_t site_;
+  uint32_t shard_;
+  PeerIndex number_;
+  BackboneReflector reflector_;
+  std::vector<Link> to_borders_;  // from the gateway's MAC
+};
+
+}  // namespace perch::lab
