@@ -61,7 +61,7 @@ class Bird:
         daemon = passage.daemons.Bird(own)
         daemon.reflect(
             f"router id {BORDERS[0]}; protocol device {{}} protocol direct {{ ipv4; }} vpn4 table vpns;\n" + "".join(
-                f"protocol bgp {{ local as 64500; neighbor 100.64.0.{host} as 64500; passive; rr client;"
+                f"protocol bgp {{ local as 64500; neighbor 100.64.0.{host} as 64500; passive; rr client; allow local as;"
                 f" vpn4 mpls {{ import all; export {'all' if host == 3 else 'none'}; }}; }}\n" for host in (2, 3, 4)))
         self.pids = {"owner": daemon.processes[0].pid()}
 

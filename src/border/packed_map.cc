@@ -4,8 +4,6 @@
 
 #include "border/packed_map.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include "base/cost.h"
 #include "base/prefetch.h"
 
@@ -16,6 +14,7 @@ namespace {
 constexpr size_t kMaxRunBytes = 160;
 constexpr size_t kMaxPageBytes = 2 << 10;
 constexpr size_t kMinPageBytes = 256;  // a snapshot copies a smaller one instead of sharing it
+constexpr size_t kMaxEntryBytes = 6 + 2 * UINT8_MAX + PackedMap::kMaxValueBytes;
 constexpr size_t kRunHeaderBytes = 2;
 constexpr size_t kPageOverheadBytes = 80;
 
@@ -50,6 +49,7 @@ struct Entry {
     const uint8_t shared = in.u8();
     const uint8_t suffix = in.u8();
     const uint64_t value = in.varint();
+    if (value > PackedMap::kMaxValueBytes) in.fail();
     return {shared, in.take(suffix), in.take(value)};
   }
   const Lengths lengths = kShortForms[code];
@@ -59,10 +59,7 @@ struct Entry {
 // Entries as they are to be written into a run.
 class Encoding : public FieldWriter<Encoding> {
  public:
-  MutableBytes extend(size_t n) {
-    bytes_.resize(bytes_.size() + n);
-    return MutableBytes(bytes_).last(n);
-  }
+  MutableBytes extend(size_t n) { return writer_.extend(n); }
 
   // Its key is `shared` bytes of the one before, then `middle`, then `end`.
   void add(size_t shared, Bytes middle, Bytes end, Bytes value) {
@@ -80,10 +77,11 @@ class Encoding : public FieldWriter<Encoding> {
     bytes(value);
   }
 
-  [[nodiscard]] Bytes written() const { return bytes_; }
+  [[nodiscard]] Bytes written() const { return writer_.written(); }
 
  private:
-  absl::InlinedVector<uint8_t, 256> bytes_;
+  std::array<uint8_t, 2 * kMaxEntryBytes> room_;
+  Writer writer_{room_};
 };
 
 // The whole key, while a run is read in order.
@@ -128,6 +126,36 @@ uint64_t head_of(Bytes key) {
   return head;
 }
 
+constexpr auto kFirstBytes = [] {
+  std::array<uint64_t, 256> masks{};
+  for (size_t count = 0; count < masks.size(); ++count)
+    masks[count] = count < 8 ? ~(UINT64_MAX >> 8 * count) : UINT64_MAX;
+  return masks;
+}();
+
+// The same for a part of a page, in one load.
+uint64_t head_of(Bytes part, Bytes page) {
+  if (part.empty() || page.data() + page.size() - part.data() < 8) [[unlikely]]
+    return head_of(part);
+  return load_be<uint64_t>(part.data()) & kFirstBytes[part.size() % 256];
+}
+
+// Passes the entries of a run whose keys begin below `head`, with no branch that depends on their bytes but
+// the one that ends it. Returns how many bytes the last of them shares with `head`.
+size_t skip_lower_heads(Reader& run, uint64_t head, Bytes page) {
+  uint64_t last = 0;
+  size_t last_size = 0;
+  for (Reader in = run; !in.empty(); run = in) {
+    const Entry entry = read_entry(in);
+    const uint64_t kept = kFirstBytes[entry.shared % 256];
+    const uint64_t next = (last & kept) | (head_of(entry.suffix, page) >> 8 * entry.shared % 64 & ~kept);
+    if (next >= head) break;
+    last = next;
+    last_size = entry.shared + entry.suffix.size();
+  }
+  return std::min<size_t>(last_size, std::countl_zero(last ^ head) / 8);
+}
+
 }  // namespace
 
 // Where a key is, or would be put. Offsets are within the page.
@@ -162,9 +190,13 @@ size_t PackedMap::find_page(Bytes key) const {
   Place place{.page = find_page(key)};
   const Bytes bytes = page(place.page);
   prefetch_between(bytes.data(), bytes.data() + bytes.size());  // or each hop would wait for memory
+  const uint64_t head = head_of(key);
   for (size_t next = run_after(bytes, 0); next < bytes.size();) {
     const Bytes run = run_at(bytes, next);
-    if (is_less(key, first_key(run))) break;
+    const Bytes first = first_key(run);
+    if (const uint64_t its_head = head_of(first, bytes);
+        its_head > head || (its_head == head && is_less(key, first)))
+      break;
     place.run = std::exchange(next, next + kRunHeaderBytes + run.size());
   }
   place.entry = place.run + kRunHeaderBytes;
@@ -177,7 +209,8 @@ size_t PackedMap::find_page(Bytes key) const {
   Place place = find_run(key);
   Reader in = place.rest_of_run(page(place.page));
   const size_t end = place.entry + in.remaining();
-  for (; !in.empty(); place.entry = end - in.remaining()) {
+  place.shared = skip_lower_heads(in, head_of(key), page(place.page));
+  for (place.entry = end - in.remaining(); !in.empty(); place.entry = end - in.remaining()) {
     const Entry entry = read_entry(in);
     if (entry.shared > place.shared) continue;
     if (entry.shared < place.shared) break;

@@ -98,12 +98,12 @@ void Rib::on_first_import(Target target) {
 
 void Rib::on_last_import(Target target) {
   news_.imports.emplace_back(target, false);
-  if (keeps_unimported()) return;
   for (const TableKey key : targets_.at(target).tables) {
     for (Source& source : tables_.at(key).routes.sources()) {
       Source::Kind& kind = source.kind;
       if (source.routes == 0 || kind.from_client || kind.action == Action::flush || is_imported(kind.targets))
         continue;
+      if (keeps_unimported(kind.peer)) continue;
       kind.action = Action::flush;
       note_discarded(kind.peer, kind.targets);
       sweeps_.insert(key);
@@ -131,6 +131,10 @@ void Rib::drop_if_unused(Target target) {
 
 // ---- Routes in
 
+bool Rib::keeps_unimported(Ipv4Address peer) const {
+  return memory_bytes_ < unimported_limit_ && !peers_.at(peer).has_rt_constraint;
+}
+
 // A route counts as of the smallest VPN that it is in, since a target for shared services is on many VPNs.
 bool Rib::has_room(const Targets& targets, uint64_t share) const {
   const uint64_t most = share * (memory_limit_ - std::min(memory_limit_, memory_bytes_));
@@ -142,7 +146,7 @@ bool Rib::has_room(const Targets& targets, uint64_t share) const {
 
 // Whether such routes are kept. If not, their targets are noted, so that they can be asked for again.
 bool Rib::admit(const Source::Kind& kind) {
-  if (!kind.from_client && !keeps_unimported() && !is_imported(kind.targets)) {
+  if (!kind.from_client && !keeps_unimported(kind.peer) && !is_imported(kind.targets)) {
     note_discarded(kind.peer, kind.targets);
     return false;
   }

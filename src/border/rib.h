@@ -112,7 +112,7 @@ class Rib {
   [[nodiscard]] RouteCounts counts(Ipv4Address peer) const;
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   // Routes that no client imports spare a refresh when one comes to. They are kept while the RIB is smaller
-  // than `unimported_bytes`.
+  // than `unimported_bytes`, from peers without RT constraint.
   void set_memory_limits(uint64_t bytes, uint64_t unimported_bytes) {
     memory_limit_ = bytes;
     unimported_limit_ = unimported_bytes;
@@ -144,6 +144,7 @@ class Rib {
 
   struct Peer {
     bool is_client = false;
+    bool has_rt_constraint = false;  // in its latest session
     std::map<Target, uint32_t> interests;
     std::set<TableKey> sourced;
     std::set<Target> discarded;  // of routes that were not kept, as no client imported them
@@ -175,7 +176,7 @@ class Rib {
   void settle(TableKey key, Table& table);
   [[nodiscard]] bool is_imported(const Targets& targets) const;
   [[nodiscard]] bool has_room(const Targets& targets, uint64_t share) const;
-  [[nodiscard]] bool keeps_unimported() const { return memory_bytes_ < unimported_limit_; }
+  [[nodiscard]] bool keeps_unimported(Ipv4Address peer) const;
   bool admit(const Source::Kind& kind);
   void on_first_import(Target target);
   void on_last_import(Target target);

@@ -14,6 +14,7 @@ void Rib::start_export(Ipv4Address address, ExportRules rules) {
   Peer& peer = peers_.at(address);
   if (peer.rules == rules) return;
   peer.rules = rules;
+  peer.has_rt_constraint = rules.families.has(bgp::AfiSafi::rt_constraint);
   for (const auto& [target, count] : peer.interests) review_subscriptions(address, target);
 }
 

@@ -19,7 +19,7 @@ namespace perch::border {
 inline constexpr std::chrono::seconds kRetention = 110s;
 
 // The hold time and the restart time together, toward peers outside the site.
-constexpr std::chrono::seconds offer_of(config::BorderId id) { return id == config::BorderId::a ? 30s : 85s; }
+constexpr std::chrono::seconds offer_of(config::BorderId id) { return id == config::BorderId::a ? 40s : 85s; }
 constexpr Duration patience_of(config::BorderId id) { return kRetention - offer_of(id); }
 
 // What a replacement offers while the peer holds its predecessor's routes: its own loss would start the

@@ -1,5 +1,7 @@
 #include "operator.h"
 
+#include "config/borders.h"
+
 namespace perch::sim {
 
 void Operator::insist(std::string path, nlohmann::json body, std::function<void()> acknowledged) {
@@ -49,7 +51,10 @@ void Operator::make_next_change() {
 }
 
 void Operator::move() {
-  const std::string& customer = plan_.customer(random_.below(configs_.size())).local_name;
+  const size_t index = random_.below(configs_.size() + (plan_.has_borders() ? lab::kBorders : 0));
+  const std::string_view customer = index < configs_.size()
+                                        ? plan_.customer(index).local_name
+                                        : name_of(config::BorderId(index - configs_.size()));
   const std::string& to = any_node().name();
   narrate(timeline_, fmt::format("move {} to {}", customer, to));
   client_.change(fmt::format("/v1/customers/{}/move", customer), {{"to", to}});
