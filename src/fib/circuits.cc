@@ -33,6 +33,18 @@ config::Circuit as_circuit(const config::Core& core) {
   return {.vni = core.vni, .switches = core.switches, .framing = core.framing, .mtu = core.mtu};
 }
 
+// The filter may be ahead of the tries. An address that both configs have is never missed.
+void set_local_filter(VrfRecord& vrf, const config::Customer& customer) {
+  std::array<uint64_t, kLocalFilterWords> words{};
+  for (const config::Circuit& circuit : customer.circuits) {
+    for (const Prefix& own : circuit.addresses) {
+      const uint32_t bit = local_filter_bit(KeyPrefix::of(own.address).key);
+      words[bit / 64] |= uint64_t{1} << bit % 64;
+    }
+  }
+  for (size_t i = 0; i < words.size(); ++i) publish(vrf.local_filter[i], words[i]);
+}
+
 }  // namespace
 
 Circuits::Circuits(Fib& fib, CustomerId customer)
@@ -70,6 +82,8 @@ bool Circuits::configure(const config::Router& config) {
   // A bucket's debt is a time, which means nothing at another rate.
   if (vrf.data_pps != customer.limits.data_pps) publish(vrf.data.paid_until, 0);
   publish(vrf.data_pps, customer.limits.data_pps);
+
+  set_local_filter(vrf, customer);
 
   removed_acls_ = std::exchange(acls_, {});
   Acls acls;
@@ -136,6 +150,9 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
   if (entry.switches != circuit.switches) {
     std::vector<KeyPrefix> switches;
     for (const Endpoint each : circuit.switches) switches.push_back(KeyPrefix::of(each.address));
+    for (const Endpoint each : circuit.switches) {
+      if (fib_.on_switch_) fib_.on_switch_(each.address);
+    }
     if (switches.size() == 1) switches.clear();
     if (!set_prefixes(record.switches, switches)) return false;
     publish(record.first_switch, circuit.switches.empty() ? 0 : circuit.switches.front().address.value);
@@ -173,6 +190,9 @@ void Circuits::set_index(Ref ref, bool is_present) {
                                              : KeyPrefix{vni_key(circuit.vni), kVniBits};
   // The key may have passed to another customer meanwhile.
   if (is_present || index.get(key) == ref) index.set(key, is_present ? ref : 0);
+  Ref& cached = account_.at<Ref>(
+      cache_slot(root, circuit.is_core != 0 ? account_.at<VrfRecord>(vrf_).mac : circuit.vni));
+  if (is_present || cached == ref) publish(cached, is_present ? ref : 0);
 }
 
 void Circuits::free_removed() {

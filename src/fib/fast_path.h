@@ -30,6 +30,13 @@ PERCH_FIB_INLINE void leave_lane(const Memory& memory, u32 lane, u64 entered) {
 #endif
 }
 
+// In the largest block, the verifier allows no variable index on top of a record's offset.
+PERCH_FIB_INLINE Ref of_family(const Ref (&tries)[2], const Packet& p) {
+  const Ref ipv4 = once(tries[0]);
+  const Ref ipv6 = once(tries[1]);
+  return p.is_ipv6 != 0 ? ipv6 : ipv4;
+}
+
 // --- Outcomes
 
 PERCH_FIB_INLINE u32 received_bytes(const Packet& p) {
@@ -99,10 +106,18 @@ PERCH_FIB_INLINE Verdict ask_for_neighbour(const Memory& memory, Packet& p, Circ
 template <class Memory, class Frame>
 PERCH_FIB_INLINE void classify(const Memory& memory, const Frame& frame, Packet& p) {
   const Root& root = memory.template at<Root>(0);
-  p.in = find(memory, root.circuits_by_vni, vni_key(p.vni));
-  if (p.in != 0) return;
+  const auto is_cached = [&](u64 number, bool is_core) __attribute__((always_inline)) {
+    p.in = once(memory.template at<Ref>(cache_slot(root, number)));
+    const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
+    return p.in != 0 && in.vni == p.vni && in.is_core == is_core &&
+           (!is_core || once(memory.template at<VrfRecord>(in.vrf).mac) == number);
+  };
+  if (is_cached(p.vni, false)) return;
   const u8* ethernet = frame.template peek<kEthernetBytes>(0);
-  if (ethernet != nullptr) p.in = find(memory, root.cores_by_mac, mac_key(get_mac(ethernet)));
+  const u64 mac = ethernet != nullptr ? get_mac(ethernet) : 0;
+  if (is_cached(mac, true)) return;
+  p.in = find(memory, root.circuits_by_vni, vni_key(p.vni));
+  if (p.in == 0) p.in = find(memory, root.cores_by_mac, mac_key(mac));
 }
 
 // --- Step 2: whether it is a transit packet that this gate may forward. Sets `vrf` and all from the frame.
@@ -122,6 +137,14 @@ PERCH_FIB_INLINE bool has_lease(const Memory& memory, const VrfRecord& vrf, Nano
 template <class Memory>
 PERCH_FIB_INLINE bool may_forward(const Memory& memory, const VrfRecord& vrf, Stage stage, Nanos now) {
   return (once(vrf.stages) >> (static_cast<u32>(stage) & 1) & 1) != 0 && has_lease(memory, vrf, now);
+}
+
+template <class Memory>
+PERCH_FIB_INLINE bool is_for_sandbox(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
+  const u32 bit = local_filter_bit(p.destination);
+  const Ref word = p.vrf + __builtin_offsetof(VrfRecord, local_filter) + bit / 64 * sizeof(u64);
+  return (once(memory.template at<u64>(word)) >> (bit & 63) & 1) != 0 &&
+         find(memory, of_family(vrf.local_addresses, p), p.destination) != 0;
 }
 
 template <class Memory>
@@ -178,7 +201,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   if (is_from_internet && !is_public(memory, vrf, p, p.destination)) return drop(memory, p, Drop::not_public);
 
   if ((p.is_from_backbone == 0 && has_link_scope(p.is_ipv6 != 0, p.destination)) ||
-      find(memory, vrf.local_addresses[p.is_ipv6 & 1], p.destination) != 0)
+      is_for_sandbox(memory, vrf, p))
     return Verdict::punt;
   if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
   return Verdict::undecided;
@@ -188,7 +211,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
 
 template <class Memory>
 PERCH_FIB_INLINE Ref routes_of(const Memory& memory, const Packet& p) {
-  return once(memory.template at<VrfRecord>(p.vrf).table.routes[p.is_ipv6 & 1]);
+  return of_family(memory.template at<VrfRecord>(p.vrf).table.routes, p);
 }
 
 // --- Step 4: the flow's next hop. Sets `hop`.

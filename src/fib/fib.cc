@@ -20,8 +20,21 @@ size_t default_size() {
 
 }  // namespace
 
-Fib::Fib() : arena_(default_size()) {}
-Fib::Fib(MutableBytes block, uint32_t lanes) : arena_(block, lanes) {}
+Fib::Fib() : arena_(default_size()) { add_circuit_cache(); }
+
+Fib::Fib(MutableBytes block, uint32_t lanes, std::function<void(Ipv4Address)> on_switch)
+    : arena_(block, lanes), on_switch_(std::move(on_switch)) {
+  add_circuit_cache();
+}
+
+// The block is still all zeros.
+void Fib::add_circuit_cache() {
+  constexpr size_t kMostSlots = 1 << 18;
+  const size_t slots = std::min(std::bit_floor(arena_.size() / 1024), kMostSlots);
+  arena_.at<Root>(0).circuit_cache = arena_.allocate(slots * sizeof(Ref));
+  arena_.at<Root>(0).circuit_cache_mask = slots - 1;
+}
+
 Fib::~Fib() { PERCH_CHECK(vrfs_.empty()); }
 
 Grantor Fib::add_grantor() {

@@ -4,6 +4,7 @@
 // Each customer has a Vrf in it.
 
 #include <deque>
+#include <functional>
 #include <set>
 
 #include "base/time.h"
@@ -38,8 +39,9 @@ class Fib {
  public:
   // For user space alone. It takes up to a quarter of the machine's memory, as it needs it.
   Fib();
-  // In a zeroed block that kernel programs map too. Lane zero is the caller's.
-  Fib(MutableBytes block, uint32_t lanes);
+  // In a zeroed block that kernel programs map too. Lane zero is the caller's. `on_switch` is told of each
+  // switch that a config names, since those programs must know the underlay's way to it.
+  Fib(MutableBytes block, uint32_t lanes, std::function<void(Ipv4Address)> on_switch = {});
   Fib(const Fib&) = delete;
   ~Fib();  // after all of its Vrfs
 
@@ -69,6 +71,8 @@ class Fib {
   // Some room is always kept, since removing an entry from a trie copies a node.
   [[nodiscard]] bool has_room_to_add(size_t size) { return arena_.has_room(size + arena_.size() / 16); }
 
+  void add_circuit_cache();
+
   // For all lanes, zeroed.
   Ref add_traffic();
   void remove_traffic(Ref traffic) { free_traffic_.push_back(traffic); }
@@ -76,6 +80,7 @@ class Fib {
 
   Arena arena_;
   Account shared_{arena_};
+  std::function<void(Ipv4Address)> on_switch_;
   wire::SwitchMtus mtus_;
   Counts totals_;
   std::vector<Ref> free_traffic_;

@@ -39,15 +39,22 @@ PERCH_FIB_INLINE bool matches(const AclRule& rule, const Packet& p) {
          rule.first_destination_port <= destination && destination <= rule.last_destination_port;
 }
 
+enum class AclVerdict : u8 { no_match, deny, permit };
+
+template <u32 kRules, class Memory>
+PERCH_FIB_INLINE AclVerdict try_rules(const Memory& memory, Ref acl, u32 first, const Packet& p) {
+  const u32 size = memory.template at<List>(acl).size;
+  for (u32 i = 0; i < kRules && first + i < size; ++i) {
+    const AclRule& rule = memory.template at<AclRule>(acl + sizeof(List) + (first + i) * sizeof(AclRule));
+    if (matches(rule, p)) return rule.permits != 0 ? AclVerdict::permit : AclVerdict::deny;
+  }
+  return AclVerdict::no_match;
+}
+
 // A kernel program overloads this, as it does longest_match().
 template <class Memory>
 PERCH_FIB_INLINE bool permits(const Memory& memory, Ref acl, const Packet& p) {
-  const u32 size = memory.template at<List>(acl).size;
-  for (u32 i = 0; i < kMaxAclRules && i < size; ++i) {
-    const AclRule& rule = memory.template at<AclRule>(acl + sizeof(List) + i * sizeof(AclRule));
-    if (matches(rule, p)) return rule.permits != 0;
-  }
-  return false;
+  return try_rules<kMaxAclRules>(memory, acl, 0, p) == AclVerdict::permit;
 }
 
 template <class Memory>

@@ -45,6 +45,9 @@ inline constexpr u32 kMaxGrantors = 4096;
 struct alignas(64) Root {
   Ref circuits_by_vni;  // trie of CircuitRecord
   Ref cores_by_mac;     // the same, for each customer's end of the core circuit
+  Ref circuit_cache;    // of Refs to some of both, which spares a walk of the tries; see cache_slot()
+  u32 circuit_cache_mask;
+  u32 zero;
 };
 inline constexpr Ref kLeasesAt = sizeof(Root);  // Nanos for each grantor: until when its grant lasts
 inline constexpr Ref kLanesAt = kLeasesAt + kMaxGrantors * sizeof(Nanos);
@@ -233,6 +236,18 @@ PERCH_FIB_INLINE Key neighbour_key(bool is_ipv6, Key address) {
 PERCH_FIB_INLINE Key vni_key(u32 vni) { return {u64{vni} << 40, 0}; }
 PERCH_FIB_INLINE Key mac_key(u64 mac) { return {mac << 16, 0}; }
 
+// The number is a customer circuit's VNI, or the MAC address of a core circuit's customer. Both tend to be
+// given out in order, and then never collide.
+PERCH_FIB_INLINE Ref cache_slot(const Root& root, u64 number) {
+  return root.circuit_cache + ((number ^ number >> 24) & root.circuit_cache_mask) * sizeof(Ref);
+}
+
+// A Bloom filter with one bit for each of a customer's own addresses.
+inline constexpr u32 kLocalFilterWords = 8;
+PERCH_FIB_INLINE u32 local_filter_bit(Key address) {
+  return (address.high >> 32 ^ address.high ^ address.low) * 0x9e3779b97f4a7c15 >> 55;
+}
+
 inline constexpr u32 kMaxGrants = 4;
 inline constexpr u32 kResolutionBuckets = 16;
 
@@ -251,6 +266,7 @@ struct alignas(64) VrfRecord {
   Ref public_prefixes[2];
   u32 circuits;  // how many
   u32 customer;
+  u64 local_filter[kLocalFilterWords];
 
   // Written by all lanes.
   alignas(64) Bucket data;

@@ -53,6 +53,11 @@ PERCH_FIB_INLINE bool agree(Key a, Key b, Key mask) {
   return (((a.high ^ b.high) & mask.high) | ((a.low ^ b.low) & mask.low)) == 0;
 }
 
+PERCH_FIB_INLINE bool starts_with(Key key, const Path& path) {
+  if (path.length < 64) return (key.high ^ path.key.high) >> 1 >> (63 - path.length) == 0;
+  return agree(key, path.key, mask_of(path.length));
+}
+
 template <class Memory>
 PERCH_FIB_INLINE u64 word_with(const Memory& memory, Ref branch, u32 bit) {
   return memory.template at<u64>(branch + __builtin_offsetof(Branch, bits) + bit / 64 * sizeof(u64));
@@ -89,12 +94,14 @@ struct Walk {
   Ref link;  // the node that step() reads next; zero when there is none
   u32 max_length;
   u32 depth;
-  Ref cover;  // the deepest branch so far that has a match
-  u32 cover_depth;
-  Match match;
+  // Branches, each with its depth in the low bits: where the walk ended, and the deepest above that has a
+  // match.
+  Ref last;
+  Ref cover;
+  Ref leaf;  // a Path that matches
 
-  static PERCH_FIB_INLINE Walk from(Ref root, Key key, u32 max_length) {
-    return {key, root, max_length, 0, 0, 0, {}};
+  static PERCH_FIB_INLINE Walk from(Ref root, Key key, u32 max_length, u32 depth = 0) {
+    return {key, root, max_length, depth, 0, 0, 0};
   }
 
   template <class Memory>
@@ -104,40 +111,46 @@ struct Walk {
     link = 0;
     if (is_path) {
       const Path& path = memory.template at<Path>(branch);
-      if (path.length > max_length || !agree(key, path.key, mask_of(path.length))) return;
-      branch = once(path.next);
+      if (path.length > max_length || !starts_with(key, path)) return;
       if (path.is_leaf != 0) {
-        match = {branch, path.length};
+        leaf = branch;
         return;
       }
+      branch = once(path.next);
       depth = path.length / 8;
     }
     const u32 byte = byte_of(key, depth);
-    const u32 bits_left = max_length - 8 * depth;
-    if (bits_left <= 8 || !has_bit(memory, branch, byte)) {
-      match = match_in(memory, branch, key, depth, bits_left < 8 ? bits_left : 8);
+    if (max_length - 8 * depth <= 8 || !has_bit(memory, branch, byte)) {
+      last = branch | depth;
       return;
     }
     link = once(memory.template at<Ref>(slot_of(memory, branch, byte)));
-    if ((link & kIsCovered) != 0) {
-      cover = branch;
-      cover_depth = depth;
-    }
+    if ((link & kIsCovered) != 0) cover = branch | depth;
     ++depth;
   }
 
   template <class Memory>
   [[nodiscard]] PERCH_FIB_INLINE Match finish(const Memory& memory) const {
-    return match.value != 0 || cover == 0 ? match : match_in(memory, cover, key, cover_depth, 8);
+    if (leaf != 0) return {once(memory.template at<Path>(leaf).next), memory.template at<Path>(leaf).length};
+    if (last != 0) {
+      const u32 bits = max_length - 8 * (last & 15);
+      const Match match = match_in(memory, node_of(last), key, last & 15, bits < 8 ? bits : 8);
+      if (match.value != 0) return match;
+    }
+    return cover == 0 ? Match{} : match_in(memory, node_of(cover), key, cover & 15, 8);
+  }
+
+  template <class Memory>
+  PERCH_FIB_INLINE Match run(const Memory& memory) {
+    for (u32 level = 0; level < kKeyBits / 8 && link != 0; ++level) step(memory);
+    return finish(memory);
   }
 };
 
 // A kernel program overloads this for its Memory, with a function that the verifier checks only once.
 template <class Memory>
 PERCH_FIB_INLINE Match longest_match(const Memory& memory, Ref root, Key key, u32 max_length) {
-  Walk walk = Walk::from(root, key, max_length);
-  for (u32 level = 0; level < kKeyBits / 8 && walk.link != 0; ++level) walk.step(memory);
-  return walk.finish(memory);
+  return Walk::from(root, key, max_length).run(memory);
 }
 
 template <class Memory>
