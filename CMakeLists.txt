@@ -5,6 +5,7 @@ include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
 include(cmake/precompiled.cmake)
 include(cmake/layers.cmake)
+include(cmake/bpf.cmake)
 
 enable_testing()
 
@@ -18,8 +19,8 @@ foreach(folder
     src/border
     src/sandbox src/ownership
     src/runtime
-    src/node
-    src/controller src/host src/io
+    src/ebpf src/node
+    src/controller src/host src/io src/offload
     src/cli src/daemon
     lab)
   add_subdirectory(${folder})

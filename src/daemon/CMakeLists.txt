@@ -1,6 +1,6 @@
 include(etcd/protocol.cmake)
 
-perch_library(daemon HEADERS program USES controller host io node runtime security version etcd_protocol PkgConfig::httplib yaml-cpp
+perch_library(daemon HEADERS program USES controller host io offload node runtime security version etcd_protocol PkgConfig::httplib yaml-cpp
                           nlohmann_json::nlohmann_json)
 include(web_files.cmake)
 

@@ -1,5 +1,6 @@
 #include "daemon/node_config.h"
 
+#include <bit>
 #include <functional>
 #include <map>
 #include <regex>
@@ -124,6 +125,22 @@ Setter log_level(spdlog::level::level_enum& field) {
   };
 }
 
+Setter hook(std::optional<offload::Hook>& field) {
+  return [&field](const Value& value) {
+    if (value.text() == "auto") return;
+    const auto* name = std::ranges::find(offload::kHookNames, value.text());
+    if (name == offload::kHookNames.end()) value.reject("must be auto, xdp, tc or udp");
+    field = static_cast<offload::Hook>(name - offload::kHookNames.begin());
+  };
+}
+
+Setter power_of_two(uint32_t& field, uint32_t least, uint32_t most) {
+  return [&field, least, most](const Value& value) {
+    number(field, least, most)(value);
+    if (!std::has_single_bit(field)) value.reject("must be a power of two");
+  };
+}
+
 Setter controllers(std::vector<controller::Peer>& field) {
   return [&field](const Value& list) {
     if (!list.node.IsSequence() || list.node.size() == 0 || list.node.size() > kMaxControllers) {
@@ -212,6 +229,9 @@ NodeConfig read_config(const Value& root, Role role) {
             {"bundle_bytes", number(config.bundle_bytes, 1'200, 65'000)},
             {"linger_us", number(config.linger_us, 0, 10'000)},
             {"memory_mb", number(config.memory_mb, 1, 64 << 20)},
+            {"fast_path", hook(config.fast_path)},
+            {"fast_path_mb",
+             power_of_two(config.fast_path_mb, offload::kLeastTableMegabytes, offload::kMostTableMegabytes)},
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},
             {"data_dir", text(config.data_dir)},

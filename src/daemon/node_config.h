@@ -11,6 +11,7 @@
 #include "base/format.h"
 #include "base/result.h"
 #include "controller/controller.h"
+#include "offload/hook.h"
 #include "security/credentials.h"
 
 namespace perch::daemon {
@@ -55,6 +56,8 @@ struct NodeConfig {
   uint32_t linger_us = 300;
   uint32_t memory_mb = 0;  // zero is all that the machine has
   uint32_t copy_mb_per_s = 0;
+  std::optional<offload::Hook> fast_path;  // nothing is the fastest that suits
+  uint32_t fast_path_mb = 0;               // zero follows the machine's memory
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as

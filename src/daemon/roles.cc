@@ -1,5 +1,6 @@
 #include "daemon/roles.h"
 
+#include <bit>
 #include <csignal>
 #include <fstream>
 
@@ -21,8 +22,10 @@
 #include "daemon/revocation_watch.h"
 #include "daemon/solos.h"
 #include "daemon/token_files.h"
+#include "fib/fib.h"
 #include "host/host.h"
 #include "io/io_node.h"
+#include "offload/offload.h"
 #include "runtime/event_loop.h"
 #include "runtime/system.h"
 #include "version/build_name.h"
@@ -181,6 +184,37 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   return Ok{};
 }
 
+// The kernel takes it all at once, and it cannot grow.
+size_t kernel_table_bytes(const NodeConfig& config) {
+  if (config.fast_path_mb != 0) return size_t{config.fast_path_mb} << 20;
+  const uint64_t allowed = std::ranges::min(find_memory_pools(kernel_id()), {}, &MemoryPool::bytes).bytes;
+  return std::bit_floor(std::clamp<uint64_t>(allowed / 8 >> 20, offload::kLeastTableMegabytes,
+                                             offload::kMostTableMegabytes))
+         << 20;
+}
+
+Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
+  const auto offloaded = offload::Offload::start(
+      {{config.address, config.vxlan_port}, loop.flow_ports(), kernel_table_bytes(config)}, config.fast_path);
+  if (!offloaded) return offloaded.error();
+  if (offloaded->hook() == offload::Hook::tc) loop.receive_singly();
+  std::shared_ptr<fib::Fib> tables;
+  if (const offload::GateProgram* program = offloaded->program()) {
+    tables = std::make_shared<fib::Fib>(
+        program->tables(), program->lanes(),
+        std::bind_front(&offload::NextHopWatch::add_switch, offloaded->next_hops()));
+  }
+  node::Settings settings = settings_for(config, incarnation);
+  settings.fast_path = name_of(offloaded->hook());
+  settings.fast_path_reason = offloaded->reason();
+  spdlog::info("event=fast_path hook={} cause=\"{}\"", settings.fast_path, settings.fast_path_reason);
+
+  // All the work of its hosts passes through it. With an equal share each, they would make more than it can
+  // pass, and then send it again.
+  runtime::ask_for_larger_share();
+  return MetricsServer::run(config, loop, *io::make_io_node(settings, loop, std::move(tables)));
+}
+
 EtcdCluster cluster_of_controllers(const NodeConfig& config) {
   EtcdCluster cluster{.tls = etcd::own_tls(config),
                       .own_member = to_string(Endpoint{config.address, config.etcd_client_port})};
@@ -273,11 +307,7 @@ Result<> run_node(const NodeConfig& config, Role role) {
   if (role == Role::controller) return run_controller(config, incarnation, loop);
 
   runtime::ask_for_short_turns();
-  if (role == Role::host) return run_host(config, incarnation, loop);
-  // All the work of its hosts passes through it. With an equal share each, they would make more than it can
-  // pass, and then send it again.
-  runtime::ask_for_larger_share();
-  return MetricsServer::run(config, loop, *io::make_io_node(settings_for(config, incarnation), loop));
+  return role == Role::host ? run_host(config, incarnation, loop) : run_io_node(config, incarnation, loop);
 }
 
 }  // namespace perch::daemon

@@ -43,6 +43,17 @@ class EventLoop final : public Network {
   // For a node that has no packets to hurry for: it may read its streams this long before it is polled.
   void set_stream_slice(Duration longest) { stream_slice_ = longest; }
 
+  [[nodiscard]] std::vector<uint16_t> flow_ports() const {
+    return intake_.port(Socket::outside).flow_ports();
+  }
+
+  // For a tc program, which comes after GRO and must see each datagram from outside by itself.
+  void receive_singly() {
+    intake_.for_each_source([](size_t, Socket socket, Port& port) {
+      if (socket == Socket::outside) port.receive_singly();
+    });
+  }
+
   void run(Node& node);
 
   // From any thread or a signal handler. The round under way is finished.

@@ -38,6 +38,12 @@ class Port {
   // With DF set, whatever the kernel believes of the path. One that is too long is not counted as a drop.
   virtual void send_unfragmented(const Datagram& datagram) { send({&datagram, 1}); }
 
+  // The source ports that Datagram::flow_port names.
+  [[nodiscard]] virtual std::vector<uint16_t> flow_ports() const { return {}; }
+
+  // From now on the kernel joins no datagrams for this port (GRO).
+  virtual void receive_singly() {}
+
   // Arrivals that found no room, since the port was opened. A run of datagrams that came as one counts once.
   [[nodiscard]] virtual uint64_t receive_drops() const = 0;
   [[nodiscard]] virtual uint64_t send_drops() const = 0;

@@ -115,6 +115,14 @@ Result<> UdpSocket::open_flow_ports() {
   return Ok{};
 }
 
+std::vector<uint16_t> UdpSocket::flow_ports() const {
+  std::vector<uint16_t> ports;
+  for (const FlowPort& each : flow_ports_) ports.push_back(local_endpoint(each.socket).port);
+  return ports;
+}
+
+void UdpSocket::receive_singly() { set_option(socket_, SOL_UDP, UDP_GRO, 0); }
+
 void UdpSocket::receive_traffic_class() { set_option(socket_, IPPROTO_IP, IP_RECVTOS, 1); }
 
 UdpSocket::Headers::Headers() {

@@ -35,6 +35,9 @@ class UdpSocket final : public Port {
 
   // Binds the ports that Datagram::flow_port names, which only send. Until then, all leaves by this one.
   [[nodiscard]] Result<> open_flow_ports();
+  [[nodiscard]] std::vector<uint16_t> flow_ports() const override;
+
+  void receive_singly() override;
 
   // From now on, receive() fills in Datagram::traffic_class.
   void receive_traffic_class();

@@ -17,7 +17,8 @@ namespace perch::fib {
 
 class Differential final : forwarding::LinkListener, wire::FrameSink {
  public:
-  explicit Differential(Bytes input) : any_(input) {
+  explicit Differential(Bytes input, Fib* shared = nullptr)
+      : any_(input), fib_(shared != nullptr ? *shared : own_fib_) {
     log_.enable(true);
     table_.set_fib_log(&log_);
     links_.set_fib_log(&log_);
@@ -32,6 +33,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     fib_.renew(owner, kNever);
     vrf_->set_lease({{{{owner, owner}}}});
     vrf_->set_usable(true);
+    vrf_->allow_kernel(true);
   }
 
   // Returns the first difference, if there is one.
@@ -51,7 +53,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     return "";
   }
 
-  std::map<std::string, size_t> outcomes;  // at the gate
+  std::map<std::string, size_t> outcomes;                                      // at the gate
+  std::function<void(const test::Sent& frame, uint8_t outer_class)> on_frame;  // for tests/offload
 
  private:
   static constexpr size_t kRouters = 3;
@@ -196,6 +199,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   }
 
   std::string compare(const test::Sent& frame, uint8_t outer_class) {
+    if (on_frame) on_frame(frame, outer_class);
     const UserFrame received{frame.bytes};
     Packet packet{.now = now_.time_since_epoch().count(),
                   .vni = raw(frame.port.vni),
@@ -273,7 +277,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   std::optional<wire::Verdict> verdict_;
 
   std::optional<forwarding::Publisher> publisher_;
-  Fib fib_;
+  Fib own_fib_;
+  Fib& fib_;
   std::unique_ptr<Vrf> vrf_ = Vrf::create(fib_, config_);
 };
 

@@ -1,6 +1,7 @@
 """A site of real perchd processes and a real etcd, driven through `perch` as an operator would."""
 
 import json
+import os
 import threading
 from collections import Counter
 
@@ -10,12 +11,14 @@ from world import eventually
 class Site:
     folder, _prefix = "site", ""
 
-    def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site"):
+    def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site",
+                 fast_path=os.environ.get("PERCH_FAST_PATH", "auto")):
         """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
         self.world, self.folder = world, folder
         self._prefix = "" if folder == "site" else f"{folder}-"  # keeps a second site's data and logs apart
         counts = {"controller": controllers, "io": io_nodes, "host": hosts}
         names = [f"{role}-{i}" for role, count in counts.items() for i in range(count)]
+        io_apart = io_apart or fast_path == "xdp"
         self.machines = {name: world.machine(name) for name in names if io_apart and name.startswith("io")}
         self.addresses = {name: self.machines[name].address if name in self.machines else world.new_local_address()
                           for name in names}
@@ -26,6 +29,10 @@ class Site:
             world.run(f"echo 'data_dir: /run/{self._prefix}{name}' >>{folder}/{name}/node.yaml")
         for name in self.names("io") + self.names("host") if node_settings else []:
             world.run(f"echo '{node_settings}' >>{folder}/{name}/node.yaml")
+        for name in self.names("io"):
+            world.run(f"printf 'fast_path: {fast_path}\\nfast_path_mb: 64\\n' >>{folder}/{name}/node.yaml")
+            if fast_path == "xdp":  # a veth takes XDP's frames only if it polls
+                world.run(f"ethtool -K {name} gro on")
         for name in names:
             self.start(name)
         eventually(lambda: sum(node["state"] == "up" for node in self.json("nodes")["nodes"]) == len(names))

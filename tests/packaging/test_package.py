@@ -22,6 +22,8 @@ def test_the_unit_is_sound_and_unprivileged(package, tmp_path):
         assert run("systemd-analyze", "verify", f"--root={root}", "--man=no", f"perchd@{role}.service") == ""
     unit = (root / "usr/lib/systemd/system/perchd@.service").read_text().splitlines()
     assert {"User=perch", "CapabilityBoundingSet=", "NoNewPrivileges=yes"} <= set(unit)
+    drop_ins = [str(file.relative_to(root)) for file in root.rglob("perchd@*.d/*")]
+    assert drop_ins == ["usr/lib/systemd/system/perchd@io.service.d/fast-path.conf"]
 
 
 def system_calls(*names):

@@ -1,0 +1,1 @@
+perch_library(ebpf HEADERS program USES base runtime PkgConfig::bpf)

@@ -1,0 +1,132 @@
+#pragma once
+
+// For gate.bpf.cc: how fib/fast_path.h reaches the tables in the kernel.
+//
+// The verifier walks every path through a program, but checks a global function once, by itself. So the
+// steps that loop are global functions here. Such a function cannot be handed a pointer into a map.
+
+#include "ebpf/udp_headers.h"
+#include "fib/fast_path.h"
+#include "offload/uplink.h"
+
+#define PERCH_GLOBAL_FUNCTION extern "C" __attribute__((noinline))
+
+extern "C" {
+PERCH_SHARED_ARRAY(tables);
+PERCH_SHARED_ARRAY(uplink);
+}
+
+namespace perch::offload {
+
+using namespace ebpf;
+using fib::Packet;
+using fib::Ref;
+using fib::Verdict;
+
+inline constexpr uint32_t kVxlanBytes = 8;
+inline constexpr uint32_t kFrameAt = UdpHeaders::kBytes + kVxlanBytes;
+
+class Tables {
+ public:
+  PERCH_INLINED Tables() : block_(element_of<uint8_t>(&tables)) {}
+  PERCH_INLINED explicit operator bool() const { return block_ != nullptr; }
+
+  // The verifier wants proof that an offset is within the block, and that an atomic operation is aligned. The
+  // mask is in assembly, so that the loader can find it.
+  template <class T>
+  PERCH_INLINED T& at(Ref offset) const {
+    static_assert(sizeof(T) <= kLongestRecordBytes);
+    T* record;
+    asm("%0 &= %2"
+        : "=r"(record)
+        : "0"(uint64_t{offset}), "i"(alignof(T) >= 8 ? kLargestMask & ~7 : kLargestMask));
+    // It also refuses any pointer that may be past kLargestMask, and clang makes pointers into records.
+    if constexpr (sizeof(T) > 8)
+      asm("if %0 <= %1 goto +1\n%0 &= 0xff8" : "+r"(record) : "i"(kLargestMask + 1 - sizeof(T)));
+    asm("%0 += %1" : "+r"(record) : "r"(block_));
+    return *record;
+  }
+
+  // Linux 6.1 checks a loop again for each value of a number that it knows. It does not know this one.
+  PERCH_INLINED uint32_t zero() const { return at<fib::Root>(0).zero; }
+
+ private:
+  uint8_t* block_;
+};
+
+struct Decision {
+  Packet packet;
+  uint64_t next_hop_mac;
+};
+
+// A Decision, as global functions take it. The kernel must understand a parameter's type, and knows no C++.
+struct DecisionWords {
+  uint64_t words[sizeof(Decision) / sizeof(uint64_t)];
+};
+PERCH_INLINED DecisionWords* words_of(const Packet& p) {
+  return reinterpret_cast<DecisionWords*>(const_cast<Packet*>(&p));
+}
+PERCH_INLINED Packet& packet_in(DecisionWords* words) { return *reinterpret_cast<Packet*>(words); }
+
+// The value, and the length << 32.
+PERCH_GLOBAL_FUNCTION uint64_t perch_longest_match(uint32_t root, uint64_t high, uint64_t low,
+                                                   uint32_t max_length) {
+  const Tables memory;
+  if (!memory) return 0;
+  const fib::Match match = fib::Walk::from(root, {high, low}, max_length, memory.zero()).run(memory);
+  return uint64_t{match.length} << 32 | match.value;
+}
+
+PERCH_INLINED fib::Match longest_match(const Tables& /*memory*/, Ref root, fib::Key key,
+                                       uint32_t max_length) {
+  if (root == 0) return {};
+  const uint64_t match = perch_longest_match(root, key.high, key.low, max_length);
+  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
+}
+
+// Linux 6.1 refuses a function that may take over 8,192 branches.
+inline constexpr uint32_t kRulesInACall = 32;
+
+PERCH_GLOBAL_FUNCTION int perch_try_rules(uint32_t acl, uint32_t first, DecisionWords* words) {
+  if (words == nullptr) return 0;
+  const Tables memory;
+  return memory ? static_cast<int>(fib::try_rules<kRulesInACall>(memory, acl, first, packet_in(words))) : 0;
+}
+
+PERCH_INLINED bool permits(const Tables& memory, Ref acl, const Packet& p) {
+#pragma nounroll
+  for (uint32_t first = 0; first < fib::kMaxAclRules && first < memory.at<fib::List>(acl).size;
+       first += kRulesInACall) {
+    const auto verdict = static_cast<fib::AclVerdict>(perch_try_rules(acl, first, words_of(p)));
+    if (verdict != fib::AclVerdict::no_match) return verdict == fib::AclVerdict::permit;
+  }
+  return false;
+}
+
+// User space makes bundles and outer fragments, and its sockets make the kernel resolve a next hop.
+PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) {
+  const Uplink* own = element_of<Uplink>(&uplink);
+  const bool is_gso = p.more_segments != 0;
+  if (own == nullptr || p.is_bundled != 0 || (is_gso && p.is_to_backbone != 0)) return false;
+  const NextHop* hop = &own->next_hops[Uplink::first_slot(p.switch_address)];
+  for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
+    if (tried++ == Uplink::kSlotsTried) return false;
+  }
+  const uint64_t mtu_and_mac = shared(hop->mtu_and_mac);
+  reinterpret_cast<Decision&>(p).next_hop_mac = mtu_and_mac;
+  const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + fib::link_header_bytes(p);
+  return headers + (is_gso ? p.segment_bytes : p.packet_bytes) <= mtu_and_mac >> 48;
+}
+
+// Steps 3 to 5.
+PERCH_GLOBAL_FUNCTION int perch_forward(DecisionWords* words) {
+  if (words == nullptr) return static_cast<int>(Verdict::punt);
+  const Tables memory;
+  if (!memory) return static_cast<int>(Verdict::punt);
+  Packet& p = packet_in(words);
+  p.route = longest_match(memory, fib::routes_of(memory, p), p.destination, fib::kKeyBits);
+  fib::choose_hop(memory, p);
+  return static_cast<int>(fib::forward(memory, p));
+}
+
+}  // namespace perch::offload

@@ -1,0 +1,190 @@
+#include "offload/netlink.h"
+
+#include <libmnl/libmnl.h>
+#include <linux/if_ether.h>
+#include <linux/pkt_cls.h>
+#include <linux/rtnetlink.h>
+#include <net/if_arp.h>
+
+#include "runtime/system.h"
+
+namespace perch::offload {
+namespace {
+
+constexpr size_t kLongestMessageBytes = 32 << 10;
+
+template <class Header>
+class Request {
+ public:
+  Request(uint16_t type, const Header& header) : message_(mnl_nlmsg_put_header(bytes_.data())) {
+    message_->nlmsg_type = type;
+    message_->nlmsg_flags = NLM_F_REQUEST;
+    *static_cast<Header*>(mnl_nlmsg_put_extra_header(message_, sizeof header)) = header;
+  }
+
+  void add(uint16_t type, const IpAddress& address) {
+    mnl_attr_put(message_, type, address.family == Family::ipv4 ? 4 : 16, address.octets.data());
+  }
+  [[nodiscard]] const nlmsghdr& message() const { return *message_; }
+
+ private:
+  alignas(nlmsghdr) std::array<uint8_t, 128> bytes_{};
+  nlmsghdr* message_;
+};
+
+template <class Header>
+const Header& header_of(const nlmsghdr& message) {
+  return *static_cast<const Header*>(mnl_nlmsg_get_payload(&message));
+}
+
+template <class Header>
+Bytes attributes_of(const nlmsghdr& message) {
+  return {static_cast<const uint8_t*>(mnl_nlmsg_get_payload_offset(&message, sizeof(Header))),
+          static_cast<const uint8_t*>(mnl_nlmsg_get_payload_tail(&message))};
+}
+
+// Empty if there is no such attribute.
+Bytes value_of(Bytes attributes, uint16_t type) {
+  const auto* const end = attributes.data() + attributes.size();
+  for (const auto* each = reinterpret_cast<const nlattr*>(attributes.data());
+       mnl_attr_ok(each, static_cast<int>(end - reinterpret_cast<const uint8_t*>(each)));
+       each = mnl_attr_next(each)) {
+    if (mnl_attr_get_type(each) == type)
+      return {static_cast<const uint8_t*>(mnl_attr_get_payload(each)), mnl_attr_get_payload_len(each)};
+  }
+  return {};
+}
+
+// Zero unless the value has the size of a T.
+template <class T>
+T as(Bytes value) {
+  T result{};
+  if (value.size() == sizeof result) std::ranges::copy(value, reinterpret_cast<uint8_t*>(&result));
+  return result;
+}
+
+std::string as_text(Bytes value) { return {value.begin(), std::ranges::find(value, 0)}; }
+
+IpAddress as_address(Bytes value) {
+  IpAddress address{value.size() == 4 ? Family::ipv4 : Family::ipv6};
+  std::ranges::copy(value.first(std::min(value.size(), address.octets.size())), address.octets.begin());
+  return address;
+}
+
+}  // namespace
+
+Result<Netlink> Netlink::open() { return open(0); }
+Result<Netlink> Netlink::subscribe() {
+  return open(RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE);
+}
+
+// The kernel answers before a request returns, so nothing needs to block.
+Result<Netlink> Netlink::open(unsigned groups) {
+  mnl_socket* socket = mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC | SOCK_NONBLOCK);
+  if (socket == nullptr) return runtime::system_failure("cannot open a netlink socket");
+  Netlink netlink;
+  netlink.socket_ = {socket, mnl_socket_close};
+  netlink.received_.resize(kLongestMessageBytes);
+  if (mnl_socket_bind(socket, groups, MNL_SOCKET_AUTOPID) != 0)
+    return runtime::system_failure("cannot bind a netlink socket");
+  return netlink;
+}
+
+int Netlink::fd() const { return mnl_socket_get_fd(socket_.get()); }
+
+void Netlink::ask(const nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr&)> read) {
+  if (mnl_socket_sendto(socket_.get(), &request, request.nlmsg_len) < 0) return;
+  const auto bytes = static_cast<int>(mnl_socket_recvfrom(socket_.get(), received_.data(), received_.size()));
+  const auto* answer = reinterpret_cast<const nlmsghdr*>(received_.data());
+  if (mnl_nlmsg_ok(answer, bytes) && answer->nlmsg_type != NLMSG_ERROR) read(*answer);
+}
+
+std::optional<Device> Netlink::device(int index) {
+  std::optional<Device> found;
+  ask(Request(RTM_GETLINK, ifinfomsg{.ifi_index = index}).message(), [&](const nlmsghdr& answer) {
+    const uint16_t type = header_of<ifinfomsg>(answer).ifi_type;
+    const Bytes attributes = attributes_of<ifinfomsg>(answer);
+    found = Device{.index = index,
+                   .name = as_text(value_of(attributes, IFLA_IFNAME)),
+                   .kind = as_text(value_of(value_of(attributes, IFLA_LINKINFO), IFLA_INFO_KIND)),
+                   .is_ethernet = type == ARPHRD_ETHER,
+                   .is_loopback = type == ARPHRD_LOOPBACK,
+                   .mtu = as<uint32_t>(value_of(attributes, IFLA_MTU)),
+                   .mac = as<MacAddress>(value_of(attributes, IFLA_ADDRESS))};
+  });
+  return found;
+}
+
+// The local table's entry for an address names the device that has it.
+std::optional<Device> Netlink::device_with(Ipv4Address address) {
+  const std::optional<Route> entry = route({}, address, RTM_F_FIB_MATCH);
+  return entry && entry->is_local ? device(entry->device) : std::nullopt;
+}
+
+std::optional<Route> Netlink::route(Ipv4Address from, Ipv4Address to) { return route(from, to, 0); }
+
+std::optional<Route> Netlink::route(Ipv4Address from, Ipv4Address to, unsigned flags) {
+  Request request(RTM_GETROUTE,
+                  rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
+  request.add(RTA_SRC, IpAddress::from(from));
+  request.add(RTA_DST, IpAddress::from(to));
+  std::optional<Route> found;
+  ask(request.message(), [&](const nlmsghdr& answer) {
+    const uint8_t type = header_of<rtmsg>(answer).rtm_type;
+    const Bytes attributes = attributes_of<rtmsg>(answer);
+    if ((type != RTN_UNICAST && type != RTN_LOCAL) || !value_of(attributes, RTA_ENCAP).empty()) return;
+    const Bytes via = value_of(attributes, RTA_VIA);  // an IPv6 next hop (RFC 8950)
+    const Bytes gateway = via.empty() ? value_of(attributes, RTA_GATEWAY) : via.subspan(sizeof(rtvia));
+    found = Route{.device = as<int>(value_of(attributes, RTA_OIF)),
+                  .is_local = type == RTN_LOCAL,
+                  .next_hop = gateway.empty() ? IpAddress::from(to) : as_address(gateway),
+                  .mtu = as<uint32_t>(value_of(value_of(attributes, RTA_METRICS), RTAX_MTU))};
+  });
+  return found;
+}
+
+// The kernel gives no address for an entry that has failed, or is still being resolved.
+std::optional<MacAddress> Netlink::neighbour(int device, const IpAddress& address) {
+  const uint8_t family = address.family == Family::ipv4 ? AF_INET : AF_INET6;
+  Request request(RTM_GETNEIGH, ndmsg{.ndm_family = family, .ndm_ifindex = device});
+  request.add(NDA_DST, address);
+  std::optional<MacAddress> found;
+  ask(request.message(), [&](const nlmsghdr& answer) {
+    const Bytes mac = value_of(attributes_of<ndmsg>(answer), NDA_LLADDR);
+    if (mac.size() == sizeof(MacAddress)) found = as<MacAddress>(mac);
+  });
+  return found;
+}
+
+std::string Netlink::bpf_filter(int device, uint32_t priority, uint32_t handle) {
+  const Request request(RTM_GETTFILTER, tcmsg{.tcm_ifindex = device,
+                                              .tcm_handle = handle,
+                                              .tcm_parent = TC_H_MAKE(TC_H_CLSACT, TC_H_MIN_INGRESS),
+                                              .tcm_info = TC_H_MAKE(priority << 16, htons(ETH_P_ALL))});
+  std::string name;
+  ask(request.message(), [&](const nlmsghdr& answer) {
+    const Bytes attributes = attributes_of<tcmsg>(answer);
+    if (as_text(value_of(attributes, TCA_KIND)) == "bpf")
+      name = as_text(value_of(value_of(attributes, TCA_OPTIONS), TCA_BPF_NAME));
+  });
+  return name;
+}
+
+Netlink::Changes Netlink::take_changes() {
+  Changes changes;
+  for (int bytes = 0; (bytes = static_cast<int>(
+                           mnl_socket_recvfrom(socket_.get(), received_.data(), received_.size()))) > 0;) {
+    for (const auto* news = reinterpret_cast<const nlmsghdr*>(received_.data()); mnl_nlmsg_ok(news, bytes);
+         news = mnl_nlmsg_next(news, &bytes)) {
+      if (news->nlmsg_type == RTM_NEWNEIGH || news->nlmsg_type == RTM_DELNEIGH) {
+        changes.neighbours.insert(as_address(value_of(attributes_of<ndmsg>(*news), NDA_DST)));
+      } else {
+        changes.may_be_anything = true;
+      }
+    }
+  }
+  if (errno != EAGAIN) changes.may_be_anything = true;  // news was lost
+  return changes;
+}
+
+}  // namespace perch::offload

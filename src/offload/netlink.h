@@ -1,0 +1,66 @@
+#pragma once
+
+// What the kernel knows of its devices, routes and neighbours; see rtnetlink(7).
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include <absl/functional/function_ref.h>
+
+#include "base/address.h"
+#include "base/result.h"
+
+struct mnl_socket;
+struct nlmsghdr;
+
+namespace perch::offload {
+
+struct Device {
+  int index = 0;
+  std::string name;
+  std::string kind;  // as in `ip link add type`; empty for hardware
+  bool is_ethernet = false;
+  bool is_loopback = false;
+  uint32_t mtu = 0;
+  MacAddress mac;
+};
+
+struct Route {
+  int device = 0;
+  bool is_local = false;
+  IpAddress next_hop;  // the destination itself, if that is on the link
+  uint32_t mtu = 0;    // zero is the device's
+};
+
+class Netlink {
+ public:
+  static Result<Netlink> open();
+  // One that hears of changes, and is asked nothing.
+  static Result<Netlink> subscribe();
+
+  std::optional<Device> device(int index);
+  std::optional<Device> device_with(Ipv4Address address);
+  // Nothing if there is none, or it leads into a tunnel.
+  std::optional<Route> route(Ipv4Address from, Ipv4Address to);
+  std::optional<MacAddress> neighbour(int device, const IpAddress& address);
+  // The name of the program in that ingress filter; empty if there is none.
+  std::string bpf_filter(int device, uint32_t priority, uint32_t handle);
+
+  struct Changes {
+    std::set<IpAddress> neighbours;
+    bool may_be_anything = false;
+  };
+  [[nodiscard]] int fd() const;
+  Changes take_changes();  // never blocks
+
+ private:
+  static Result<Netlink> open(unsigned groups);
+  void ask(const nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr&)> read);
+  std::optional<Route> route(Ipv4Address from, Ipv4Address to, unsigned flags);
+
+  std::shared_ptr<mnl_socket> socket_;
+  Buffer received_;
+};
+
+}  // namespace perch::offload

@@ -1,0 +1,35 @@
+#pragma once
+
+// Puts an I/O node's fast path at the fastest hook that the process may use and that suits its device.
+
+#include "offload/gate_program.h"
+#include "offload/next_hop_watch.h"
+#include "offload/tc_filter.h"
+
+namespace perch::offload {
+
+class Offload {
+ public:
+  // The caller has bound the node's VXLAN port. Fails only if it cannot have a hook that is `wanted`.
+  static Result<Offload> start(const GateProgram::Settings& settings, std::optional<Hook> wanted);
+
+  [[nodiscard]] Hook hook() const { return hook_; }
+  // Why it is no faster one, for the operator.
+  [[nodiscard]] const std::string& reason() const { return reason_; }
+
+  // Both are null for Hook::udp.
+  [[nodiscard]] const GateProgram* program() const { return program_.get(); }
+  [[nodiscard]] NextHopWatch* next_hops() const { return next_hops_.get(); }
+
+ private:
+  static Result<Offload> attach(Hook hook, const Device& device, const GateProgram::Settings& settings);
+
+  Hook hook_ = Hook::udp;
+  std::string reason_;
+  std::unique_ptr<GateProgram> program_;
+  std::unique_ptr<NextHopWatch> next_hops_;
+  runtime::Descriptor xdp_link_;
+  std::unique_ptr<TcFilter> tc_filter_;
+};
+
+}  // namespace perch::offload

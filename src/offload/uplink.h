@@ -1,0 +1,40 @@
+#pragma once
+
+// What the kernel program must know of the underlay, in memory that it shares with the I/O node. Addresses
+// and ports are in host byte order, and a MAC address is its six bytes as they lie in memory.
+
+#include <stdint.h>
+
+namespace perch::offload {
+
+// The tables' block is followed by this much, so that a record at any masked offset is within the array.
+inline constexpr uint32_t kLongestRecordBytes = 512;
+
+// For offsets into the largest block. The loader narrows it to the block's size, in the instructions
+// themselves, as BPF has no register to spare.
+inline constexpr int32_t kLargestMask = (1 << 29) - 1;
+
+// The underlay's way to one switch.
+struct NextHop {
+  uint64_t switch_address;  // zero in a free slot; never changes once it is set
+  uint64_t mtu_and_mac;     // the path's MTU << 48; zero while the way is unknown, or by another device
+};
+
+struct Uplink {
+  static constexpr uint32_t kFlowPorts = 16;
+  static constexpr uint32_t kSlotBits = 16;
+  static constexpr uint32_t kSlotsTried = 8;
+
+  // A switch's NextHop is in one of the kSlotsTried from here on.
+  static constexpr uint32_t first_slot(uint32_t switch_address) {
+    return switch_address * 0x9e3779b1U >> (32 - kSlotBits);
+  }
+
+  uint64_t mac;
+  uint32_t address;
+  uint16_t vxlan_port;
+  uint16_t flow_ports[kFlowPorts];  // the same as in user space, whose probes thus test the same paths
+  NextHop next_hops[(1 << kSlotBits) + kSlotsTried];
+};
+
+}  // namespace perch::offload

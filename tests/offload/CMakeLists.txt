@@ -1,0 +1,1 @@
+perch_tests(offload USES offload fib forwarding io)

@@ -1,0 +1,140 @@
+// Runs the cases of tests/fib's differential fuzzer through the kernel too. That fuzzer holds user space to
+// the sandbox's full path, and this holds the kernel to user space. PERCH_FUZZ_SEEDS=N runs more of it.
+
+#include "../fib/differential.h"
+
+#include <numeric>
+
+#include <bpf/bpf.h>
+#include <gtest/gtest.h>
+#include <linux/pkt_cls.h>
+
+#include "offload/gate_program.h"
+#include "runtime/system.h"
+
+namespace perch::offload {
+namespace {
+
+using fib::Verdict;
+
+constexpr Endpoint kGate{{0xc6120002}, 4789};
+constexpr uint16_t kFirstFlowPort = 50000;
+constexpr MacAddress kGateMac = test::mac(0xe1);
+constexpr MacAddress kRouterMac = test::mac(0xe2);
+
+Buffer vxlan_frame(const wire::Hop& hop, Endpoint from, Endpoint to, uint8_t traffic_class, Vni vni,
+                   Bytes inner) {
+  Buffer datagram(wire::kUdpHeaderBytes + 8 + inner.size());
+  Writer out(datagram);
+  wire::write_udp(out, from.port, to.port, 8 + inner.size());
+  out.u64(uint64_t{8} << 56 | raw(vni) << 8);
+  out.bytes(inner);
+  const wire::IpHeader header{IpAddress::from(from.address),
+                              IpAddress::from(to.address),
+                              wire::Protocol::udp,
+                              64,
+                              traffic_class,
+                              0,
+                              wire::kDontFragment};
+  return test::frame_of(hop, test::packet_of(header, datagram)).bytes;
+}
+
+class KernelAndUserSpace : public testing::TestWithParam<Hook> {
+ protected:
+  void SetUp() override {
+    if (!ebpf::Object::is_permitted()) GTEST_SKIP() << "kernel programs need root";
+    std::vector<uint16_t> ports(Uplink::kFlowPorts);
+    std::iota(ports.begin(), ports.end(), kFirstFlowPort);
+    program_ = *GateProgram::load(GetParam(), {kGate, ports, size_t{kLeastTableMegabytes} << 20});
+    program_->uplink().mac = ebpf::as_word(kGateMac);
+  }
+
+  void add_switch(Ipv4Address address) {
+    program_->uplink().next_hops[Uplink::first_slot(address.value)] = {
+        address.value, uint64_t{UINT16_MAX} << 48 | ebpf::as_word(kRouterMac)};
+  }
+
+  std::pair<Verdict, Buffer> run_in_kernel(const Buffer& frame) {
+    Buffer result(frame.size() + fib::kTunnelBytes);
+    bpf_test_run_opts run;
+    ebpf::clear_options(run);
+    run.data_in = frame.data();
+    run.data_size_in = frame.size();
+    run.data_out = result.data();
+    run.data_size_out = result.size();
+    EXPECT_EQ(bpf_prog_test_run_opts(program_->object().program(), &run), 0);
+    result.resize(run.data_size_out);
+    const bool is_xdp = GetParam() == Hook::xdp;
+    if (run.retval == (is_xdp ? uint32_t{XDP_TX} : TC_ACT_OK)) return {Verdict::send, result};
+    if (run.retval == (is_xdp ? uint32_t{XDP_DROP} : TC_ACT_SHOT)) return {Verdict::drop, {}};
+    return {Verdict::punt, result};
+  }
+
+  void compare(fib::Memory memory, const test::Sent& frame, uint8_t outer_class) {
+    constexpr size_t kLongestInATestRun = 3000;  // the kernel makes its socket buffer of one page
+    if (GetParam() == Hook::tc && frame.bytes.size() > kLongestInATestRun) return;
+    const Buffer received = vxlan_frame({{}, kRouterMac, kGateMac}, {frame.port.via, 1}, kGate, outer_class,
+                                        frame.port.vni, frame.bytes);
+
+    struct WithoutChecksums : fib::UserFrame {
+      static bool has_sound_udp_checksum(uint32_t /*ip_at*/, uint32_t /*udp_bytes*/) { return false; }
+    };
+    fib::Packet packet{.now = runtime::monotonic_now().time_since_epoch().count(),
+                       .vni = raw(frame.port.vni),
+                       .via = frame.port.via.value,
+                       .frame_bytes = static_cast<uint32_t>(frame.bytes.size()),
+                       .stage = fib::Stage::kernel,
+                       .outer_class = outer_class};
+    classify(memory, fib::UserFrame{frame.bytes}, packet);
+    auto& circuit = memory.at<fib::CircuitRecord>(packet.in);
+    auto& vrf = memory.at<fib::VrfRecord>(packet.in != 0 ? circuit.vrf : 0);
+    const auto refund_policers = [&, before = std::pair(circuit, vrf)] { std::tie(circuit, vrf) = before; };
+
+    const auto outcome = run_in_kernel(received);
+    refund_policers();
+    const Verdict verdict = decide(memory, WithoutChecksums{{frame.bytes}}, packet);
+    refund_policers();
+    ++verdicts_[verdict];
+    const Buffer expected = verdict == Verdict::send   ? sent_frame(frame, packet)
+                            : verdict == Verdict::punt ? received
+                                                       : Buffer{};
+    EXPECT_EQ(outcome, std::pair(verdict, expected)) << fmt::format("{:02x}", fmt::join(received, ""));
+  }
+
+  static Buffer sent_frame(const test::Sent& received, const fib::Packet& packet) {
+    Buffer inner(sent_frame_bytes(packet));
+    write_sent_frame({received.bytes}, packet, inner);
+    const uint8_t flow = io::outer_flow_port(Vni{packet.out_vni}, inner);
+    const Endpoint from{kGate.address,
+                        static_cast<uint16_t>(flow == 0 ? kGate.port : kFirstFlowPort + flow - 1)};
+    return vxlan_frame({{}, kGateMac, kRouterMac}, from, {{packet.switch_address}, packet.switch_port},
+                       io::outer_traffic_class(inner), Vni{packet.out_vni}, inner);
+  }
+
+  std::unique_ptr<GateProgram> program_;
+  std::map<Verdict, size_t> verdicts_;
+};
+INSTANTIATE_TEST_SUITE_P(, KernelAndUserSpace, testing::Values(Hook::xdp, Hook::tc),
+                         [](const auto& each) { return std::string(name_of(each.param)); });
+
+TEST_P(KernelAndUserSpace, SendTheSameBytesAndLeaveWhatTheyPuntUntouched) {
+  const char* seeds = std::getenv("PERCH_FUZZ_SEEDS");
+  for (uint64_t seed = 0; seed < (seeds != nullptr ? std::stoull(seeds) : 100) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Buffer input(20'000);
+    std::ranges::generate(input, [random = Random{seed}]() mutable { return random.next(); });
+    std::memset(program_->tables().data(), 0, program_->tables().size());
+    fib::Fib tables(program_->tables(), program_->lanes(),
+                    [this](Ipv4Address address) { add_switch(address); });
+    fib::Differential differential(input, &tables);
+    differential.on_frame = [&](const test::Sent& frame, uint8_t outer_class) {
+      compare(tables.memory(), frame, outer_class);
+    };
+    EXPECT_EQ(differential.run(), "");
+  }
+  for (const Verdict verdict : {Verdict::send, Verdict::drop, Verdict::punt})
+    EXPECT_GT(verdicts_[verdict], 100U);
+}
+
+}  // namespace
+}  // namespace perch::offload
