@@ -105,9 +105,6 @@ int dispatch(const std::string& command, const Arguments& arguments) {
     say("{} is valid.", arguments.file);
     return kHeld;
   }
-  if (scenario->fleet.port == IoPort::xdp)
-    return give_up(
-        fail("{}: `port: xdp` cannot be played, as I/O nodes have no AF_XDP port yet", arguments.file));
   if (command == "run") return run(*scenario, arguments.options);
   if (command == "up") return up(*scenario, arguments.options);
   if (command == "node") return node(*scenario, arguments.options, arguments.node_options);

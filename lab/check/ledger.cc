@@ -1,5 +1,6 @@
 #include "lab/check/ledger.h"
 
+#include "base/random.h"
 #include "lab/check/view.h"
 
 namespace perch::lab {
@@ -10,6 +11,7 @@ using Kind = Incident::Kind;
 // A longer pause between two packets is not time in which "packets were being sent".
 constexpr Duration kSendingPause = 100ms;
 
+constexpr size_t kRememberedFlows = 1 << 13;
 constexpr size_t kMaxSuspects = 1 << 20;
 constexpr size_t kMaxDescribedSuspects = 1 << 14;
 
@@ -76,9 +78,10 @@ void Ledger::arrived(Time now, const Arrival& arrival) {
 
 void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
   entry.arrived = now;
+  entry.arrival_number = arrivals_++;
   if (entry.apart) return;
   uint64_t& highest = flow_of(entry).highest[entry.entry % kReflectors * 3 + arrival.at_switch];
-  entry.reordered = arrival.number < highest;
+  entry.overtaken = arrival.number < highest;
   highest = std::max(highest, arrival.number);
 }
 
@@ -160,6 +163,18 @@ void Ledger::close(const Entry& entry) {
   if (!apart) close_counted(entry);
 }
 
+// Plain VXLAN gives each flow its own source port, and so its own path and receive queue. All bundles between
+// two switches take one way.
+bool Ledger::is_reordered(const Entry& entry) {
+  if (plan_.scenario().load.framing == LoadFraming::bundled) return entry.overtaken;
+  const uint64_t flow = mix(mix(entry.destination.bits) + (uint64_t{entry.customer} << 32 | entry.sender));
+  flow_ends_.resize(kRememberedFlows);
+  const FlowEnd earlier =
+      std::exchange(flow_ends_[flow % kRememberedFlows], {flow, entry.arrived, entry.arrival_number});
+  return earlier.flow == flow &&
+         std::pair(entry.arrived, entry.arrival_number) < std::pair(earlier.arrived, earlier.arrival_number);
+}
+
 void Ledger::close_counted(const Entry& entry) {
   Flow& flow = flow_of(entry);
   const bool paused = entry.at - std::exchange(flow.last_sent, entry.at) > kSendingPause;
@@ -183,9 +198,10 @@ void Ledger::close_counted(const Entry& entry) {
     }
     return;
   }
+  const bool reordered = is_reordered(entry);
   recorder_.note_even_if_flooding(entry.customer, entry.at, [&](Figures& figures) {
     ++figures.packets_sent;
-    figures.packets_reordered += entry.reordered;
+    figures.packets_reordered += reordered;
     figures.delay.add(entry.arrived - entry.at);
     recorder_.stall(figures, stalled_since, entry.arrived);
   });

@@ -38,6 +38,7 @@ struct SentPacket {
   uint8_t entry = 0;  // the switch that sent it: a reflector's number, or kReflectors for the customers'
   PacketKind kind = PacketKind::load;
   bool apart = false;
+  uint16_t sender = 0;  // stands for its source address
 
   [[nodiscard]] Direction direction() const { return is_reflector(entry) ? Direction::down : Direction::up; }
 };
@@ -94,7 +95,8 @@ class Ledger {
  private:
   struct Entry : SentPacket {
     Time arrived = kNever;
-    bool reordered = false;
+    uint32_t arrival_number = 0;  // orders those that arrived at one time
+    bool overtaken = false;       // by any packet between the same two switches
   };
 
   using LargeBlocks = boost::container::deque_options_t<boost::container::block_size<1024>>;
@@ -116,6 +118,13 @@ class Ledger {
     std::array<uint64_t, 6> highest{};  // by entry and exit switch, as only they keep their order
   };
 
+  // The last packet that was closed of one sender to one destination.
+  struct FlowEnd {
+    uint64_t flow = 0;
+    Time arrived{};
+    uint32_t arrival_number = 0;
+  };
+
   [[nodiscard]] bool same_vpn(CustomerIndex a, CustomerIndex b) const;
   Flow& flow_of(const SentPacket& packet);
   void deliver(Time now, Entry& entry, const Arrival& arrival);
@@ -123,6 +132,7 @@ class Ledger {
   bool judge(const Suspect& suspect, bool last_chance);
   void convict(const Suspect& suspect);
   void close(const Entry& entry);
+  bool is_reordered(const Entry& entry);
   void close_counted(const Entry& entry);
   [[nodiscard]] std::string describe(const Arrival& arrival) const;
 
@@ -135,6 +145,8 @@ class Ledger {
   uint64_t unexamined_ = 0;  // the first that has not been asked whether it was overtaken
   std::vector<bool> seen_;   // by number
   std::vector<std::unique_ptr<std::array<Flow, 2>>> flows_;
+  std::vector<FlowEnd> flow_ends_;  // a cache
+  uint32_t arrivals_ = 0;
 };
 
 }  // namespace perch::lab

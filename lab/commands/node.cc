@@ -65,8 +65,7 @@ class Turn {
         machine_{.workspace = workspace, .logs = node_.out, .linger = plan.scenario().lab.linger},
         file_(node_.out /
               fmt::format("machine-{}-{:08x}{}", node_.index, runtime::random_bits() >> 32, kRecordEnding)) {
-    if (options.pin)
-      machine_.cores = Cores::pin(layout.daemons_on(node_.index), layout.fleet().cores_per_node);
+    if (options.pin) machine_.cores = Cores::pin(layout.daemons_on(node_.index), layout.fleet());
   }
 
   Result<> lead() {

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "ebpf/object.h"
 #include "lab/commands/conclusion.h"
 #include "lab/fleet/claim.h"
 #include "lab/fleet/namespaces.h"
@@ -44,7 +45,7 @@ Result<> claim_block(Venue& venue) {
 }
 
 Cores choose_cores(const FleetSpec& fleet, const Options& options) {
-  return options.pin ? Cores::pin(daemons_of(fleet), fleet.cores_per_node) : Cores();
+  return options.pin ? Cores::pin(daemons_of(fleet), fleet) : Cores();
 }
 
 // The logs of a run that failed are worth more than a clean /tmp.
@@ -133,11 +134,13 @@ bool was_started_with(pid_t lab, const fs::path& file) {
 }  // namespace
 
 int run(const Scenario& scenario, const Options& options) {
+  const bool has_cards = scenario.fleet.port == IoPort::xdp;
+  if (has_cards && !ebpf::Object::is_permitted()) return give_up(fail("`port: xdp` needs root"));
   Venue venue{choose_cores(scenario.fleet, options)};  // first, since claims are per network
   venue.separate_controllers = std::ranges::any_of(scenario.steps, is_network_fault);
   if (const Result<> entered = enter_own_network(); !entered) {
-    if (venue.separate_controllers)
-      return give_up(fail("{}; partitions and loss need one", entered.error().message));
+    if (venue.separate_controllers || has_cards)
+      return give_up(fail("{}; partitions, loss and `port: xdp` need one", entered.error().message));
     if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
   }
   const Plan plan = plan_for(scenario, options);
@@ -147,6 +150,9 @@ int run(const Scenario& scenario, const Options& options) {
 }
 
 int up(Scenario scenario, const Options& options) {
+  if (scenario.fleet.port == IoPort::xdp)
+    return give_up(fail("`up` stays on this machine's loopback, so `port: xdp` is only for `run`"),
+                   kBadInput);
   // What happens is up to the person, whose edits the lab must not overwrite.
   scenario.steps.clear();
   scenario.expectations.clear();

@@ -43,14 +43,17 @@ std::vector<int> idlest_first(const cpu_set_t& allowed) {
 
 Cores::Cores() { ::sched_getaffinity(0, sizeof shared_, &shared_); }
 
-Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
+Cores Cores::pin(const std::vector<NodeName>& nodes, const FleetSpec& fleet) {
   Cores cores;
-  std::vector<NodeName> carriers = nodes;
-  std::erase_if(carriers, [](NodeName node) { return node.role == Role::controller; });
+  std::vector<NodeName> carriers;  // each once for each of its cores
+  for (const NodeName node : nodes) {
+    if (node.role != Role::controller)
+      carriers.insert(carriers.end(), node.role == Role::io ? fleet.io_cores : fleet.cores_per_node, node);
+  }
   const size_t available = CPU_COUNT(&cores.shared_);
-  const bool all_fit = carriers.size() * each + kLeastCoresForTheLab <= available;
+  const bool all_fit = carriers.size() + kLeastCoresForTheLab <= available;
   if (!all_fit) std::erase_if(carriers, [](NodeName node) { return node.role == Role::host; });
-  const size_t needed = carriers.size() * each;
+  const size_t needed = carriers.size();
   if (!all_fit && needed * kMostForIoNodes > available) return cores;
 
   std::vector<int> taken;
@@ -64,7 +67,7 @@ Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
   if (taken.size() < needed) return Cores();
 
   for (size_t i = 0; i < needed; ++i) {
-    CPU_SET(taken[i], &cores.own_[carriers[i / each]]);
+    CPU_SET(taken[i], &cores.own_[carriers[i]]);
     if (available - needed >= needed / 2) CPU_CLR(taken[i], &cores.shared_);
   }
   return cores;
@@ -73,6 +76,14 @@ Cores Cores::pin(const std::vector<NodeName>& nodes, uint32_t each) {
 const cpu_set_t& Cores::of(NodeName node) const {
   const auto found = own_.find(node);
   return found == own_.end() ? shared_ : found->second;
+}
+
+std::vector<int> Cores::own_of(NodeName node) const {
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE && own_.contains(node); ++core) {
+    if (CPU_ISSET(core, &of(node))) cores.push_back(core);
+  }
+  return cores;
 }
 
 std::string_view Cores::describe() const {

@@ -34,6 +34,9 @@ std::string Daemon::node_file() const {
   }
   if (machine_.linger > 0s && name_.role != Role::controller)
     text += fmt::format("linger_us: {}\n", machine_.linger / 1us);
+  // Unasked, a node on a machine of its own would put a program on that machine's card.
+  if (name_.role == Role::io && (fleet.port == IoPort::xdp || layout_.machines() > 1))
+    text += fmt::format("fast_path: {}\n", fleet.port == IoPort::xdp ? "xdp" : "udp");
   if (name_.role == Role::host) text += fmt::format("memory_mb: {}\n", fleet.host_memory_mb);
   if (name_.role == Role::controller)
     text += fmt::format("data_dir: '{}'\n", file(machine_.data, "").string());
@@ -58,6 +61,25 @@ std::string Daemon::write_keys() const {
   if (role == NodeRole::controller)
     lines += fmt::format("admin_token_sha256: {}\n", security::hash_token(keys.admin_token));
   return lines;
+}
+
+Result<std::unique_ptr<Card>> Daemon::fit_card() {
+  const Ipv4Address address = layout_.address_of(name_);
+  Result<runtime::Descriptor> network = make_network_for(address, machine_.workspace, VethKind::for_xdp);
+  if (!network) return network.error();
+  network_ = *std::move(network);
+  Result<std::unique_ptr<Card>> card =
+      Card::open({.device = device_toward(address),
+                  .node_network = network_.get(),
+                  .switch_mac = kOurVethMac,
+                  .node_mac = kTheirVethMac,
+                  .node = {address, kVxlanPort},
+                  .first_switch = layout_.underlay()[name_.site].shards.front().customers.address,
+                  .shards = layout_.shards(),
+                  .queues = std::min(layout_.fleet().io_cores, card::kMostQueues),
+                  .cores = machine_.cores.own_of(name_)});
+  if (card) card_ = card->get();
+  return card;
 }
 
 Result<> Daemon::switch_on() {
@@ -88,6 +110,7 @@ Result<> Daemon::start() {
   set_process(*std::move(process));
   alive_ = true;
   earlier_ = usage_;
+  if (card_ != nullptr) card_cpu_at_start_ = card_->cpu_time();
   return Ok{};
 }
 
@@ -160,7 +183,8 @@ std::optional<std::string> Daemon::find_crash() {
 }
 
 const Usage& Daemon::measure() {
-  const Usage now = alive_ ? process_->usage() : Usage{};
+  Usage now = alive_ ? process_->usage() : Usage{};
+  if (card_ != nullptr) now.cpu += card_->cpu_time() - card_cpu_at_start_;
   usage_.cpu = std::max(usage_.cpu, earlier_.cpu + now.cpu);
   usage_.cpu_wait = std::max(usage_.cpu_wait, earlier_.cpu_wait + now.cpu_wait);
   usage_.resident_bytes = now.resident_bytes;

@@ -5,6 +5,7 @@
 #include "lab/fleet/cores.h"
 #include "lab/fleet/keys.h"
 #include "lab/fleet/process.h"
+#include "lab/port/card.h"
 
 namespace perch::lab {
 
@@ -25,6 +26,9 @@ class Daemon {
  public:
   Daemon(NodeName name, const Layout& layout, const Machine& machine);
 
+  // Gives an I/O node a network of its own, behind a card that must outlive it. Before switch_on().
+  Result<std::unique_ptr<Card>> fit_card();
+
   // Before this, faults are only counted.
   Result<> switch_on();
   void switch_off();
@@ -43,7 +47,7 @@ class Daemon {
   // Nothing, unless the process has ended by itself since the last call.
   std::optional<std::string> find_crash();
 
-  // CPU time and the peak are over all its processes.
+  // CPU time and the peak are over all its processes. The first includes its card's.
   const Usage& measure();
 
   [[nodiscard]] NodeName name() const { return name_; }
@@ -62,6 +66,8 @@ class Daemon {
   const Layout& layout_;
   const Machine& machine_;
   runtime::Descriptor network_;
+  Card* card_ = nullptr;
+  Duration card_cpu_at_start_{};
   bool on_ = false;
   bool alive_ = false;
   int kills_ = 0;

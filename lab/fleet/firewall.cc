@@ -30,6 +30,20 @@ std::vector<std::string> Firewall::conditions(const Side& side, char s_or_d) con
   return conditions;
 }
 
+std::set<Ipv4Address> Firewall::addresses_of(const Side& side) const {
+  std::set<Ipv4Address> addresses;
+  for (const NodeName node : side) {
+    for (const Endpoint endpoint : layout_.endpoints_of(node)) addresses.insert(endpoint.address);
+  }
+  return addresses;
+}
+
+double Firewall::loss_between(Ipv4Address from, Ipv4Address to) const {
+  double kept = 1;
+  for (const auto& [step, loss] : faults_) kept *= 1 - loss(from, to);
+  return 1 - kept;
+}
+
 Result<> Firewall::partition(uint32_t step, const std::vector<Side>& sides, const step::Partition& how) {
   // The refusal itself must get back across the cut.
   std::string rules = how.reject ? "icmp type destination-unreachable accept\n" : "";
@@ -37,6 +51,10 @@ Result<> Firewall::partition(uint32_t step, const std::vector<Side>& sides, cons
   for (size_t from = 0; from < sides.size(); ++from) {
     for (size_t to = how.one_way ? from : 0; to < sides.size(); ++to) {
       if (to == from) continue;
+      faults_.emplace(step, [sources = addresses_of(sides[from]), destinations = addresses_of(sides[to])](
+                                Ipv4Address source, Ipv4Address destination) {
+        return sources.contains(source) && destinations.contains(destination) ? 1.0 : 0.0;
+      });
       for (const std::string& source : conditions(sides[from], 's')) {
         for (const std::string& destination : conditions(sides[to], 'd')) {
           rules += fmt::format("{} {} {}\n", source, destination, verdict);
@@ -48,6 +66,9 @@ Result<> Firewall::partition(uint32_t step, const std::vector<Side>& sides, cons
 }
 
 Result<> Firewall::lose(uint32_t step, const Side& nodes, double percent) {
+  faults_.emplace(step, [lossy = addresses_of(nodes), percent](Ipv4Address source, Ipv4Address destination) {
+    return lossy.contains(source) || lossy.contains(destination) ? percent / 100 : 0;
+  });
   // What a machine says to itself crosses no link.
   std::string rules;
   for (const NodeName node : nodes) {
@@ -76,6 +97,7 @@ Result<> Firewall::install(uint32_t step, const std::string& rules) {
 }
 
 Result<> Firewall::heal(uint32_t step) {
+  faults_.erase(step);
   return run_tool({"nft", fmt::format("add table ip perch_lab_{0}; delete table ip perch_lab_{0}", step)},
                   workspace_);
 }

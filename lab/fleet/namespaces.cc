@@ -61,18 +61,25 @@ Result<> enter_own_network() {
   return Ok{};
 }
 
-Result<runtime::Descriptor> make_network_for(Ipv4Address address, const Workspace& workspace) {
+std::string device_toward(Ipv4Address address) { return fmt::format("to{:08x}", address.value); }
+
+Result<runtime::Descriptor> make_network_for(Ipv4Address address, const Workspace& workspace, VethKind kind) {
   runtime::Descriptor network = new_network();
   if (!network || !write_text(kRouteLoopback, "1") || !write_text("/proc/sys/net/ipv4/ip_forward", "1")) {
     return fail("cannot make a network namespace for {}", address);
   }
+  const std::string shape = kind == VethKind::plain ? "mtu 65535"
+                                                    : fmt::format("mtu 9000 numrxqueues {0} numtxqueues {0}",
+                                                                  ::sysconf(_SC_NPROCESSORS_CONF));
   const std::string ours = fmt::format(
-      "link add {device} mtu 65535 type veth peer name eth0 mtu 65535 netns /proc/{pid}/fd/{network}\n"
+      "link add {device} address {our_mac} {shape} type veth "
+      "peer name eth0 address {their_mac} {shape} netns /proc/{pid}/fd/{network}\n"
       "address add {gateway}/32 dev {device}\n"
       "link set {device} up\n"
       "route add {address}/32 dev {device} table local\n",
-      fmt::arg("device", fmt::format("to{:08x}", address.value)), fmt::arg("pid", ::getpid()),
-      fmt::arg("network", network.get()), fmt::arg("gateway", kGateway), fmt::arg("address", address));
+      fmt::arg("device", device_toward(address)), fmt::arg("shape", shape), fmt::arg("our_mac", kOurVethMac),
+      fmt::arg("their_mac", kTheirVethMac), fmt::arg("pid", ::getpid()), fmt::arg("network", network.get()),
+      fmt::arg("gateway", kGateway), fmt::arg("address", address));
   const std::string theirs = fmt::format(
       "link set lo up\n"
       "address del 127.0.0.1/8 dev lo\n"

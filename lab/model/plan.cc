@@ -57,7 +57,10 @@ std::vector<CustomerName> flooders(const Scenario& scenario) {
   return names;
 }
 
-double pps_per_thread(const Load& load) { return load.framing == LoadFraming::bundled ? 250'000 : 60'000; }
+double pps_per_thread(const Scenario& scenario) {
+  if (scenario.load.framing == LoadFraming::bundled) return 250'000;
+  return scenario.fleet.port == IoPort::xdp ? 700'000 : 60'000;
+}
 
 // Roughly what share of all customers a step has probed at once. Each has two hosts and a gate.
 double share_probed(const Step& step, const FleetSpec& fleet) {
@@ -80,8 +83,8 @@ double share_probed(const Step& step, const FleetSpec& fleet) {
 }
 
 // The part of one thread that a customer keeps busy, by its packets and by its BGP.
-double effort(const CustomerPlan& customer, const Load& load) {
-  return customer.traffic_share * static_cast<double>(load.pps) / pps_per_thread(load) +
+double effort(const CustomerPlan& customer, const Scenario& scenario) {
+  return customer.traffic_share * static_cast<double>(scenario.load.pps) / pps_per_thread(scenario) +
          customer.peers() / 40'000.0 + customer.routes / 10'000'000.0;
 }
 
@@ -117,11 +120,11 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
 uint32_t Plan::shards_wanted(const Scenario& scenario) {
   const Plan plan(scenario, 1);
   double total = 0;
-  for (const CustomerPlan& customer : plan.customers()) total += effort(customer, scenario.load);
+  for (const CustomerPlan& customer : plan.customers()) total += effort(customer, scenario);
   double probed = 0;
   for (const Step& step : scenario.steps) probed = std::max(probed, share_probed(step, scenario.fleet));
   total += probed * plan.customers().size() * kProbeWeight * to_seconds(LabSpec{}.probe_interval) /
-           to_seconds(scenario.lab.probe_interval) / pps_per_thread(scenario.load);
+           to_seconds(scenario.lab.probe_interval) / pps_per_thread(scenario);
   return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
 }
 
@@ -205,7 +208,7 @@ void Plan::assign_shards() {
   std::vector<double> busy(shards_ > 1 && !names.empty() ? shards_ - 1 : shards_);
   std::vector<std::pair<double, CustomerIndex>> efforts;
   for (const CustomerPlan& customer : customers_)
-    efforts.emplace_back(effort(customer, scenario_.load), customer.index);
+    efforts.emplace_back(effort(customer, scenario_), customer.index);
   std::ranges::sort(efforts, std::greater());
   for (const auto& [cost, index] : efforts) {
     CustomerPlan& customer = customers_[index];

@@ -34,8 +34,17 @@ Part::Part(const Plan& plan, const Layout& layout, const Machine& machine, uint3
 Result<std::unique_ptr<Part>> Part::open(const Plan& plan, const Layout& layout, const Machine& machine,
                                          uint32_t number) {
   std::unique_ptr<Part> part(new Part(plan, layout, machine, number));
+  // On several machines the nodes have real cards.
+  const bool has_cards = layout.fleet().port == IoPort::xdp && layout.machines() == 1;
+  for (Daemon& daemon : part->daemons_) {
+    if (!has_cards || daemon.name().role != Role::io) continue;
+    Result<std::unique_ptr<Card>> card = daemon.fit_card();
+    if (!card) return card.error();
+    part->cards_.push_back(*std::move(card));
+  }
   if (const std::vector<uint32_t> shards = layout.shards_on(number); !shards.empty()) {
-    Result<std::unique_ptr<World>> world = World::open(plan, layout.underlay(), shards, machine.linger);
+    Result<std::unique_ptr<World>> world =
+        World::open(plan, layout.underlay(), shards, machine.linger, part->cards_);
     if (!world) return world.error();
     part->world_ = *std::move(world);
   }
@@ -97,6 +106,10 @@ PartRecord Part::record() {
   return record;
 }
 
+void Part::tell_cards_of_faults() {
+  for (const auto& card : cards_) card->set_loss(std::bind_front(&Firewall::loss_between, &firewall_));
+}
+
 void Part::mark_usage() {
   for (size_t i = 0; i < daemons_.size(); ++i) record_.nodes[i].usage.push_back(daemons_[i].measure());
 }
@@ -151,6 +164,7 @@ void Part::follow(const cue::StepBegan& cue, Time at) {
                  [](const auto&) {},
              },
              plan_.scenario().steps[cue.step].action);
+  tell_cards_of_faults();
   mark_usage();
 }
 
@@ -161,6 +175,7 @@ void Part::follow(const cue::StepEnded& cue, Time /*at*/) {
   const std::vector<Nodes>& sides = ended.mapped();
   const Step& step = plan_.scenario().steps[cue.step];
   if (is_network_fault(step)) note(firewall_.heal(cue.step));
+  tell_cards_of_faults();
   std::visit(Overloaded{
                  [&](const step::Kill& kill) {
                    for_daemons(sides[0], [&](Daemon& daemon) { note(daemon.release(kill.disk)); });

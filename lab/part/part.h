@@ -46,11 +46,13 @@ class Part : public Stage {
   std::vector<Throttle::Subject> subjects_of(const Nodes& nodes);
   void stop_peers(const Nodes& nodes, Running how, int change);
   void flood(uint32_t step);
+  void tell_cards_of_faults();
   void mark_usage();
   void watch(const std::stop_token& stop);
   void note(const Result<>& result);
 
   const Plan& plan_;
+  Cards cards_;
   std::unique_ptr<World> world_;
   Clock clock_;
 

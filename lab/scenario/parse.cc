@@ -20,7 +20,7 @@ constexpr uint64_t kMinHoldS = 3;  // RFC 4271, 4.2
 
 FleetSpec parse_fleet(const Value& value) {
   const Fields fields(value, {"sites", "controllers", "io_nodes", "hosts", "host_memory_mb", "racks", "port",
-                              "cores_per_node", "forwarding", "backbone"});
+                              "cores_per_node", "io_cores", "forwarding", "backbone"});
   FleetSpec fleet;
   fields.read("sites", fleet.sites, 1, kMaxSites);
   fields.read("controllers", fleet.controllers, 1, 9);
@@ -29,6 +29,8 @@ FleetSpec parse_fleet(const Value& value) {
   fields.read("host_memory_mb", fleet.host_memory_mb, 1, 1 << 24);
   fields.read("racks", fleet.racks, 1, 1000);
   fields.read("cores_per_node", fleet.cores_per_node, 1, 1024);
+  fleet.io_cores = fleet.cores_per_node;
+  fields.read("io_cores", fleet.io_cores, 1, 1024);
   if (const Value* port = fields.find("port")) fleet.port = port->choice<IoPort>({"udp", "xdp"});
   if (const Value* forwarding = fields.find("forwarding"))
     fleet.forwarding = forwarding->choice<bool>({"gate", "host"}) ? "host" : "gate";

@@ -24,6 +24,7 @@ struct FleetSpec {
   uint32_t host_memory_mb = 4096;
   uint32_t racks = 0;  // zero puts each node in its own
   uint32_t cores_per_node = 1;
+  uint32_t io_cores = 1;  // and receive queues
   IoPort port = IoPort::udp;
   std::string forwarding;  // "gate" or "host", for the sites' config; empty leaves it to Perch
   Backbone backbone = Backbone::direct;

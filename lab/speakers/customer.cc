@@ -12,6 +12,7 @@ Customer::Customer(ShardContext& context, const CustomerPlan& plan)
       plan_(plan),
       routes_(plan),
       config_(plan.index, context.recorder),
+      gate_learned_at_(plan.peers(), Time::min()),
       peer_converged_(plan.peers()),
       present_(!plan.provisioned) {
   for (PeerIndex peer = 0; peer < plan.peers(); ++peer)
@@ -19,9 +20,10 @@ Customer::Customer(ShardContext& context, const CustomerPlan& plan)
   if (plan.vpn.size() > 1) mesh_ = std::make_unique<Mesh>(context, *this);
 }
 
-void Customer::learn_gate(PeerIndex peer, Endpoint gate) {
+void Customer::learn_gate(Time arrived, PeerIndex peer, Endpoint gate) {
   Link& link = peers_[peer]->link();
-  if (link.gate() == gate) return;
+  if (link.gate() == gate || arrived < gate_learned_at_[peer]) return;
+  gate_learned_at_[peer] = arrived;
   link.learn(gate);
   const bool common =
       std::ranges::all_of(peers_, [&](const auto& each) { return each->link().gate() == gate; });

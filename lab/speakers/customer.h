@@ -12,10 +12,11 @@ class Customer {
  public:
   Customer(ShardContext& context, const CustomerPlan& plan);
 
-  // A frame from the sandbox's MAC has reached this peer's switch.
-  void learn(Time now, PeerIndex peer, Endpoint gate, bool announcement) {
+  // A frame from the sandbox's MAC has reached this peer's switch. Frames may be read in another order than
+  // they `arrived` in.
+  void learn(Time now, Time arrived, PeerIndex peer, Endpoint gate, bool announcement) {
     if (gate != common_gate_) [[unlikely]]
-      learn_gate(peer, gate);
+      learn_gate(arrived, peer, gate);
     if (announcement) gates_.on_announcement(now, gate);
     if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]]
       note_late_frames(now, late);
@@ -75,7 +76,7 @@ class Customer {
   };
 
   [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }
-  void learn_gate(PeerIndex peer, Endpoint gate);
+  void learn_gate(Time arrived, PeerIndex peer, Endpoint gate);
   void forget_old_lapses(Time now);
   void note_late_frames(Time now, uint32_t frames);
 
@@ -87,7 +88,8 @@ class Customer {
   ConfigWatch config_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::unique_ptr<Mesh> mesh_;
-  std::vector<bool> peer_converged_;  // as of each one's last turn
+  std::vector<Time> gate_learned_at_;  // by peer
+  std::vector<bool> peer_converged_;   // as of each one's last turn
   size_t converged_peers_ = 0;
   bool present_;
   bool in_service_ = false;

@@ -108,8 +108,9 @@ bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind
   if (!aim || !customer.link_of(aim->from).knows_gate()) return false;
   const CustomerIndex index = customer.plan().index;
   const uint16_t size = is_probe ? kSmallestPacketBytes : draw_size();
-  const uint64_t number = ledger_.sent(
-      {now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind, aim->changing});
+  const uint64_t number =
+      ledger_.sent({now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind,
+                    aim->changing, static_cast<uint16_t>(aim->from)});
   const Family family = aim->destination.family;
   write_packet(add_packet(customer, aim->from, family, size), source_address(aim->from, family),
                aim->destination, {shard_, number, index});
@@ -135,7 +136,8 @@ void Traffic::pass_on(Time now, Customer& customer, PeerIndex reflector, const w
                                         size,
                                         raw(switch_of(reflector)),
                                         PacketKind::crossing,
-                                        lookup.changing});
+                                        lookup.changing,
+                                        static_cast<uint16_t>(mix(shorten(packet.source).bits + reflector))});
   write_packet(add_packet(customer, reflector, destination.family, size), packet.source, destination,
                {shard_, number, index});
 }

@@ -80,7 +80,8 @@ void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire:
   if (const auto probe = parse_path_probe(frame))
     return answer_path_probe(*probe, customer, circuit.peer, delivery.from);
   const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
-  if (from_its_sandbox) customer->learn(now, circuit.peer, delivery.from, is_announcement(frame));
+  if (from_its_sandbox)
+    customer->learn(now, delivery.arrived, circuit.peer, delivery.from, is_announcement(frame));
   const auto packet = wire::parse_ip(frame);
   const bool addressed_rightly = from_its_sandbox && peer_with_mac(frame.destination) == circuit.peer;
   if (packet &&
@@ -104,7 +105,7 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
     return answer_path_probe(*probe, any_customer_in(at.site), reflector, from);
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
-  if (customer != nullptr) customer->learn(now, reflector, from, is_announcement(frame));
+  if (customer != nullptr) customer->learn(now, delivery.arrived, reflector, from, is_announcement(frame));
   if (plan_.has_borders() &&
       core_routers_[at.site * kReflectors + reflector].on_frame(now, from, frame, customer))
     return;

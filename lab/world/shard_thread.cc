@@ -13,16 +13,21 @@ namespace {
 
 constexpr Duration kLongestSleep = 20ms;
 constexpr int kBatchesPerRound = 4;
+constexpr size_t kMostFromQueue = 2048;  // more than a round sends
 
 }  // namespace
 
 Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const Underlay& underlay,
-                                                        uint32_t number, Duration linger) {
+                                                        uint32_t number, Duration linger,
+                                                        std::span<const std::unique_ptr<Card>> cards) {
   std::unique_ptr<ShardThread> self(new ShardThread);
+  self->number_ = number;
   self->linger_ = linger;
+  for (const auto& card : cards) self->cards_[card->node().address.value] = card.get();
   for (const SiteUnderlay& site : underlay) {
     Endpoint previous;
     for (const Endpoint local : site.shards[number].by_role()) {
+      self->addresses_.push_back(local.address);
       if (local == std::exchange(previous, local)) {
         self->watched_.push_back({-1});
         self->sockets_.push_back(self->sockets_.back());
@@ -42,9 +47,7 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
   self->thread_ = std::jthread([thread = self.get(), &plan, underlay, number](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", number).c_str());
     runtime::ask_for_short_turns();
-    Shard shard(plan, underlay, number, [thread](SwitchId from, std::span<const Datagram> datagrams) {
-      thread->sockets_[from.index()]->send(datagrams);
-    });
+    Shard shard(plan, underlay, number, std::bind_front(&ShardThread::send, thread));
     thread->run(stop, shard);
   });
   return self;
@@ -59,7 +62,7 @@ void ShardThread::tell(Command command) {
 }
 
 LabFaults ShardThread::drops() const {
-  LabFaults drops;
+  LabFaults drops{.send_drops = card_drops_};
   for (const auto& socket : std::set(sockets_.begin(), sockets_.end())) {
     drops.receive_drops += socket->receive_drops();
     drops.send_drops += socket->send_drops();
@@ -96,9 +99,34 @@ void ShardThread::wait_until(Time deadline) {
   ppoll(watched_.data(), watched_.size(), &timeout, nullptr);
 }
 
-// False if some socket still has more.
+void ShardThread::send(SwitchId from, std::span<const Datagram> datagrams) {
+  by_socket_.clear();
+  for (const Datagram& datagram : datagrams) {
+    const auto card = cards_.find(datagram.peer.address.value);
+    if (card == cards_.end() || !Card::carries(datagram.bytes)) {
+      by_socket_.push_back(datagram);
+    } else if (!card->second->send(number_, addresses_[from.index()], datagram.bytes)) {
+      ++card_drops_;
+    }
+  }
+  for (const auto& [address, card] : cards_) card->flush(number_);
+  sockets_[from.index()]->send(by_socket_);
+}
+
+bool ShardThread::receive_from(Shard& shard, Card& card) {
+  const Time now = runtime::monotonic_now();
+  return card.receive(number_, kMostFromQueue, [&](const Card::Arrival& arrival) {
+    for (size_t i = 0; i < addresses_.size(); ++i) {
+      if (addresses_[i] == arrival.at_switch)
+        shard.on_datagram(now, SwitchId::from_index(i), card.node(), arrival.datagram, now - arrival.time);
+    }
+  });
+}
+
+// False if some socket or card still has more.
 bool ShardThread::receive(Shard& shard) {
   bool drained = true;
+  for (const auto& [address, card] : cards_) drained = receive_from(shard, *card) && drained;
   for (size_t i = 0; i < sockets_.size(); ++i) {
     if (watched_[i].revents == 0) continue;
     for (int batch = 0; batch < kBatchesPerRound; ++batch) {

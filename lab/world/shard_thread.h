@@ -6,8 +6,10 @@
 #include <mutex>
 #include <thread>
 
+#include <absl/container/flat_hash_map.h>
 #include <poll.h>
 
+#include "lab/port/card.h"
 #include "lab/world/shard.h"
 #include "runtime/udp_socket.h"
 
@@ -18,7 +20,8 @@ class ShardThread {
   using Command = std::function<void(Shard&, Time)>;
 
   static Result<std::unique_ptr<ShardThread>> start(const Plan& plan, const Underlay& underlay,
-                                                    uint32_t number, Duration linger);
+                                                    uint32_t number, Duration linger,
+                                                    std::span<const std::unique_ptr<Card>> cards);
 
   void tell(Command command);
 
@@ -38,12 +41,19 @@ class ShardThread {
   ShardThread() = default;
   void run(const std::stop_token& stop, Shard& shard);
   void wait_until(Time deadline);
+  void send(SwitchId from, std::span<const Datagram> datagrams);
   bool receive(Shard& shard);
+  bool receive_from(Shard& shard, Card& card);
   void receive_batch(Shard& shard, size_t first_switch);
   void obey(Shard& shard);
 
   std::vector<std::shared_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
+  std::vector<Ipv4Address> addresses_;                        // likewise
+  absl::flat_hash_map<uint32_t, Card*> cards_;                // by their nodes' addresses
+  std::vector<Datagram> by_socket_;                           // scratch
+  std::atomic<uint64_t> card_drops_;
   runtime::Descriptor doorbell_;
+  uint32_t number_ = 0;
   Duration linger_{};
   std::vector<pollfd> watched_;  // the sockets, and then the doorbell
 

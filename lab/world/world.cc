@@ -27,13 +27,14 @@ World::World(const Plan& plan, std::unique_ptr<BareRelay> relay, Duration linger
 World::~World() = default;
 
 Result<std::unique_ptr<World>> World::open(const Plan& plan, const Underlay& underlay,
-                                           std::optional<std::vector<uint32_t>> shards, Duration linger) {
+                                           std::optional<std::vector<uint32_t>> shards, Duration linger,
+                                           std::span<const std::unique_ptr<Card>> cards) {
   Result<std::unique_ptr<BareRelay>> relay = BareRelay::open();
   if (!relay) return relay.error();
   std::unique_ptr<World> world(new World(plan, *std::move(relay), linger));
   for (uint32_t number = 0; number < plan.shards(); ++number) {
     if (shards && std::ranges::find(*shards, number) == shards->end()) continue;
-    auto thread = ShardThread::start(plan, underlay, number, linger);
+    auto thread = ShardThread::start(plan, underlay, number, linger, cards);
     if (!thread) return thread.error();
     world->shards_[number] = std::move(*thread);
   }

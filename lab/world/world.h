@@ -19,6 +19,7 @@
 namespace perch::lab {
 
 class BareRelay;
+class Card;
 class Shard;
 class ShardThread;
 
@@ -26,9 +27,11 @@ class World {
  public:
   // Binds the sockets; the peers then wait for their sandboxes to connect. The plan must outlive the world.
   // With `shards`, only those run here, and what concerns the others' customers is ignored.
+  // Data packets for an I/O node that has one of the `cards` go by that.
   static Result<std::unique_ptr<World>> open(const Plan& plan, const Underlay& underlay,
                                              std::optional<std::vector<uint32_t>> shards = std::nullopt,
-                                             Duration linger = {});
+                                             Duration linger = {},
+                                             std::span<const std::unique_ptr<Card>> cards = {});
   ~World();
 
   [[nodiscard]] Progress progress();

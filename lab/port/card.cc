@@ -1,0 +1,266 @@
+#include "lab/port/card.h"
+
+#include <bit>
+
+#include <net/if.h>
+#include <netinet/udp.h>
+#include <pthread.h>
+#include <sys/prctl.h>
+
+#include "runtime/system.h"
+#include "wire/mpls.h"
+
+namespace perch::ebpf {
+Bytes card_object();
+}
+
+namespace perch::lab {
+namespace {
+
+using namespace card;
+
+// For each shard, over all queues. It rides out a stall of 30 ms at a million packets a second, which a real
+// card would not, but then its core would not be a virtual machine's.
+constexpr uint32_t kSlotsEachWay = 32768;
+
+// As a real card's interrupt moderation.
+constexpr Duration kModeration = 100us;
+
+// A blank frame costs as much as several packets, but the kernel's rounds are cheaper with more under way.
+constexpr uint32_t kPacketsForEachBlank = 8;
+constexpr uint32_t kMostBlanks = 16;
+constexpr uint32_t kBlankBytes = kMostDatagramBytes + kLabelledBytes;
+
+constexpr uint32_t kFirstFlowPort = 0xc000;
+constexpr uint32_t kPrefetchedSlots = 8;
+
+uint32_t acquire(uint32_t& word) { return std::atomic_ref(word).load(std::memory_order_acquire); }
+void release(uint32_t& word, uint32_t value) {
+  std::atomic_ref(word).store(value, std::memory_order_release);
+}
+
+// Of the customer's packet's destination, which no flow varies.
+uint64_t flow_hash(Bytes datagram, bool is_labelled) {
+  static_assert(kLabelledBytes == wire::kMplsInUdpBytes);
+  Reader packet(datagram.subspan(kInnerIpAt + (is_labelled ? kLabelledBytes : 0)));
+  const bool is_ipv4 = packet.u64() >> 60 == 4;
+  std::ignore = packet.u64();
+  const uint64_t third_word = packet.u64();
+  return mix(is_ipv4 ? third_word >> 32 : packet.u64());
+}
+
+template <int kForWriting>
+void prefetch_slot(const Slot& slot) {
+  for (size_t at = 0; at < sizeof slot; at += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(&slot) + at, kForWriting);
+}
+
+// A socket belongs to the namespace that it was opened in. The thread that enters that ends at once.
+runtime::Descriptor open_socket_in(int network) {
+  runtime::Descriptor socket;
+  std::thread([&] {
+    if (setns(network, CLONE_NEWNET) == 0)
+      socket = runtime::Descriptor(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  }).join();
+  return socket;
+}
+
+void confine_to(int core) {
+  cpu_set_t only{};
+  CPU_SET(core, &only);
+  sched_setaffinity(0, sizeof only, &only);
+}
+
+}  // namespace
+
+Card::Card(const Wiring& wiring)
+    : node_(wiring.node), object_(ebpf::card_object()), ends_(wiring.shards), queues_(wiring.queues) {
+  for (uint32_t shard = 0; shard < wiring.shards; ++shard)
+    ends_[shard].random = Random{mix(mix(node_.address.value) + shard)};
+}
+
+Result<std::unique_ptr<Card>> Card::open(const Wiring& wiring) {
+  std::unique_ptr<Card> self(new Card(wiring));
+  const uint32_t ring_slots = std::max(std::bit_ceil(kSlotsEachWay / wiring.queues), 8 * kMostInBatch);
+  const size_t rings = 2 * wiring.queues * wiring.shards;
+  ebpf::Object& object = self->object_;
+  object.size_array("settings", sizeof(Settings));
+  object.size_array("rings", sizeof(Ring), rings);
+  object.size_array("slots", sizeof(Slot), rings * ring_slots);
+  if (const Result<> loaded = object.load("perch_lab_card"); !loaded) return loaded.error();
+  self->rings_ = object.map_array_of<Ring>("rings");
+  self->slots_ = object.map_array_of<Slot>("slots");
+  self->settings_ =
+      new (object.map_array("settings").data()) Settings{.switch_mac = ebpf::as_word(wiring.switch_mac),
+                                                         .node_mac = ebpf::as_word(wiring.node_mac),
+                                                         .node_address = wiring.node.address.value,
+                                                         .vxlan_port = wiring.node.port,
+                                                         .first_switch = wiring.first_switch.value,
+                                                         .shards = wiring.shards,
+                                                         .queues = wiring.queues,
+                                                         .ring_slots = ring_slots};
+  Result<runtime::Descriptor> link =
+      object.attach_xdp(static_cast<int>(if_nametoindex(wiring.device.c_str())));
+  if (!link) return fail("{}: {}", wiring.device, link.error().message);
+  self->link_ = *std::move(link);
+
+  for (uint32_t queue = 0; queue < wiring.queues; ++queue) {
+    runtime::Descriptor& socket = self->queues_[queue].socket = open_socket_in(wiring.node_network);
+    if (!runtime::set_option(socket, SOL_UDP, UDP_SEGMENT, kBlankBytes))
+      return runtime::system_failure("cannot open a socket beside the node");
+    self->queues_[queue].thread =
+        std::jthread([card = self.get(), queue, cores = wiring.cores](const std::stop_token& stop) {
+          if (!cores.empty()) confine_to(cores[queue]);
+          card->serve(stop, queue);
+        });
+  }
+  return self;
+}
+
+Card::~Card() {
+  for (Queue& queue : queues_) {
+    queue.thread.request_stop();
+    ++queue.doorbell;
+    queue.doorbell.notify_one();
+  }
+}
+
+bool Card::carries(Bytes datagram) {
+  return datagram.size() >= kLeastDatagramBytes && datagram.size() <= kMostDatagramBytes &&
+         holds_data_packet(datagram.data());
+}
+
+bool Card::is_lost(const LossTable& table, Ipv4Address at_switch, Random& random) const {
+  const uint64_t share = table[at_switch.value - settings_->first_switch].load(std::memory_order_relaxed);
+  return share != 0 && random.next() >> 32 < share;
+}
+
+void Card::set_loss(const Loss& loss) {
+  for (uint32_t i = 0; i < kSwitchAddresses; ++i) {
+    const Ipv4Address its_switch{settings_->first_switch + i};
+    loss_to_node_[i] = static_cast<uint64_t>(loss(its_switch, node_.address) * 0x1p32);
+    loss_from_node_[i] = static_cast<uint64_t>(loss(node_.address, its_switch) * 0x1p32);
+  }
+}
+
+bool Card::send(uint32_t shard, Ipv4Address from_switch, Bytes datagram) {
+  ShardEnd& end = ends_[shard];
+  if (is_lost(loss_to_node_, from_switch, end.random)) return true;
+  const bool is_labelled = inner_udp_port(datagram.data()) == kMplsInUdpPort;
+  const uint64_t hash = flow_hash(datagram, is_labelled);
+  const auto queue = static_cast<uint32_t>((hash >> 32) * settings_->queues >> 32);
+  const uint32_t ring = settings_->departures(queue, shard);
+  uint32_t& written = end.written[queue];
+  // The slots of a batch count as consumed, but have yet to be read.
+  if (written - acquire(rings_[ring].consumed) >= settings_->ring_slots - 2 * kMostInBatch) return false;
+  prefetch_slot<1>(slots_[slot_index(ring, written + kPrefetchedSlots)]);
+  Slot& slot = slots_[slot_index(ring, written++)];
+  slot.switch_address = from_switch.value;
+  slot.is_labelled = is_labelled;
+  slot.bytes = datagram.size();
+  slot.source_port = kFirstFlowPort | static_cast<uint16_t>(hash);
+  std::ranges::copy(datagram.first(std::min<size_t>(datagram.size(), kHeadBytes)), slot.head);
+  return true;
+}
+
+void Card::flush(uint32_t shard) {
+  for (uint32_t queue = 0; queue < settings_->queues; ++queue) {
+    Ring& ring = rings_[settings_->departures(queue, shard)];
+    const uint32_t written = ends_[shard].written[queue];
+    if (written == acquire(ring.produced)) continue;
+    release(ring.produced, written);
+    ++queues_[queue].doorbell;
+    queues_[queue].doorbell.notify_one();
+  }
+}
+
+bool Card::receive(uint32_t shard, size_t most, absl::FunctionRef<void(const Arrival&)> take) {
+  ShardEnd& end = ends_[shard];
+  bool drained = true;
+  for (uint32_t queue = 0; queue < settings_->queues; ++queue) {
+    const uint32_t ring = settings_->arrivals(queue, shard);
+    const uint32_t first = acquire(rings_[ring].consumed);
+    uint32_t place = first;
+    for (; place - first < most; ++place) {
+      Slot& slot = slots_[slot_index(ring, place)];
+      if (acquire(slot.sequence) != place + 1) break;
+      prefetch_slot<0>(slots_[slot_index(ring, place + 2)]);
+      if (is_lost(loss_from_node_, {slot.switch_address}, end.random)) continue;
+      // The program has seen that the rest is zeros, as it is here.
+      std::memcpy(end.datagram.data(), slot.head, kHeadBytes);
+      take({{slot.switch_address}, Bytes(end.datagram).first(slot.bytes), Time(Duration(slot.arrived_ns))});
+    }
+    if (place != first) release(rings_[ring].consumed, place);
+    drained = drained && place - first < most;
+  }
+  return drained;
+}
+
+void Card::serve(const std::stop_token& stop, uint32_t queue) {
+  pthread_setname_np(pthread_self(), "card");
+  prctl(PR_SET_TIMERSLACK, 1);
+  // As the node's own thread does, with which this one shares a core.
+  runtime::ask_for_short_turns();
+  runtime::ask_for_larger_share();
+  std::atomic<uint32_t>& doorbell = queues_[queue].doorbell;
+  for (uint32_t rung = doorbell; !stop.stop_requested(); rung = doorbell) {
+    const Time began = runtime::monotonic_now();
+    if (!fill_batch(queue)) {
+      doorbell.wait(rung);
+      continue;
+    }
+    send_batch(queue);
+    std::this_thread::sleep_for(began + kModeration - runtime::monotonic_now());
+  }
+}
+
+// False if there is nothing to send.
+bool Card::fill_batch(uint32_t queue) {
+  Batch& batch = settings_->batches[queue];
+  const uint32_t shards = settings_->shards;
+  const uint32_t sent = acquire(batch.sent);
+  uint32_t added = batch.added;
+  for (uint32_t shard = 0; shard < shards; ++shard) {
+    const uint32_t ring = settings_->departures(queue, shard);
+    const uint32_t first = acquire(rings_[ring].consumed);
+    const uint32_t share = (kMostInBatch - (added - sent)) / (shards - shard);
+    const uint32_t count = std::min(acquire(rings_[ring].produced) - first, share);
+    for (uint32_t place = first; place != first + count; ++place) {
+      prefetch_slot<0>(slots_[slot_index(ring, place)]);
+      batch.slots[added++ % kMostInBatch] = slot_index(ring, place);
+    }
+    if (count != 0) release(rings_[ring].consumed, first + count);
+  }
+  release(batch.added, added);
+  return added != sent;
+}
+
+// The blanks circulate within the call that sends them, until the batch is sent or the node has kept them
+// all.
+void Card::send_batch(uint32_t queue) {
+  static constexpr std::array<uint8_t, kMostBlanks * kBlankBytes> kBlanks{};
+  Batch& batch = settings_->batches[queue];
+  for (uint32_t sent = acquire(batch.sent); sent != batch.added;) {
+    std::atomic_ref(settings_->last_queue[sched_getcpu() % kMostCpus])
+        .store(queue, std::memory_order_relaxed);
+    const uint32_t blanks = std::clamp((batch.added - sent) / kPacketsForEachBlank, 1U, kMostBlanks);
+    // The port picks the veth's queue, and one that another core is polling would keep them.
+    const sockaddr_in to =
+        runtime::to_sockaddr({{settings_->first_switch + kBlankFramesGoTo},
+                              static_cast<uint16_t>(kFirstFlowPort | queues_[queue].calls++)});
+    sendto(queues_[queue].socket.get(), kBlanks.data(), blanks * kBlankBytes, MSG_DONTWAIT,
+           reinterpret_cast<const sockaddr*>(&to), sizeof to);
+    if (const uint32_t before = std::exchange(sent, acquire(batch.sent)); sent == before) return;
+  }
+}
+
+Duration Card::cpu_time() {
+  Duration total{};
+  for (Queue& queue : queues_) {
+    if (clockid_t clock{}; pthread_getcpuclockid(queue.thread.native_handle(), &clock) == 0)
+      total += runtime::read_clock(clock);
+  }
+  return total;
+}
+
+}  // namespace perch::lab
