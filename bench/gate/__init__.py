@@ -1,0 +1,1 @@
+"""Routers under one load, for measurements/gate.py."""
