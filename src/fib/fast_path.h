@@ -156,7 +156,7 @@ PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, co
 
 template <class Memory>
 PERCH_FIB_INLINE bool is_public(const Memory& memory, const VrfRecord& vrf, const Packet& p, Key address) {
-  return find(memory, vrf.public_prefixes[p.is_ipv6 & 1], address) != 0;
+  return find(memory, of_family(vrf.public_prefixes, p), address) != 0;
 }
 
 template <class Memory, class Frame>
