@@ -17,6 +17,10 @@ MutableBytes map_lazily(size_t size) {
   void* block =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   PERCH_CHECK(block != MAP_FAILED);
+  // Lookups are scattered, so huge pages spare them a miss in the TLB. A gate with small tables needs none.
+  constexpr size_t kInSmallPages = 4 << 20;
+  if (size > kInSmallPages)
+    madvise(static_cast<uint8_t*>(block) + kInSmallPages, size - kInSmallPages, MADV_HUGEPAGE);
   return {static_cast<uint8_t*>(block), size};
 }
 

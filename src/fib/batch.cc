@@ -17,6 +17,37 @@ void prefetch_node(Memory memory, Ref link) {
   if ((link & kIsPath) == 0) prefetch(memory, link + 128);
 }
 
+void prefetch_second_node(Memory memory, Ref root) {
+  if ((root & kIsPath) == 0) return;
+  if (const Path& path = memory.at<Path>(node_of(root)); path.is_leaf == 0) prefetch_node(memory, path.next);
+}
+
+void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
+  for (const Packet& packet : packets) {
+    const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
+    prefetch(memory, in.vrf);
+    prefetch(memory, in.vrf + 64);
+    prefetch(memory, in.traffic);
+  }
+  std::array<Ref, 4 * kMaxBatch> roots;
+  size_t size = 0;
+  for (const Packet& packet : packets) {
+    if (packet.in == 0) continue;
+    const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
+    const VrfRecord& vrf = memory.at<VrfRecord>(in.vrf);
+    const auto add_if = [&](bool is_read, Ref root) {
+      roots[size] = root;
+      size += is_read;
+    };
+    add_if(true, vrf.local_addresses[0]);
+    add_if(in.is_core != 0, vrf.table.pes);
+    add_if(packet.via != in.first_switch, in.switches);
+    add_if(in.switches != 0, vrf.table.stations);
+  }
+  for (const Ref root : std::span(roots).first(size)) prefetch_node(memory, root);
+  for (const Ref root : std::span(roots).first(size)) prefetch_second_node(memory, root);
+}
+
 void find_routes(Memory memory, std::span<Packet* const> packets) {
   std::array<Walk, kMaxBatch> walks;
   std::array<Walk*, kMaxBatch> walking;
@@ -44,7 +75,16 @@ void prefetch_exits(Memory memory, std::span<Packet* const> packets) {
   const auto circuit_of = [memory](const Packet* packet) {
     return packet->hop.ref() != 0 ? memory.at<Adjacency>(packet->hop.ref()).circuit : 0;
   };
-  for (const Packet* packet : packets) prefetch(memory, circuit_of(packet));
+  for (const Packet* packet : packets) {
+    prefetch(memory, circuit_of(packet));
+    if (packet->hop.kind() != Hop::backbone) continue;
+    Ref neighbour = memory.at<Adjacency>(packet->hop.ref()).link;
+    if (const Ref gateways = memory.at<VrfRecord>(packet->vrf).table.gateways;
+        neighbour == 0 && gateways != 0)
+      neighbour = memory.at<Ref>(gateways + sizeof(List) +
+                                 pick(packet->hash, memory.at<List>(gateways).size) * sizeof(Ref));
+    prefetch(memory, neighbour);
+  }
   for (const Packet* packet : packets) prefetch(memory, memory.at<CircuitRecord>(circuit_of(packet)).traffic);
 }
 
@@ -63,12 +103,7 @@ void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Pa
     if (packets[i].in == 0) classify(memory, frames[i], packets[i]);
     prefetch(memory, packets[i].in);
   }
-  for (const Packet& packet : packets) {
-    const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
-    prefetch(memory, in.vrf);
-    prefetch(memory, in.vrf + 64);
-    prefetch(memory, in.traffic);
-  }
+  prefetch_entrances(memory, packets);
   std::array<Packet*, kMaxBatch> undecided;
   size_t size = 0;
   for (size_t i = 0; i < packets.size(); ++i) {
@@ -83,6 +118,7 @@ void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Pa
   for (Packet* packet : transit) {
     choose_hop(memory, *packet);
     prefetch(memory, packet->hop.ref());
+    prefetch(memory, memory.at<VrfRecord>(packet->vrf).table.gateways);
   }
   prefetch_exits(memory, transit);
   for (Packet* packet : transit) packet->verdict = forward(memory, *packet);

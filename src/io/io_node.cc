@@ -49,6 +49,7 @@ class IoNode final : public node::Member {
 
  private:
   void on_outside(Time now, const Datagram& datagram) override { inbound_.on_datagram(now, datagram); }
+  void after_outside() override { inbound_.finish_group(); }
   [[nodiscard]] std::optional<runtime::Sender> sender_of(const Datagram& datagram) const override {
     return classifier_.sender_of(datagram.bytes);
   }

@@ -95,6 +95,7 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
       on_bundle(now, *bundle);
     }
   }
+  if (socket == runtime::Socket::outside) after_outside();
 }
 
 void Member::on_message(runtime::StreamId stream, Bytes message) {

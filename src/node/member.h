@@ -29,6 +29,8 @@ class Member : public runtime::Node {
 
   virtual void on_bundle(Time now, const Bundle& bundle) = 0;
   virtual void on_outside(Time /*now*/, const Datagram& /*datagram*/) {}
+  // The bytes of the datagrams from outside last until this is called.
+  virtual void after_outside() {}
   virtual void on_order(Time now, const proto::FromController& order) = 0;
   virtual void on_peer_message(Time now, runtime::StreamId stream, Bytes message) = 0;
   virtual void on_peer_closed(Time /*now*/, runtime::StreamId /*stream*/) {}

@@ -7,19 +7,6 @@ namespace {
 
 constexpr size_t kMemoryBytes = 1 << 20;
 
-// Each peer's go together, the peers in the order of their first. They lie in memory as they were begun.
-void group_by_peer(std::vector<Datagram>& datagrams) {
-  for (auto run = datagrams.begin(); run != datagrams.end();) {
-    const auto rest = std::partition(run, datagrams.end(),
-                                     [peer = run->peer](const Datagram& d) { return d.peer == peer; });
-    const auto by_age = [](const Datagram& d) { return d.bytes.data(); };
-    std::ranges::sort(run, rest, {}, by_age);
-    if (rest != datagrams.end())
-      std::iter_swap(rest, std::ranges::min_element(rest, datagrams.end(), {}, by_age));
-    run = rest;
-  }
-}
-
 }  // namespace
 
 Batcher::Batcher(size_t bundle_bytes, Send send)
@@ -33,12 +20,52 @@ MutableBytes Batcher::add_datagram(Endpoint to, size_t size, uint8_t traffic_cla
   return begin_datagram(to, size, size, traffic_class);
 }
 
+void Batcher::set_flow(uint64_t hash) {
+  datagrams_.back().flow_port = Datagram::flow_port_for(hash);
+  flows_.back() = hash % kFlowSlots;
+  places_.resize(kFlowSlots);
+}
+
+// Each peer's go together, the peers in the order of their first. A datagram of no known flow has a turn to
+// itself, which none passes. One that is larger than the last of its flow takes that flow's next turn.
+void Batcher::sort() {
+  constexpr int kIndexBits = 10;
+  constexpr int kTurnBits = 12;
+  static_assert(kMaxDatagrams <= 1 << kIndexBits && 2 * kMaxDatagrams + 1 < 1 << kTurnBits);
+  peers_.clear();
+  order_.clear();
+  uint16_t last_turn = 0;
+  uint16_t open_turn = 1;
+  for (size_t i = 0; i < datagrams_.size(); ++i) {
+    const uint64_t peer = std::ranges::find(peers_, datagrams_[i].peer) - peers_.begin();
+    if (peer == peers_.size()) peers_.push_back(datagrams_[i].peer);
+    Place place{.size = static_cast<uint16_t>(datagrams_[i].bytes.size())};
+    if (flows_[i] == kNoFlow) {
+      place.turn = last_turn + 1;
+      open_turn = place.turn + 1;
+    } else {
+      Place& last = places_[flows_[i]];
+      place.turn = std::max<uint16_t>(open_turn, last.turn + (place.size > last.size ? 1 : 0));
+      last = place;
+    }
+    last_turn = std::max(last_turn, place.turn);
+    order_.push_back(((peer << kTurnBits | place.turn) << 16 | (UINT16_MAX - place.size)) << kIndexBits | i);
+  }
+  std::ranges::sort(order_);
+  sorted_.clear();
+  for (const uint64_t key : order_) sorted_.push_back(datagrams_[key % (1 << kIndexBits)]);
+  for (const uint16_t flow : flows_) {
+    if (flow != kNoFlow) places_[flow] = {};
+  }
+}
+
 void Batcher::flush() {
   if (datagrams_.empty()) return;
-  group_by_peer(datagrams_);
-  send_(datagrams_);
+  sort();
+  send_(sorted_);
   for (const Datagram& sent : datagrams_) recent_[slot_of(sent.peer, sent.traffic_class)] = nullptr;
   datagrams_.clear();
+  flows_.clear();
   open_bundles_.erase(open_bundles_.begin(), open_bundles_.end());  // unlike clear(), keeps the memory
   used_ = 0;
 }
@@ -74,6 +101,7 @@ MutableBytes Batcher::begin_datagram(Endpoint to, size_t size, size_t capacity, 
   const MutableBytes room = MutableBytes(memory_).subspan(used_, size);
   used_ += capacity;
   datagrams_.push_back({to, room, traffic_class});
+  flows_.push_back(kNoFlow);
   return room;
 }
 

@@ -27,8 +27,9 @@ class Batcher {
   // A datagram of its own.
   MutableBytes add_datagram(Endpoint to, size_t size, uint8_t traffic_class = 0);
 
-  // For the datagram that has just been added.
-  void set_flow_port(uint8_t flow_port) { datagrams_.back().flow_port = flow_port; }
+  // For the datagram that has just been added. It chooses the source port, and lets datagrams of different
+  // flows change places, so that those of one size leave together.
+  void set_flow(uint64_t hash);
 
   // A place in the open bundle for `to`. If there is none, or it would pass `bundle_bytes` or `limit`, a
   // new one is begun with `header`. An entry too large for any bundle travels in one of its own.
@@ -62,12 +63,22 @@ class Batcher {
   static constexpr size_t kRecent = 64;
   static constexpr size_t kPrecedences = 8;
 
+  static constexpr size_t kFlowSlots = 2048;
+  static constexpr uint16_t kNoFlow = kFlowSlots;
+
+  // Datagrams leave by turn, and within a turn from the largest to the smallest.
+  struct Place {
+    uint16_t turn = 0;
+    uint16_t size = 0;
+  };
+
   static size_t precedence_of(uint8_t traffic_class) { return traffic_class >> 5; }
   static size_t slot_of(Endpoint to, uint8_t traffic_class) {
     return precedence_of(traffic_class) * kRecent + (to.address.value + to.port * 7u) % kRecent;
   }
 
   Datagram& bundle_with_room(Endpoint to, Bytes header, size_t size, size_t limit, uint8_t traffic_class);
+  void sort();
   void pad(Datagram& bundle, size_t limit);
   MutableBytes begin_datagram(Endpoint to, size_t size, size_t capacity, uint8_t traffic_class);
 
@@ -78,6 +89,14 @@ class Batcher {
   std::vector<Datagram> datagrams_;                                           // never reallocated
   absl::flat_hash_map<std::pair<Endpoint, size_t>, Datagram*> open_bundles_;  // by peer and precedence
   std::array<Datagram*, kPrecedences * kRecent> recent_{};  // some of those, found without hashing
+
+  std::vector<uint16_t> flows_;  // in step with datagrams_: a slot of `places_`, or kNoFlow
+
+  // For sort().
+  std::vector<Place> places_;  // of each flow's last datagram
+  std::vector<Endpoint> peers_;
+  std::vector<uint64_t> order_;
+  std::vector<Datagram> sorted_;
 };
 
 }  // namespace perch::wire

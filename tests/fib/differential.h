@@ -108,6 +108,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     } else {
       via.next_hop = {routing::NextHop::Kind::backbone, IpAddress::from(any_.pe()), kCore,
                       config::Label{200U + any_.byte()}, any_.one_in(3)};
+      via.next_hop.is_internet = any_.one_in(5);
       if (any_.one_in(2)) attributes.add(kTarget);
     }
     table_.announce(peers_[peer], via, attributes, {&prefix, 1});
@@ -259,8 +260,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
         (is_admitted(expected.port) ? port != expected.port : !is_admitted(port)))
       return "the circuits or switches differ";
     if (outer_traffic_class(packet) != io::outer_traffic_class(bytes)) return "the outer classes differ";
-    const uint8_t flow_port = packet.is_fragment != 0 ? 0 : Datagram::flow_port_for(outer_flow_hash(packet));
-    return flow_port == io::outer_flow_port(port.vni, bytes) ? "" : "the source ports differ";
+    const auto hash = packet.is_fragment != 0 ? std::nullopt : std::optional(outer_flow_hash(packet));
+    return hash == io::outer_flow_hash(port.vni, bytes) ? "" : "the source ports differ";
   }
 
   Choices any_;

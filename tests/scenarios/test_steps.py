@@ -64,8 +64,15 @@ def test_a_host_is_drained_in_a_site_that_is_nearly_full(tmp_path):
     assert play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--seed", 552901)["violations"] == []
 
 
-def test_partitions_and_loss(tmp_path):
-    report = held(tmp_path, "network")
+@pytest.mark.parametrize("forwarding", ["gate", "host"])
+def test_partitions_and_loss(tmp_path, forwarding):
+    report = play(tmp_path, FILES / "network.yaml", "--forwarding", forwarding)
+    assert report["violations"] == []
+    owner_cut_off = report["steps"][1]
+    if forwarding == "host":
+        assert owner_cut_off["worst_stall_ms"] >= 20  # its customers wait for a stand-in
+    else:
+        assert owner_cut_off["packets_lost"] == 0
     assert report["steps"][3]["nodes"] == ["controller-0", "io-0", "host-0"]
 
 

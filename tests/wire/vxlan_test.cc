@@ -91,6 +91,34 @@ TEST(Batcher, HandsOverEachPeersBundlesAsARunOfOneSize) {
   EXPECT_EQ(sent, (decltype(sent){{0, 1000}, {0, 1000}, {0, 304}, {1, 1000}, {1, 1000}, {1, 304}}));
 }
 
+TEST(Batcher, PutsDatagramsOfOneSizeTogetherButKeepsEachFlowInOrder) {
+  constexpr uint32_t kFlows = 300;
+  constexpr uint32_t kNoFlow = kFlows;
+  std::vector<uint32_t> last(kFlows + 1);
+  size_t changes_of_size = 0;
+  Batcher batcher(1400, [&](std::span<const Datagram> datagrams) {
+    for (size_t size = 0; const Datagram& datagram : datagrams) {
+      Reader in(datagram.bytes);
+      const uint32_t flow = in.u32();
+      const uint32_t number = in.u32();
+      ASSERT_GT(number, flow == kNoFlow ? std::ranges::max(last) : std::max(last[flow], last[kNoFlow]));
+      last[flow] = number;
+      changes_of_size += std::exchange(size, datagram.bytes.size()) != datagram.bytes.size();
+    }
+  });
+  Random random{1};
+  for (uint32_t number = 1; number <= 10'000; ++number) {
+    const uint32_t flow = number % 500 == 0 ? kNoFlow : random.below(kFlows);
+    Writer out(batcher.add_datagram({}, std::array{64, 576, 1500}[random.below(3)]));
+    out.u32(flow);
+    out.u32(number);
+    if (flow != kNoFlow) batcher.set_flow(mix(flow));
+  }
+  batcher.flush();
+  EXPECT_EQ(last[kNoFlow], 10'000U);
+  EXPECT_LT(changes_of_size, 1000U);
+}
+
 TEST(Bundles, NoneIsLongerThanTheLimitAndAFrameThatFitsInNoneKeepsItsTurn) {
   std::vector<size_t> frames;
   std::vector<size_t> datagrams;

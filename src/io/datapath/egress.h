@@ -38,7 +38,7 @@ class Egress {
   }
 
   // For the plain frame that has just been added.
-  void set_flow_port(uint8_t flow_port) { batch_.set_flow_port(flow_port); }
+  void set_flow(uint64_t hash) { batch_.set_flow(hash); }
 
   void flush() {
     batch_.flush();

@@ -96,20 +96,23 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessi
 }  // namespace
 
 void Inbound::on_datagram(Time now, const Datagram& datagram) {
-  size_t size = 0;
+  arrived_at_ = now;
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
     classifier_.prefetch(vni);
-    arrivals_[size].frame = {{vni, datagram.peer.address}, bytes};
-    if (reachability_.take_reply(now, arrivals_[size].frame, datagram.bytes[0] == wire::kBundleMark))
+    arrivals_[arrived_].frame = {{vni, datagram.peer.address}, bytes};
+    if (reachability_.take_reply(now, arrivals_[arrived_].frame, datagram.bytes[0] == wire::kBundleMark))
         [[unlikely]]
       return;
-    if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, size))
+    if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, arrived_))
         [[unlikely]]
       return drop(Drop::congestion);
-    if (++size == kGroup) admit_group(now, std::span(arrivals_).first(std::exchange(size, 0)));
+    if (++arrived_ == kGroup) finish_group();
   });
-  admit_group(now, std::span(arrivals_).first(size));
   if (!sound) drop(Drop::malformed);
+}
+
+void Inbound::finish_group() {
+  admit_group(arrived_at_, std::span(arrivals_).first(std::exchange(arrived_, 0)));
 }
 
 // False if the packet cannot carry the outer header's mark.

@@ -32,7 +32,10 @@ class Inbound {
         reachability_(reachability),
         drops_(drops) {}
 
+  // The datagram's bytes must last until finish_group().
   void on_datagram(Time now, const Datagram& datagram);
+  void finish_group();
+
   // `term` is the one for which the gate `by` has relayed the frame.
   void on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term);
 
@@ -100,6 +103,8 @@ class Inbound {
   Reachability& reachability_;
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
+  size_t arrived_ = 0;
+  Time arrived_at_{};                  // the last of them
   std::array<Buffer, kGroup> marked_;  // the bytes of those that have been given a congestion mark
   FloodingSwitches flooding_;
   StraySample strays_;

@@ -203,8 +203,8 @@ void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes 
   Writer out(egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start)));
   out.bytes(start);
   out.bytes(rest);
-  if (circuit.framing == config::Framing::plain)
-    egress_.set_flow_port(outer_flow_port(circuit.vni, out.written()));
+  if (circuit.framing == config::Framing::bundled) return;
+  if (const auto hash = outer_flow_hash(circuit.vni, out.written())) egress_.set_flow(*hash);
 }
 
 }  // namespace perch::io

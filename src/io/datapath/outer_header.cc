@@ -22,19 +22,19 @@ bool tunnels_a_fragment(const wire::Transport& transport) {
 
 }  // namespace
 
-[[gnu::flatten]] uint8_t outer_flow_port(Vni vni, Bytes frame) {
+[[gnu::flatten]] std::optional<uint64_t> outer_flow_hash(Vni vni, Bytes frame) {
   using enum wire::Protocol;
   const auto ethernet = wire::parse_ethernet(frame);
   // ARP must fail where data does, as its replies show that a next hop and its switch work.
-  if (ethernet && ethernet->type == wire::EtherType::arp) return Datagram::flow_port_for(mix(raw(vni)));
+  if (ethernet && ethernet->type == wire::EtherType::arp) return mix(raw(vni));
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   const auto transport = packet ? wire::find_transport(*packet) : std::nullopt;
-  if (!transport || transport->fragment || tunnels_a_fragment(*transport)) return 0;
+  if (!transport || transport->fragment || tunnels_a_fragment(*transport)) return std::nullopt;
   const bool has_ports =
       transport->protocol == tcp || transport->protocol == udp || transport->protocol == sctp;
   const uint64_t ports = has_ports ? Reader(transport->bytes).u32() : 0;
   const uint64_t addresses = mix(fold(packet->source)) + fold(packet->destination);
-  return Datagram::flow_port_for(mix(addresses + (ports << 32 | raw(vni))));
+  return mix(addresses + (ports << 32 | raw(vni)));
 }
 
 }  // namespace perch::io

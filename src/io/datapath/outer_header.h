@@ -23,8 +23,8 @@ inline uint8_t outer_traffic_class(Bytes frame) {
   return is_local ? inner : wire::transit_class(inner);
 }
 
-// For Datagram::flow_port (RFC 7348, 5). A fragment does not show its flow, so it gets zero, and no packet of
+// For Datagram::flow_port (RFC 7348, 5). A fragment does not show its flow, so it has none, and no packet of
 // that flow changes places with it.
-uint8_t outer_flow_port(Vni vni, Bytes frame);
+std::optional<uint64_t> outer_flow_hash(Vni vni, Bytes frame);
 
 }  // namespace perch::io

@@ -47,7 +47,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
       egress_.add_frame(framing, to, vni, fib::sent_frame_bytes(packet), fib::outer_traffic_class(packet));
   fib::write_sent_frame(frame, packet, room);
   if (framing == config::Framing::plain && packet.is_fragment == 0)
-    egress_.set_flow_port(Datagram::flow_port_for(fib::outer_flow_hash(packet)));
+    egress_.set_flow(fib::outer_flow_hash(packet));
   if (customer.capture) [[unlikely]]
     customer.capture->add(now, Capture::Direction::out, {{vni, to.address}, room});
 }

@@ -11,5 +11,5 @@ steps:
   - {at_s: 17, partition: [[rack-0], [others]], for_s: 5}
 run_s: 26
 expect: {steps.0.packets_lost: 0, steps.0.session_resets: 0, steps.1.session_resets: 0}
-# The faults must have had an effect. Step 1 may lose nothing, but its customers wait for a stand-in, and then need new shadows.
-expect_at_least: {steps.1.worst_stall_ms: 20, steps.1.bytes_copied: 1, steps.2.packets_lost: 20}
+# The faults must have had an effect. Step 1 may lose nothing, but its customers need new shadows.
+expect_at_least: {steps.1.bytes_copied: 1, steps.2.packets_lost: 20}
