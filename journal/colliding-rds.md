@@ -26,7 +26,6 @@ through moves, until the sandbox starts with no copy.
 
 **What is left.** The reflector must send the stranger's route. It does if it filters nothing, or if the target was
 copied along with the RD. The config that Perch prints for BIRD passes each sandbox the routes of its own RD. Those for FRR
-and GoBGP filter by target alone, as RT constraint does. There, an RD that is shared under different targets is found only
-by `perch apply` and `perch check`. So is one that another vendor's PE has.
+and GoBGP [do so by a community](bug-shared-rd-hides-routes-at-frr-and-gobgp.md), which another vendor's PE does not add.
 
 **Cost.** One comparison for each discarded UPDATE; at a collision, the customer's own routes are sent once more.

@@ -6,6 +6,7 @@
 
 #include "bgp/attribute.h"
 #include "bgp/encapsulation.h"
+#include "bgp/reflector_notes.h"
 #include "config/text.h"
 
 namespace perch::bgp {
@@ -76,6 +77,7 @@ void remove_unknown(const BackboneFilter& filter, routing::Attributes& attribute
   remove_refused(filter, attributes.communities);
   remove_refused(filter, attributes.extended_communities);
   attributes.unknown = passing_attributes(filter, attributes.unknown);
+  remove_reflector_notes(attributes);
   // RFC 8092, 3: a large community must not be sent twice.
   auto& large = attributes.large_communities;
   std::ranges::sort(large);

@@ -2,6 +2,7 @@
 
 #include "bgp/membership.h"
 #include "bgp/monitor.h"
+#include "bgp/reflector_notes.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
 
@@ -138,6 +139,7 @@ void Peer::import(PeerContext& context, const Channel& channel, Update& update, 
   routing::Via marks;
   if (is_reflector()) {
     marks.next_hop.is_internet = is_from_internet(config_.router(), update.attributes);
+    restore_marks(update.attributes);
     marks.is_sandbox = take_sandbox_mark(update);
     marks.tenant_mark = routing::Shared(take_tenant_mark(update.attributes));
   }

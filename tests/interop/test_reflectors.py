@@ -34,7 +34,8 @@ def carries(backbone, prefix, address):
     backbone.expect(lambda: far.router.route(prefix))
     route = backbone.reflector.route(prefix)
     assert route.label in (1048575, None)  # OpenBGPD does not show it
-    assert replace(route, label=None) == Route(prefix, (65001,), frozenset({f"target:{TARGET}"}), local_pref=100,
+    communities = frozenset({f"target:{TARGET}", "0:64500:77"})  # the reflector adds the second, which is the RD
+    assert replace(route, label=None) == Route(prefix, (65001,), communities, local_pref=100,
                                                next_hop=sandbox.address, rd="64500:77")
     backbone.expect(lambda: far.reaches(address))
     backbone.assert_no_reset()
@@ -95,14 +96,13 @@ def test_two_vpns_with_the_same_prefixes_stay_apart(backbone):
     assert backbone.customers[3].peer()["counters"]["updates_received"] == before
 
 
-REFUSES_WHOLE_ROUTES = pytest.mark.known_bug("F15b", "the old target's routes are lost")
-
-
-@pytest.mark.parametrize("reflector", [Bird, pytest.param(Frr, marks=REFUSES_WHOLE_ROUTES),
-                                       pytest.param(Gobgp, marks=REFUSES_WHOLE_ROUTES)], ids=lambda daemon: daemon.name)
+@pytest.mark.parametrize("reflector", [Bird, Frr, Gobgp], ids=lambda daemon: daemon.name)
 def test_an_export_target_that_the_reflector_does_not_know_costs_no_route(world, reflector):
+    """The routes must not reach the new target's VPN yet, nor lose their site of origin."""
     with closing(Backbone(world, Bird, reflector=reflector)) as backbone:
         near, far = add_site(backbone, "near", A), add_site(backbone, "far")
+        other = add_site(backbone, "other", imports=["64500:2"], exports=["64500:2"])
+        near.neighbour["site_of_origin"] = "64500:8"
         backbone.start()
         backbone.expect_prefixes(far.router, A)
         backbone.customers[0].config["vpn"]["export_targets"].append("64500:2")
@@ -110,6 +110,11 @@ def test_an_export_target_that_the_reflector_does_not_know_costs_no_route(world,
         near.router.announce(Route(B))
         eventually(lambda: far.router.prefixes() != {A})
         assert far.router.prefixes() == {A, B}, "the old target's routes are lost"
+        assert far.router.route(B).communities == {"origin:64500:8"}
+        assert not other.router.prefixes()
+        backbone.configure_reflector()
+        backbone.expect_prefixes(other.router, A, B)
+        backbone.assert_no_reset()
 
 
 @pytest.mark.known_bug("R31", "updates_received")

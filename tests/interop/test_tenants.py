@@ -91,10 +91,28 @@ def test_strangers_with_one_target_exchange_no_route_until_they_name_each_other(
         net.assert_no_reset()
 
 
+@pytest.mark.parametrize("reflector", [Frr, Gobgp], ids=lambda daemon: daemon.name)
+def test_a_route_keeps_its_tenant_when_the_reflector_removes_a_target(world, reflector):
+    with closing(TwoSites(world, reflector)) as net:
+        head_config, head = net.add("ams", "bank", HEAD)
+        branch_config, branch = net.add("ams", "bank-branch")
+        _, shop = net.add("fra", "florist")
+        share(head_config, "bank-branch")
+        share(branch_config, "bank")
+        net.start()
+        head_config["vpn"]["export_targets"] = [TARGET, "64500:2"]
+        net.apply()
+        head.announce(Route(BRANCH))
+        net.expect_prefixes(branch, HEAD, BRANCH)
+        assert not branch.route(BRANCH).communities
+        assert not shop.prefixes() and net.refusals("fra")
+
+
 @pytest.mark.parametrize("reflector, target, rd",
                          [(Bird, "64500:2", "64500:77"), (Bird, "64500:2", "64500L:77"),
-                          (Frr, TARGET, "64500:77"), (Gobgp, TARGET, "64500:77")],
-                         ids=["bird", "bird-type-2", "frr", "gobgp"])
+                          (Frr, TARGET, "64500:77"), (Gobgp, TARGET, "64500:77"),
+                          (Frr, "64500:2", "64500:77"), (Gobgp, "64500:2", "64500:77")],
+                         ids=["bird", "bird-type-2", "frr", "gobgp", "frr-other-target", "gobgp-other-target"])
 def test_a_strangers_route_with_the_same_rd_hides_none(world, reflector, target, rd):
     """The florist has the lower address, and so its route is the reflector's best."""
     with closing(TwoSites(world, reflector)) as net:

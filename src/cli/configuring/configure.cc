@@ -68,9 +68,12 @@ void reflector_config(const Arguments& arguments) {
             "OpenBGPD 7.7 ignores every withdrawal of a VPN route, so dead routes would stay for good. Use "
             "another daemon, or give --despite-lost-withdrawals for a version that you have tested");
   }
-  const config::Document document = arguments.file.empty()
-                                        ? document_of(Client(arguments.api).get("/v1/config"))
-                                        : read_config(arguments.file).document;
+  config::Document document = arguments.file.empty() ? document_of(Client(arguments.api).get("/v1/config"))
+                                                     : read_config(arguments.file).document;
+  const auto has_password = [](const config::BorderPeer& peer) { return !peer.md5_password.empty(); };
+  if (arguments.file.empty() && document.site && document.site->borders &&
+      std::ranges::any_of(document.site->borders->peers, has_password))
+    document = document_of(Client(arguments.api).get("/v1/backup"));  // nothing else shows passwords
   fmt::print("{}", reflector_config(arguments.daemon, document, arguments.reflector));
 }
 

@@ -1,13 +1,20 @@
 #include "cli/configuring/reflector.h"
 
 #include <map>
+#include <set>
 
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "bgp/reflector_notes.h"
+#include "bgp/sandbox_mark.h"
+#include "bgp/tenant_mark.h"
+#include "cli/configuring/reflector_borders.h"
 #include "cli/failure.h"
+#include "config/numbering.h"
 #include "config/route_targets.h"
 #include "config/text.h"
+#include "security/token.h"
 
 namespace perch::cli {
 namespace {
@@ -35,12 +42,18 @@ struct Sandbox {
   std::optional<config::RouteDistinguisher> rd;
   Targets imported;
   Targets exported;  // with those that its policies add
+  Targets origins;   // the sites of origin that its config gives to routes
+
+  // Large communities; see bgp/reflector_notes.h.
+  std::vector<std::string> mark_notes;
+  std::string rd_note;  // empty if no stranger can have its RD
 };
 
 struct Reflector {
   config::Asn asn;
   Ipv4Address address;
   std::vector<Sandbox> clients;
+  BorderClients borders;
 };
 
 std::string value_of(config::ExtendedCommunity target) {
@@ -98,8 +111,8 @@ template bgp perch {{
   graceful restart on;
   long lived graceful restart on;
   long lived stale time {2};
-  vpn4 mpls {{ table perch4; }};
-  vpn6 mpls {{ table perch6; extended next hop on; }};
+  vpn4 mpls {{ table perch4; import all; export all; }};
+  vpn6 mpls {{ table perch6; import all; export all; extended next hop on; }};
 }}
 )",
                                 reflector.address, reflector.asn, kStaleS, kDeferralS);
@@ -112,6 +125,9 @@ template bgp perch {{
     std::string own;
     for (const std::string& target : in_birds_notation(client.exported))
       own += fmt::format("  own = add(own, {});\n", target);
+    if (!client.rd_note.empty())  // for the reflectors of other sites
+      own += fmt::format("  bgp_large_community.add(({}));\n",
+                         absl::StrReplaceAll(client.rd_note, {{":", ", "}}));
     std::string id = to_string(client.address);
     std::ranges::replace(id, '.', '_');
     out += fmt::format(R"(
@@ -132,23 +148,62 @@ protocol bgp perch_{0} from perch {{
 )",
                        id, accept, client.name, client.address, reflector.asn, own);
   }
-  return out;
+  return out + reflector.borders.for_bird();
 }
 
-// Version 8.4 cannot remove single targets, so a route with a foreign one is refused whole. The pattern is
-// for all of a route's extended communities, as words, of which only targets begin with an R.
+// Version 8.4 cannot remove single targets. So this route map notes which of the client's own a route has,
+// removes all its extended communities, and puts those back. Its name is left as a {}.
+std::string frr_target_remover(const Sandbox& client) {
+  constexpr int kRemoveAll = 30'000;  // a sequence number
+  std::string out = fmt::format(
+      "route-map {{}} permit {}\n set extcommunity none\n set large-community {} additive\n on-match "
+      "next\nexit\n",
+      kRemoveAll, fmt::join(client.mark_notes, " "));
+  int number = 0;
+  for (const auto& [kind, own] : {std::pair("rt", &client.exported), std::pair("soo", &client.origins)}) {
+    for (const std::string& value : own->plain) {
+      ++number;
+      out += fmt::format(R"(bgp extcommunity-list standard {0}-{1} seq 5 permit {0} {1}
+bgp large-community-list standard noted-{2} seq 5 permit 0:0:{2}
+route-map {{}} permit {2}
+ match extcommunity {0}-{1}
+ set large-community 0:0:{2} additive
+ on-match next
+exit
+route-map {{}} permit {3}
+ match large-community noted-{2}
+ set extcommunity {0} {1}
+ on-match next
+exit
+)",
+                         kind, value, number, kRemoveAll + number);
+    }
+  }
+  return out + "route-map {} permit 65535\nexit\n";
+}
+
+// The pattern is for all of a route's extended communities, as words, of which only targets begin with an R.
+// Loading a config leaves the old entries of a route map in place, so the remover is named by its content.
 std::string frr_input_filter(const Sandbox& client) {
   std::string words = "[^R ][^ ]*";
   for (const std::string& target : client.exported.plain)
     words += "|RT:" + absl::StrReplaceAll(target, {{".", "[.]"}});
   for (const config::ExtendedCommunity target : client.exported.padded)
     words += "|RT:" + frr_value_of_padded(target);
-  return fmt::format(R"(bgp extcommunity-list expanded from-{0} seq 5 permit ^(({1})( +|$))*$
+  const std::string remover = frr_target_remover(client);
+  const std::string name = "own-targets-" + security::hash_token(remover).substr(0, 16);
+  const std::string note_rd =
+      client.rd_note.empty() ? "" : fmt::format(" set large-community {} additive\n", client.rd_note);
+  return absl::StrReplaceAll(remover, {{"{}", name}}) +
+         fmt::format(R"(bgp extcommunity-list expanded from-{0} seq 5 permit ^(({1})( +|$))*$
 route-map from-{0} permit 10
  match extcommunity from-{0}
-exit
+{3}exit
+route-map from-{0} permit 20
+ call {2}
+{3}exit
 )",
-                     client.address, words);
+                     client.address, words, name, note_rd);
 }
 
 // A sandbox keeps FRR's routes through FRR's restart only if FRR then sets an F bit. It does so for
@@ -158,7 +213,7 @@ exit
 // feed. With `suppress-duplicates`, its default, version 8.4 may never pass on a route that comes back.
 std::string for_frr(const Reflector& reflector) {
   std::string filters;
-  std::string neighbours;
+  std::string neighbours = reflector.borders.for_frr();
   std::string bindings;
   for (const Sandbox& client : reflector.clients) {
     for (const std::string& target : client.imported.plain)
@@ -174,6 +229,14 @@ std::string for_frr(const Reflector& reflector) {
     if (!client.imported.padded.empty())
       filters +=
           fmt::format("route-map to-{0} permit 5\n match extcommunity like-{0}\nexit\n", client.address);
+    if (!client.rd_note.empty()) {
+      filters += fmt::format(R"(bgp large-community-list standard rd-of-{0} seq 5 permit {1}
+route-map to-{0} permit 3
+ match large-community rd-of-{0}
+exit
+)",
+                             client.address, client.rd_note);
+    }
     filters += frr_input_filter(client);
     neighbours += fmt::format(" neighbor {0} peer-group perch\n neighbor {0} description {1}\n",
                               client.address, client.name);
@@ -229,6 +292,8 @@ std::string openbgpd_input_filter(const Sandbox& client) {
 }
 
 std::string for_openbgpd(const Reflector& reflector) {
+  if (!reflector.borders.empty())
+    give_up(Cause::failed, "a config for borders can be printed for bird, frr and gobgp");
   std::string neighbours;
   std::string filters;
   for (const Sandbox& client : reflector.clients) {
@@ -290,26 +355,40 @@ std::string pattern_for_all_but(const std::vector<std::string>& texts) {
   return pattern + (firsts.empty() ? "." : fmt::format("[^{}]", firsts));
 }
 
-// A route with a foreign target is refused whole. To remove the target, version 3.10 would remove every
-// community that is not transitive too, such as the sandbox's mark.
+std::string gobgp_action_adding(const std::vector<std::string>& notes) {
+  return fmt::format(
+      R"(actions.bgp-actions.set-large-community = {{options = "add", set-large-community-method.communities-list = ["{}"]}}
+)",
+      fmt::join(notes, R"(", ")"));
+}
+
+// Along with a foreign target, version 3.10 removes every community that is not transitive, such as the
+// sandbox's marks.
 std::string gobgp_input_filters(const std::vector<Sandbox>& clients) {
   std::string sets;
   std::string statements;
   for (const Sandbox& client : clients) {
     std::vector<std::string> own;
     std::ranges::transform(client.exported.all, std::back_inserter(own), gobgp_value_of);
+    const std::string foreign = fmt::format("'rt:^({}).*$'", pattern_for_all_but(own));
     sets += fmt::format(R"(
 [[defined-sets.bgp-defined-sets.ext-community-sets]]  # any target but: {2}
 ext-community-set-name = "foreign-to-{0}"
-ext-community-list = ['rt:^({1})']
+ext-community-list = [{1}]
 )",
-                        client.address, pattern_for_all_but(own), fmt::join(own, " "));
-    statements += fmt::format(R"([[policy-definitions.statements]]
-conditions.match-neighbor-set.neighbor-set = "{0}"
-conditions.bgp-conditions.match-ext-community-set.ext-community-set = "foreign-to-{0}"
-actions.route-disposition = "reject-route"
+                        client.address, foreign, fmt::join(own, " "));
+    const std::string from_client = fmt::format(R"([[policy-definitions.statements]]
+conditions.match-neighbor-set.neighbor-set = "{}"
 )",
-                              client.address);
+                                                client.address);
+    statements +=
+        from_client +
+        fmt::format(R"(conditions.bgp-conditions.match-ext-community-set.ext-community-set = "foreign-to-{}"
+actions.bgp-actions.set-ext-community = {{options = "remove", set-ext-community-method.communities-list = [{}]}}
+)",
+                    client.address, foreign) +
+        gobgp_action_adding(client.mark_notes);
+    if (!client.rd_note.empty()) statements += from_client + gobgp_action_adding({client.rd_note});
   }
   return sets + "\n[[policy-definitions]]\nname = \"from-perch\"\n" + statements;
 }
@@ -343,6 +422,19 @@ ext-community-list = [{}]
 actions.route-disposition = "accept-route"
 )",
                                 client.address);
+    }
+    if (!client.rd_note.empty()) {
+      sets += fmt::format(R"([[defined-sets.bgp-defined-sets.large-community-sets]]
+large-community-set-name = "{}"
+large-community-list = ["{}"]
+)",
+                          client.address, client.rd_note);
+      statements +=
+          to_client +
+          fmt::format(R"(conditions.bgp-conditions.match-large-community-set.large-community-set = "{}"
+actions.route-disposition = "accept-route"
+)",
+                      client.address);
     }
     statements += to_client + "actions.route-disposition = \"reject-route\"\n";
   }
@@ -382,7 +474,8 @@ graceful-restart.config = {{enabled = true, notification-enabled = true, long-li
         "\"{}\"}}\n",
         client.address, client.name);
   }
-  return out + gobgp_filters(reflector.clients) + gobgp_input_filters(reflector.clients);
+  return out + reflector.borders.for_gobgp() + gobgp_filters(reflector.clients) +
+         gobgp_input_filters(reflector.clients);
 }
 
 const std::map<std::string_view, std::string (*)(const Reflector&)> kWriters{
@@ -401,6 +494,42 @@ Targets sort_by_notation(const std::vector<config::ExtendedCommunity>& all) {
   return targets;
 }
 
+std::vector<config::ExtendedCommunity> origins_set_by(const config::Customer& customer) {
+  std::set<config::ExtendedCommunity> origins;
+  for (const config::Neighbour& neighbour : customer.neighbours) {
+    if (neighbour.site_of_origin) origins.insert(*neighbour.site_of_origin);
+  }
+  for (const config::Policy& policy : customer.policies) {
+    for (const config::Term& term : policy.terms) {
+      std::ranges::copy_if(term.set.add_communities.extended, std::inserter(origins, origins.end()),
+                           [](auto added) { return config::to_string(added).starts_with("origin:"); });
+    }
+  }
+  return {origins.begin(), origins.end()};
+}
+
+// What a mark says of a target that the route lacks has no effect, so one list serves for all its routes.
+std::vector<std::string> mark_notes_of(const config::Customer& customer,
+                                       const std::vector<config::ExtendedCommunity>& exported) {
+  routing::Attributes route;
+  for (const config::ExtendedCommunity target : exported) route.add(target);
+  bgp::add_tenant_mark(routing::Tenancy::of(customer), route);
+  route.add(bgp::sandbox_mark(customer.identity.address.value()));
+  std::vector<std::string> notes;
+  for (const config::ExtendedCommunity community : route.extended_communities) {
+    if (std::ranges::count(exported, community) == 0)
+      notes.push_back(config::to_string(bgp::reflector_note(raw(community))));
+  }
+  return notes;
+}
+
+std::string rd_note_of(const config::Identity& identity) {
+  if (!identity.rd || identity.rd == config::rd_by_address(identity.address.value(),
+                                                           static_cast<uint16_t>(raw(*identity.rd))))
+    return "";
+  return config::to_string(bgp::reflector_note(raw(*identity.rd)));
+}
+
 Sandbox sandbox_of(config::Customer customer) {
   if (!customer.identity.address)
     give_up(Cause::bad_input, "customer {} has no identity yet; use what `perch get config` prints",
@@ -408,8 +537,14 @@ Sandbox sandbox_of(config::Customer customer) {
   const Targets imported = sort_by_notation(std::exchange(customer.vpn.import_targets, {}));
   std::vector<config::ExtendedCommunity> exported;
   for (const auto& used : config::targets_used_by(customer)) exported.push_back(used.target);
-  return {customer.name, *customer.identity.address, customer.identity.rd, imported,
-          sort_by_notation(exported)};
+  return {customer.name,
+          *customer.identity.address,
+          customer.identity.rd,
+          imported,
+          sort_by_notation(exported),
+          sort_by_notation(origins_set_by(customer)),
+          mark_notes_of(customer, exported),
+          rd_note_of(customer.identity)};
 }
 
 }  // namespace
@@ -422,20 +557,30 @@ std::vector<std::string> reflector_daemons() {
 
 std::string reflector_config(std::string_view daemon, const config::Document& document,
                              std::string_view address) {
-  if (!document.site || document.site->reflectors.empty())
-    give_up(Cause::failed, "the site has no reflectors; list them in site.reflectors");
-  const config::Site& site = *document.site;
-  const auto chosen = address.empty() ? site.reflectors.front() : Ipv4Address::parse(address);
-  if (std::ranges::count(site.reflectors, chosen) == 0) {
+  const config::Site site = document.site.value_or(config::Site{});
+  std::vector<config::BorderPeer> peers = site.borders.value_or(config::Borders{}).peers;
+  std::erase_if(peers,
+                [](const config::BorderPeer& peer) { return peer.role != config::PeerRole::reflector; });
+  std::vector<Ipv4Address> all = site.reflectors;
+  for (const config::BorderPeer& peer : peers) {
+    if (std::ranges::count(all, peer.address) == 0) all.push_back(peer.address);
+  }
+  if (all.empty())
+    give_up(Cause::failed, "the site has no reflectors; list them in site.borders.peers or site.reflectors");
+  const auto chosen = address.empty() ? all.front() : Ipv4Address::parse(address);
+  if (std::ranges::count(all, chosen) == 0) {
     give_up(Cause::bad_input, "{} is not a reflector of site {}, which has {}", address, site.name,
-            fmt::join(site.reflectors, ", "));
+            fmt::join(all, ", "));
   }
   Reflector reflector{site.asn, *chosen};
-  for (const config::Customer& customer : document.customers)
-    reflector.clients.push_back(sandbox_of(customer));
+  if (const auto peer = std::ranges::find(peers, *chosen, &config::BorderPeer::address); peer != peers.end())
+    reflector.borders = BorderClients(site, *peer);
+  const bool has_sandboxes = std::ranges::count(site.reflectors, chosen) != 0;
+  if (has_sandboxes)
+    std::ranges::transform(document.customers, std::back_inserter(reflector.clients), sandbox_of);
   return fmt::format(
-      "# The sandboxes of site {} as clients of reflector {}. Written by `perch reflector-config {}`.\n{}",
-      site.name, *chosen, daemon, kWriters.at(daemon)(reflector));
+      "# The {} of site {} as clients of reflector {}. Written by `perch reflector-config {}`.\n{}",
+      has_sandboxes ? "sandboxes" : "borders", site.name, *chosen, daemon, kWriters.at(daemon)(reflector));
 }
 
 }  // namespace perch::cli
