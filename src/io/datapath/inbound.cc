@@ -53,6 +53,7 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
   if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
   if (packet.protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet.payload);
+    if (udp && udp->destination_port == wire::kMultihopBfdPort) return attachment.is_border();
     return udp && udp->destination_port == wire::kBfdPort &&
            (circuit.is_core || attachment.is_peer(packet.source));
   }

@@ -12,6 +12,15 @@ constexpr size_t kLongestFrameBytes = 86;  // of BFD over IPv6, and of neighbour
 // Requests that are never answered, as in a scan of a subnet, are forgotten when there are this many.
 constexpr size_t kMostRequests = 1 << 16;
 
+constexpr size_t kMostClients = 1 << 16;  // more than a site can have; it bounds what a host can make us keep
+
+// No forwarded packet has the TTL of single-hop BFD. It may look like multihop BFD, which only a border
+// speaks.
+std::optional<wire::BfdPacket> bfd_in(const wire::IpPacket& packet, bool may_be_multihop) {
+  const auto single_hop = wire::parse_bfd(packet);
+  return single_hop || !may_be_multihop ? single_hop : wire::parse_bfd(packet, wire::kMultihopBfdPort);
+}
+
 }  // namespace
 
 void KnownSessions::set_bgp_sessions(Bytes digests) {
@@ -28,10 +37,24 @@ void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& f
     requests_.insert(wire::session_digest(frame.port.vni, *target, 0, 0));
   }
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
-  const auto bfd =
-      packet ? wire::parse_bfd(*packet) : std::nullopt;  // no forwarded packet has its TTL of 255
+  const auto bfd = packet ? bfd_in(*packet, attachment.is_border()) : std::nullopt;
   if (bfd && attachment.is_peer(packet->destination))
     discriminators_[packet->destination] = bfd->my_discriminator;
+}
+
+void KnownSessions::note_border_segment(const wire::Frame& frame) {
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (!packet) return;
+  Reader header(packet->payload);
+  const uint16_t own_port = header.u16();
+  const uint16_t client_port = header.u16();
+  header.skip(8);
+  const size_t header_bytes = size_t{header.u8()} / 16 * 4;
+  if (clients_.size() == kMostClients) clients_.clear();
+  if (header.ok() && packet->payload.size() > header_bytes)
+    clients_[packet->destination] =
+        wire::session_digest(frame.port.vni, packet->destination, client_port, own_port);
 }
 
 bool KnownSessions::take_reply(Vni circuit, const wire::EthernetFrame& frame) {
@@ -44,11 +67,14 @@ bool KnownSessions::has_segment(Vni circuit, const wire::IpPacket& packet) const
   Reader ports(packet.payload);
   const uint16_t source = ports.u16();
   const uint16_t destination = ports.u16();
-  return std::ranges::binary_search(bgp_, wire::session_digest(circuit, packet.source, source, destination));
+  const uint32_t digest = wire::session_digest(circuit, packet.source, source, destination);
+  if (std::ranges::binary_search(bgp_, digest)) return true;
+  const auto client = clients_.find(packet.source);
+  return client != clients_.end() && client->second == digest;
 }
 
 bool KnownSessions::has_bfd_packet(const wire::IpPacket& packet) const {
-  const auto bfd = wire::parse_bfd(packet);
+  const auto bfd = bfd_in(packet, /*may_be_multihop=*/true);
   const auto known = discriminators_.find(packet.source);
   return bfd && known != discriminators_.end() && known->second == bfd->your_discriminator;
 }

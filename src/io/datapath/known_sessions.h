@@ -26,6 +26,10 @@ class KnownSessions {
   // Learns the sandbox's discriminator from a BFD packet, and notes an ARP request or neighbour solicitation.
   void note_sent(const Attachment& attachment, const wire::Frame& frame);
 
+  // A border has too many clients to list. It sends data only to those that have signed their segments, so
+  // the gate learns their sessions from that.
+  void note_border_segment(const wire::Frame& frame);
+
   [[nodiscard]] bool has_segment(Vni circuit, const wire::IpPacket& packet) const;
   [[nodiscard]] bool has_bfd_packet(const wire::IpPacket& packet) const;
 
@@ -36,6 +40,7 @@ class KnownSessions {
   absl::flat_hash_set<uint32_t> requests_;                   // the digests of those that await a reply
   std::vector<uint32_t> bgp_;                                // sorted
   absl::flat_hash_map<IpAddress, uint32_t> discriminators_;  // by neighbour
+  absl::flat_hash_map<IpAddress, uint32_t> clients_;  // of a border, each with the digest of its session
 };
 
 }  // namespace perch::io

@@ -94,6 +94,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   const Bytes frame = in.rest();
   if (header.kind == wire::RecordKind::frame)
     customer.sessions.note_sent(customer.attachment, {header.port, frame});
+  if (wire::is_segment(header.kind) && customer.attachment.is_border())
+    customer.sessions.note_border_segment({header.port, frame});
   if (const Circuit* removed = wire::is_segment(header.kind) ? removed_way(leaver) : nullptr) [[unlikely]] {
     send(now, {record, &customer, removed}, frame);
     if (leaver.circuit == nullptr) return;  // or else its router may be behind another switch by now
