@@ -11,7 +11,8 @@ site:
     subnet: 100.64.0.0/16
     sandbox_addresses: 100.64.128.0/17
     gateways: [100.64.0.3, 100.64.0.4]
-  reflectors: [100.64.0.1, 100.64.0.2]
+  borders:
+    peers: [{address: 10.255.0.1}, {address: 10.255.0.2}]  # your reflectors, for VPNs with offices on other PEs
 
 customers:
   # The least that routes: one circuit, one router, and a policy, as no policy means no routes.

@@ -110,6 +110,6 @@ def test_a_reader_installs_a_site_attaches_a_customer_and_connects_the_backbone(
         ams, fra = reader.machine("192.0.2.40"), reader.machine("198.51.100.40")
         ams.run("ip address add 203.0.113.1/24 dev uplink")
         fra.run("ip address add 203.0.113.2/24 dev uplink")
-        for step in reader.steps("backbone"):
+        for step in reader.steps("backbone") + reader.steps("direct-peering"):
             follow(partial(reader.at, ams), *step)
             follow(partial(reader.at, fra, site="fra"), *map(mirrored, step))
