@@ -1,5 +1,6 @@
 """The borders are fed the Internet's table once, and pass it on to one customer with `internet: full`, or to 25."""
 import os
+import statistics
 import time
 from contextlib import closing
 
@@ -8,8 +9,8 @@ from harness import Invalid, Run, at_most, passage, reflection
 KEYS = {"internet_25_vs_1": at_most(5)}
 
 
-def seconds_to_fill(run: Run, count: int) -> float:
-    """Until each customer has accepted every route from both borders."""
+def fill(run: Run, count: int) -> dict[str, float]:
+    """The seconds until each customer has accepted every route from both borders, and the CPU that bounds them."""
     with passage.world_for(run, f"internet-{count}") as world:
         machine = world.machine("peers")
         names = [f"customer-{number}" for number in range(count)]
@@ -27,9 +28,14 @@ def seconds_to_fill(run: Run, count: int) -> float:
             seconds = time.monotonic() - started
             if any(peer["resets"] for name in names for peer in site.peers(name).values()):
                 raise Invalid("a session was reset")
-            return seconds
+            cpu = {name: passage.cpu_seconds(process.pid()) for name, process in site.processes.items()}
+            return {f"internet_{count}_s": seconds,
+                    f"internet_{count}_border_host_cpu_s": cpu[site.customer("border:a")["owner"]],
+                    f"internet_{count}_median_host_cpu_s": statistics.median(cpu[name] for name in site.names("host")),
+                    f"internet_{count}_busiest_host_cpu_s": max(cpu[name] for name in site.names("host")),
+                    f"internet_{count}_busiest_gate_cpu_s": max(cpu[name] for name in site.names("io"))}
 
 
 def measure(run: Run) -> dict[str, float]:
-    one, many = seconds_to_fill(run, 1), seconds_to_fill(run, 25)
-    return {"internet_1_s": one, "internet_25_s": many, "internet_25_vs_1": many / one}
+    figures = fill(run, 1) | fill(run, 25)
+    return figures | {"internet_25_vs_1": figures["internet_25_s"] / figures["internet_1_s"]}

@@ -1,4 +1,4 @@
-// Internet access. Two gateways stand in the east. Every route ends in a blackhole, so that drop counts the
+// Internet access. Each site has a gateway. Every route ends in a blackhole, so that drop counts the
 // packets that have arrived.
 
 #include "config/internet.h"
@@ -21,7 +21,7 @@ class Internet : public Sites {
                                 .static_routes = static_routes(8, kTableRoutes),
                                 .internet = config::Internet::gateway};
       for (const char* text : {"0.0.0.0/0", "::/0"}) customer.static_routes.push_back({prefix(text)});
-      gateway = &add_sandbox(1, customer);
+      gateway = &add_sandbox(static_cast<uint8_t>(&gateway - gateways.data()), customer);
     }
     for (Router& router : routers) {
       router.configure_site(now, [](config::Site& site) {
@@ -178,6 +178,22 @@ TEST_F(Internet, AGatewayThatCeasesToBeOneIsLeft) {
   run_for(100ms);
   EXPECT_EQ(fates_of_flows(west, "203.0.113.1"), std::set{at(gateways[1])});
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, WithBfdALostGatewayIsLeftWithinTwoSeconds) {
+  for (Router* border : borders) {
+    border->configure_site(now, [](config::Site& site) {
+      for (config::BorderPeer& peer : site.borders->peers) peer.bfd = config::Bfd{};
+    });
+  }
+  run_for(5s);
+  cuts = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return packet && site_config(1).core.sandbox_addresses.contains(packet->source);
+  };
+  run_for(1500ms);
+  EXPECT_EQ(fates_of_flows(west, "203.0.113.1"), std::set{at(gateways[0])});
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[0])});
 }
 
 TEST_F(Internet, TheChecksSurviveAMove) {

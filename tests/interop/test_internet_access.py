@@ -1,0 +1,58 @@
+"""Internet access between real routers: two upstream routers feed it as plain IPv4 and IPv6 unicast."""
+
+from contextlib import closing
+
+from backbone import Backbone
+from routers import Bird, Route
+from world import eventually
+
+TABLE = ["8.8.8.0/24", "2001:4860::/32"]
+DEFAULTS = ["0.0.0.0/0", "::/0"]
+PUBLIC = ["203.0.113.0/25", "2001:db8:1::/48"]
+OTHERS_PUBLIC = "203.0.113.128/25"
+PRIVATE = "10.1.0.0/16"
+BLACKHOLE = "65535:666"
+
+
+def answers(link, source, destination):
+    return " 0 received" not in link.router.run(f"ping -c 2 -i 0.05 -W 1 -I {source} {destination}", check=False)
+
+
+def attach(net, name, asn, routes, addresses, **config):
+    link = net.add_customer(name, vpn={}, **config).add_router(asn, [Route(prefix) for prefix in routes])
+    link.router.run("\n".join(f"ip address add {address} dev lo" for address in addresses))
+    return link
+
+
+def test_customers_reach_the_internet_only_from_their_public_prefixes_through_moves(world):
+    with closing(Backbone(world, Bird, hosts=4)) as net:
+        targets = {"table": "64500:901", "defaults": "64500:902", "customers": "64500:903"}
+        net.site_config = {"reflectors": [], "borders": {"internet_targets": targets}}
+        upstreams = [attach(net, name, 3356, TABLE + DEFAULTS, ["8.8.8.8", "2001:4860::8"], internet="gateway")
+                     for name in ("north", "south")]
+        small = attach(net, "small", 65001, [*PUBLIC, PRIVATE, "203.0.113.192/26"],
+                       ["203.0.113.1", "2001:db8:1::1", "10.1.0.1"], internet="default", public_prefixes=PUBLIC)
+        large = attach(net, "large", 65002, [OTHERS_PUBLIC], ["203.0.113.129"],
+                       internet="full", public_prefixes=[OTHERS_PUBLIC])
+        net.apply()
+        for link in net.links:
+            link.router.serve(link.neighbour["asn"], [link.session], link.theirs, link.routes)
+        eventually(lambda: small.router.prefixes() == set(DEFAULTS))
+        eventually(lambda: large.router.prefixes() == set(TABLE + DEFAULTS))
+        eventually(lambda: all(each.router.prefixes() == {*PUBLIC, OTHERS_PUBLIC} for each in upstreams))
+        flows = [(small, "203.0.113.1", "8.8.8.8"), (small, "2001:db8:1::1", "2001:4860::8"),
+                 (large, "203.0.113.129", "203.0.113.1")]
+        eventually(lambda: all(answers(*flow) for flow in flows))
+        connections = [link.router.connections() for link in net.links]
+
+        for name in ("small", "north", "border:a"):
+            net.site.move(name)
+        net.site.move("small", "gate")
+        assert all(answers(*flow) for flow in flows)
+        assert not answers(small, "10.1.0.1", "8.8.8.8")
+        eventually(lambda: net.site.json("show circuits small")["drops"].get("not_public") == 2)
+        assert not answers(upstreams[0], "8.8.8.8", "10.1.0.1")
+
+        small.router.announce(Route("203.0.113.7/32", communities=frozenset({BLACKHOLE})))
+        eventually(lambda: all(BLACKHOLE in each.router.route("203.0.113.7/32").communities for each in upstreams))
+        assert [link.router.connections() for link in net.links] == connections

@@ -1,0 +1,97 @@
+// What the backbone sees of a site with borders, through each kind of failure.
+
+#include "operations_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class BehindBorders : public OperationsTest {
+ protected:
+  BehindBorders() : OperationsTest(with_borders(equal_customers(1, 500)), {.io_nodes = 4, .hosts = 8}) {}
+
+  static lab::Scenario with_borders(lab::Scenario scenario) {
+    scenario.fleet.backbone = lab::Backbone::borders;
+    return scenario;
+  }
+
+  void SetUp() override {
+    start_customers();
+    timeline.run_for(2s);
+  }
+
+  Names nodes_of(const std::string& sandbox, const Names& seats = {"owner", "shadow"}) {
+    const Json placed = call("GET", "customers/" + sandbox);
+    Names nodes;
+    for (const std::string& seat : seats) nodes.push_back(placed.at(seat));
+    return nodes;
+  }
+
+  // Each is back at once, and so proves that its copy is gone.
+  void reboot(const Names& nodes) {
+    for (const std::string& node : nodes) machine(node).power_off();
+    timeline.run_for(1s);
+    for (const std::string& node : nodes) machine(node).start();
+    timeline.run_for(3s);
+    ASSERT_TRUE(settles()) << admin.complaint();
+  }
+
+  lab::Figures finish() {
+    outside.shard().stop_load(timeline.now());
+    timeline.run_until(1min, [&] { return outside.shard().progress().quiet(); });
+    lab::Figures total = outside.shard().finish(timeline.now()).total();
+    EXPECT_EQ(total.wrong_routes + total.packets_misdelivered + total.stale_accepted, 0U);
+    return total;
+  }
+};
+
+TEST_F(BehindBorders, PatchingEveryNodeTellsNobodyAnything) {
+  for (const Site::Machines* role : {&site.hosts(), &site.io_nodes()}) {
+    for (Machine* node : *role) {
+      drain({node->name()});
+      ASSERT_TRUE(becomes("nodes/" + node->name(), "/drain/state", "done"));
+      reboot({node->name()});
+    }
+  }
+  expect_that_nobody_noticed();
+}
+
+TEST_F(BehindBorders, TheCrashOfAnyOneNodeOfABorderTellsNobodyAnything) {
+  for (const char* seat : {"owner", "shadow", "gate", "standby"}) reboot(nodes_of("border:a", {seat}));
+  const lab::Figures total = finish();
+  EXPECT_EQ(total.session_resets + total.backbone_updates + total.customer_updates, 0U);
+}
+
+TEST_F(BehindBorders, ACustomerThatLosesBothHostsTellsTheBackboneNothing) {
+  reboot(nodes_of("c-0"));
+  const lab::Figures total = finish();
+  EXPECT_GT(total.session_resets, 0U);
+  EXPECT_EQ(total.backbone_updates, 0U);
+}
+
+TEST_F(BehindBorders, BordersThatLoseBothHostsCostNoRouteAndNoPacket) {
+  reboot(nodes_of("border:a"));
+  Names all = nodes_of("border:a");
+  std::ranges::copy(nodes_of("border:b"), std::back_inserter(all));
+  reboot(all);
+  const lab::Figures total = finish();
+  EXPECT_GT(total.backbone_updates, 0U);
+  EXPECT_EQ(total.backbone_withdrawals + total.customer_updates + total.packets_lost, 0U);
+}
+
+// The sessions cross the core circuit, which both sides still reach.
+TEST_F(BehindBorders, APartitionBetweenASandboxAndBothBordersResetsNothing) {
+  const Names side = nodes_of("c-0", {"owner", "shadow", "gate", "standby"});
+  empty(nodes_of("c-0", {"gate", "standby"}));
+  call("POST", customer + "/move", {{"to", side[2]}});
+  ASSERT_TRUE(settles());
+  Names rest;
+  for (const Machine* node : site.all()) {
+    if (std::ranges::count(side, node->name()) == 0) rest.push_back(node->name());
+  }
+  cut(side, rest);
+  timeline.run_for(90s);
+  expect_that_nobody_noticed();
+}
+
+}  // namespace
+}  // namespace perch::sim
