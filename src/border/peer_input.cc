@@ -24,9 +24,14 @@ void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const bgp::Nlr
   nlri.for_each_run([&](bgp::VpnTag tag, std::span<const Prefix> prefixes) {
     slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
       const TableKey key{tag.rd, bgp::family_of(nlri.kind())};
-      const size_t count = std::min<size_t>(rest.size(), 1 + allowance / rib.cost_of_a_change(key));
-      apply(key, tag, rest.first(count));
-      return count;
+      const Cost until = rib.spent() + allowance;
+      size_t taken = 0;
+      while (taken < rest.size() && (taken == 0 || rib.spent() < until)) {
+        const size_t count = std::min(rest.size() - taken, RdTable::kMostPrefixesInARecord);
+        apply(key, tag, rest.subspan(taken, count));
+        taken += count;
+      }
+      return taken;
     });
   });
 }

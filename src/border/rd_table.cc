@@ -123,7 +123,7 @@ class RdTable::Edit {
     std::vector<Record>& paths = scratch_.paths;
     const auto found = std::ranges::find(paths, number, &Record::number);
     if (found != paths.end()) return static_cast<size_t>(found - paths.begin());
-    paths.push_back(read_record(number, table_.log_.find(LogKey(number).bytes()).value_or(Bytes())));
+    paths.push_back(table_.record(number));
     return paths.size() - 1;
   }
 
@@ -221,6 +221,9 @@ class RdTable::Edit {
   void count(const Record& record, int routes) {
     if (record.source >= table_.sources_.size()) return;
     Source& source = table_.sources_[record.source];
+    if (source.routes == 0) source.first_record = record.number;
+    source.first_record = std::min(source.first_record, record.number);
+    source.last_record = std::max(source.last_record, record.number);
     source.routes += routes;
     if (record.rank != Rank::alternate) source.best_routes += routes;
   }
@@ -281,6 +284,25 @@ bool RdTable::visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> vi
     for (const uint8_t byte : key) number = number << 8 | byte;
     return visitor(read_record(number, value));
   });
+}
+
+bool RdTable::visit_prefixes(const Prefix& from, absl::FunctionRef<bool(const Prefix&)> visitor) const {
+  return index_.visit(routing::packed({&from, 1}), [&](Bytes key, Bytes /*numbers*/) {
+    Reader in(key);
+    const uint8_t length = std::min(in.u8(), address_bits(from.family()));
+    return visitor({IpAddress::from(from.family(), in.rest()), length});
+  });
+}
+
+std::vector<Record> RdTable::records_of(const Prefix& prefix) const {
+  std::vector<Record> records;
+  for (Reader in(index_.find(routing::packed({&prefix, 1})).value_or(Bytes())); !in.empty();)
+    records.push_back(record(in.varint()));
+  return records;
+}
+
+Record RdTable::record(RecordNumber number) const {
+  return read_record(number, log_.find(LogKey(number).bytes()).value_or(Bytes()));
 }
 
 Path RdTable::path_of(const Record& record) const {

@@ -41,6 +41,8 @@ struct Source {
   Kind kind;
   uint32_t routes = 0;  // none, in a free place
   uint32_t best_routes = 0;
+  RecordNumber first_record = 0;  // all their records lie between these two
+  RecordNumber last_record = 0;
   Path first;  // the others are stored as their differences from it
 };
 
@@ -85,6 +87,9 @@ class RdTable {
 
   // In order, until the visitor returns false. Returns whether it reached the end.
   bool visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> visitor) const;
+  // The same, by length and then by address.
+  bool visit_prefixes(const Prefix& from, absl::FunctionRef<bool(const Prefix&)> visitor) const;
+  [[nodiscard]] std::vector<Record> records_of(const Prefix& prefix) const;  // the best first
 
   [[nodiscard]] RecordNumber end() const { return end_; }
   [[nodiscard]] Path path_of(const Record& record) const;
@@ -103,6 +108,7 @@ class RdTable {
  private:
   class Edit;
 
+  [[nodiscard]] Record record(RecordNumber number) const;
   uint32_t find_or_add_source(const Source::Kind& kind, const Path& path);
 
   PackedMap index_;  // from a packed prefix to the numbers of its records

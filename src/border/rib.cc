@@ -8,7 +8,6 @@ namespace {
 using Action = Source::Action;
 
 constexpr Cost kRouteCost = 300;
-constexpr Cost kSubscriberCost = 30;
 constexpr Cost kPathCost = 700;
 constexpr Cost kPathByteCost = 2;
 constexpr Cost kSourceCost = 10;
@@ -182,12 +181,6 @@ void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefi
   if (peers_.at(peer).sourced.contains(key)) change(key, tables_.at(key), {.peer = peer}, nullptr, prefixes);
 }
 
-Cost Rib::cost_of_a_change(TableKey key) const {
-  const auto table = tables_.find(key);
-  return kRouteCost +
-         kSubscriberCost * (table == tables_.end() ? peers_.size() : table->second.subscribers.size());
-}
-
 Rib::Table& Rib::find_or_add_table(TableKey key) {
   const auto [place, added] = tables_.try_emplace(key);
   if (added) add_target(key, place->second, kEveryTarget);
@@ -223,10 +216,9 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
   const RecordNumber old_end = table.routes.end();
   RdTable::BestChanges changes;
   table.routes.change(kind, path, prefixes, changes);
-  tell_subscribers(key, table, old_end, changes);
+  tell_subscribers(key, table, old_end, kind.targets, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
-            kSourceCost * table.routes.sources().size() + kRouteCost * changes.size() +
-            kSubscriberCost * (1 + changes.size()) * table.subscribers.size();
+            kSourceCost * table.routes.sources().size() + kRouteCost * changes.size();
 }
 
 // Brings the accounts up to date after a change, and removes a table that is of no more use.
@@ -338,6 +330,11 @@ void Rib::sweep_table(TableKey key, Table& table) {
 }
 
 // ---- Reading
+
+void Rib::visit_tables(TableKey from, absl::FunctionRef<bool(TableKey, const RdTable&)> visitor) const {
+  auto next = tables_.lower_bound(from);
+  while (next != tables_.end() && visitor(next->first, next->second.routes)) ++next;
+}
 
 RouteCounts Rib::counts(Ipv4Address address) const {
   const Peer& peer = peers_.at(address);

@@ -3,7 +3,7 @@
 // A border's routes, and who wants which of them.
 //
 // There is a table for each RD and family. A peer *subscribes* to each table that has a target it wants. A
-// change of a route looks only at the subscribers of its table, so it costs the same however many peers there
+// change of a route looks only at the subscribers that want it, so it costs the same however many peers there
 // are.
 //
 // It is deterministic. What concerns many routes is only noted, and then done by sweep() and pull() a slice
@@ -60,8 +60,6 @@ class Rib {
   void announce(Ipv4Address peer, TableKey key, const Path& path, std::span<const Prefix> prefixes,
                 bool external = false);
   void withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes);
-  // About what a prefix of that table costs.
-  [[nodiscard]] Cost cost_of_a_change(TableKey key) const;
 
   // As in routing::Table.
   void flush(Ipv4Address peer, Family family);
@@ -109,6 +107,8 @@ class Rib {
 
   RibNews take_news() { return std::exchange(news_, {}); }
 
+  // In order, until the visitor returns false.
+  void visit_tables(TableKey from, absl::FunctionRef<bool(TableKey, const RdTable&)> visitor) const;
   [[nodiscard]] RouteCounts counts(Ipv4Address peer) const;
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   // Routes that no client imports spare a refresh when one comes to. They are kept while the RIB is smaller
@@ -137,6 +137,7 @@ class Rib {
     std::set<Target> targets;       // that any of its routes has had
     std::set<Ipv4Address> senders;  // that have sent any
     std::map<Ipv4Address, Subscription> subscribers;
+    std::set<Ipv4Address> narrowing;  // those of them that may hold routes which they no longer want
     RecordNumber sweep_cursor = 0;
     uint64_t counted_routes = 0;
     uint64_t charged_bytes = 0;
@@ -190,7 +191,7 @@ class Rib {
   [[nodiscard]] static Filter empty_filter(Ipv4Address address, const Peer& peer);
   void review_subscriptions(Ipv4Address address, Target target);
   void begin_refresh(Ipv4Address address, TableKey key);
-  void tell_subscribers(TableKey key, Table& table, RecordNumber old_end,
+  void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                         std::span<const BestChange> changes);
   void on_caught_up(Ipv4Address address, TableKey key, Table& table);
 

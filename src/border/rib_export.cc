@@ -6,7 +6,28 @@ namespace perch::border {
 namespace {
 
 constexpr Cost kSubscribeCost = 500;
+constexpr Cost kSubscriberCost = 60;
+constexpr Cost kToldChangeCost = 10;
 constexpr size_t kPrefixesInATurn = 256;
+
+void sort_and_deduplicate(auto& list) {
+  std::ranges::sort(list);
+  list.erase(std::unique(list.begin(), list.end()), list.end());
+}
+
+Targets targets_changed(const RdTable& table, Targets targets, std::span<const BestChange> changes) {
+  absl::InlinedVector<uint32_t, 4> sources;
+  for (const BestChange& change : changes) {
+    for (const uint32_t source : {change.old_source, change.new_source}) {
+      if (std::ranges::count(sources, source) == 0) sources.push_back(source);
+    }
+  }
+  for (const uint32_t source : sources)
+    std::ranges::copy(table.source(source).kind.targets, std::back_inserter(targets));
+  targets.push_back(kEveryTarget);
+  sort_and_deduplicate(targets);
+  return targets;
+}
 
 }  // namespace
 
@@ -43,7 +64,9 @@ void Rib::refresh(Ipv4Address address, Family family) {
 
 void Rib::begin_refresh(Ipv4Address address, TableKey key) {
   Peer& peer = peers_.at(address);
-  tables_.at(key).subscribers.at(address).refresh();
+  Table& table = tables_.at(key);
+  table.subscribers.at(address).wake(table.routes.end());
+  table.subscribers.at(address).refresh();
   peer.to_send.insert(key);
   peer.feeding.insert(key);
 }
@@ -58,8 +81,7 @@ Subscription* Rib::subscribe(Ipv4Address address, TableKey key, Table& table) {
   Peer& peer = peers_.at(address);
   if (!peer.rules || !peer.rules->families.has(bgp::vpn(key.family))) return nullptr;
   spent_ += kSubscribeCost;
-  const auto [place, is_new] =
-      table.subscribers.try_emplace(address, empty_filter(address, peer), table.routes);
+  const auto [place, is_new] = table.subscribers.try_emplace(address, empty_filter(address, peer));
   if (is_new) {
     peer.subscribed.insert(key);
     memory_bytes_ += place->second.memory_bytes();
@@ -69,6 +91,7 @@ Subscription* Rib::subscribe(Ipv4Address address, TableKey key, Table& table) {
 
 void Rib::unsubscribe(Ipv4Address address, TableKey key) {
   memory_bytes_ -= tables_.at(key).subscribers.extract(address).mapped().memory_bytes();
+  tables_.at(key).narrowing.erase(address);
   Peer& peer = peers_.at(address);
   for (std::set<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
     set->erase(key);
@@ -86,23 +109,36 @@ void Rib::review_subscriptions(Ipv4Address address, Target target) {
     for (const Target each : table.targets) {
       if (peer.interests.contains(each)) filter.targets.push_back(each);
     }
+    subscription->wake(table.routes.end());
     subscription->set_filter(std::move(filter), table.routes);
+    if (subscription->holds_unwanted_routes()) table.narrowing.insert(address);
     peer.to_send.insert(key);
     peer.feeding.insert(key);
   }
 }
 
 // `old_end` is where the table's log ended before the changes.
-void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end,
+void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                            std::span<const BestChange> changes) {
-  for (auto& [address, subscription] : table.subscribers) {
-    const bool was_idle = !subscription.has_updates(old_end);
+  if (old_end == table.routes.end() && changes.empty()) return;
+  absl::InlinedVector<Ipv4Address, 32> concerned(table.narrowing.begin(), table.narrowing.end());
+  for (const Target target : targets_changed(table.routes, announced, changes)) {
+    if (const auto use = targets_.find(target); use != targets_.end())
+      concerned.insert(concerned.end(), use->second.peers.begin(), use->second.peers.end());
+  }
+  sort_and_deduplicate(concerned);
+  spent_ += (kSubscriberCost + kToldChangeCost * changes.size()) * concerned.size();
+  for (const Ipv4Address address : concerned) {
+    const auto found = table.subscribers.find(address);
+    if (found == table.subscribers.end()) continue;
+    Subscription& subscription = found->second;
+    if (subscription.wake(old_end)) {
+      peers_.at(address).to_send.insert(key);
+      news_.peers.insert(address);
+    }
     memory_bytes_ -= subscription.memory_bytes();
     subscription.on_changes(table.routes, changes);
     memory_bytes_ += subscription.memory_bytes();
-    if (!was_idle || !subscription.has_updates(table.routes.end())) continue;
-    peers_.at(address).to_send.insert(key);
-    news_.peers.insert(address);
   }
 }
 
@@ -126,7 +162,7 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
     memory_bytes_ += subscription.memory_bytes();
     prefixes += sent.prefixes;
     spent_ += sent.cost;
-    if (!subscription.has_updates(table.routes.end())) on_caught_up(address, key, table);
+    if (subscription.is_idle()) on_caught_up(address, key, table);
   }
   return prefixes;
 }
@@ -135,6 +171,7 @@ void Rib::on_caught_up(Ipv4Address address, TableKey key, Table& table) {
   Peer& peer = peers_.at(address);
   peer.to_send.erase(key);
   peer.feeding.erase(key);
+  table.narrowing.erase(address);
   if (table.subscribers.at(address).filter().targets.empty()) unsubscribe(address, key);
   if (peer.to_refresh.erase(key) != 0) begin_refresh(address, key);
   if (table.routes.empty()) settle(key, table);

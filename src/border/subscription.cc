@@ -77,6 +77,12 @@ void Filter::add(Target target) {
 
 uint64_t Subscription::memory_bytes() const { return kSubscriptionBytes + withdrawals_.size(); }
 
+bool Subscription::wake(RecordNumber end_of_log) {
+  if (!is_idle()) return false;
+  cursor_ = end_of_log;
+  return true;
+}
+
 void Subscription::set_filter(Filter filter, const RdTable& table) {
   const auto differs = [&](const Source& source) {
     return source.best_routes != 0 && filter.passes(source.kind) != filter_.passes(source.kind);
@@ -132,6 +138,20 @@ bool Subscription::is_due(const Record& record, const Source::Kind& kind) const 
          !earlier_->filter.passes(kind);
 }
 
+// The first and the last that it need read. So a customer that imports only a default route passes over the
+// full table that shares its RD.
+std::pair<RecordNumber, RecordNumber> Subscription::records_of_concern(const RdTable& table) const {
+  RecordNumber first = table.end();
+  RecordNumber last = 0;
+  for (const Source& source : table.sources()) {
+    if (source.best_routes == 0 || source.last_record < cursor_) continue;
+    if (!filter_.passes(source.kind) && !(earlier_ && earlier_->filter.passes(source.kind))) continue;
+    first = std::min(first, std::max(cursor_, source.first_record));
+    last = std::max(last, source.last_record);
+  }
+  return {first, last};
+}
+
 Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes,
                         Buffer& out) {
   if (owes_withdrawals()) return send_withdrawals(key, most_prefixes, out);
@@ -139,8 +159,10 @@ Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes
   UpdatePacker packer(key, table, out);
   size_t prefixes = 0;
   size_t records = 0;
-  const bool has_ended = table.visit(cursor_, [&](const Record& record) {
+  const auto range = records_of_concern(table);
+  const bool has_ended = table.visit(range.first, [&](const Record& record) {
     cursor_ = record.number;
+    if (cursor_ > range.second) return false;
     if (prefixes >= most_prefixes || out.size() >= most_bytes || ++records > kMostRecordsInATurn)
       return false;
     if (record.rank == Record::Rank::alternate) return true;
@@ -156,13 +178,13 @@ Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes
     return true;
   });
   packer.finish();
-  if (has_ended) {
-    cursor_ = table.end();
+  if (has_ended || cursor_ > range.second) {
+    cursor_ = kIdle;
     earlier_.reset();
     sends_repeats_ = false;
   }
-  return {prefixes, kStepCost + kReadRecordCost * records + kSentPathCost * packer.paths() +
-                        kSentByteCost * (out.size() - bytes_before)};
+  return {prefixes, kStepCost + kReadRecordCost * (records + table.sources().size()) +
+                        kSentPathCost * packer.paths() + kSentByteCost * (out.size() - bytes_before)};
 }
 
 Sent Subscription::send_withdrawals(TableKey key, size_t most_prefixes, Buffer& out) {

@@ -40,21 +40,24 @@ class Subscription {
  public:
   Subscription() = default;
   // The filter must pass none of the routes that the table has now.
-  Subscription(Filter filter, const RdTable& table) : filter_(std::move(filter)), cursor_(table.end()) {}
+  explicit Subscription(Filter filter) : filter_(std::move(filter)) {}
 
   // No route of the table has had the target yet.
   void add_new_target(Target target) { filter_.add(target); }
+  // An idle subscription has no cursor, so changes that do not concern it need not visit it. Call this before
+  // any of the next three, with the end of the log before the changes. Returns whether it was idle.
+  bool wake(RecordNumber end_of_log);
   // The log is read again, if that changes what the peer should hold.
   void set_filter(Filter filter, const RdTable& table);
   void refresh();
-
   void on_changes(const RdTable& table, std::span<const BestChange> changes);
+
   // Appends UPDATEs for about so many prefixes, or until `out` has about so many bytes.
   Sent send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes, Buffer& out);
 
-  [[nodiscard]] bool has_updates(RecordNumber end_of_log) const {
-    return owes_withdrawals() || cursor_ < end_of_log || earlier_;
-  }
+  [[nodiscard]] bool is_idle() const { return cursor_ == kIdle; }
+  // The peer may hold routes that its filter no longer passes.
+  [[nodiscard]] bool holds_unwanted_routes() const { return earlier_ && earlier_->cursor != 0; }
   [[nodiscard]] bool owes_withdrawals() const { return withdrawals_.size() != 0; }
   [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
@@ -65,6 +68,8 @@ class Subscription {
   }
 
  private:
+  static constexpr RecordNumber kIdle = UINT64_MAX;
+
   // From before the cursor was put back, until it has reached the end again.
   struct EarlierPass {
     Filter filter;
@@ -73,6 +78,7 @@ class Subscription {
   };
 
   void rewind();
+  [[nodiscard]] std::pair<RecordNumber, RecordNumber> records_of_concern(const RdTable& table) const;
   [[nodiscard]] bool may_hold(const Source::Kind& kind, RecordNumber since) const;
   [[nodiscard]] bool is_due(const Record& record, const Source::Kind& kind) const;
   Sent send_withdrawals(TableKey key, size_t most_prefixes, Buffer& out);
@@ -80,7 +86,7 @@ class Subscription {
   Filter filter_;
   std::optional<EarlierPass> earlier_;
   tcp::ByteQueue withdrawals_;  // packed prefixes
-  RecordNumber cursor_ = 0;
+  RecordNumber cursor_ = kIdle;
   bool sends_repeats_ = false;  // some record ahead repeats a route that the peer has not been sent
 };
 

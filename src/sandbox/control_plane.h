@@ -41,6 +41,7 @@ class ControlPlane {
   [[nodiscard]] const std::shared_ptr<const config::Packed>& config() const { return config_; }
   [[nodiscard]] const forwarding::Links& links() const { return links_; }
   [[nodiscard]] const bgp::Speaker& speaker() const { return speaker_; }
+  [[nodiscard]] const border::Border* border() const { return border_.get(); }  // null for a customer
   [[nodiscard]] bgp::Summary bgp_summary() const {
     return with_bgp([](const auto& bgp) { return bgp.summary(); });
   }

@@ -70,6 +70,11 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   if (!question) return question.error();
 
   if (what == "peers") return show_peers(state_->clock(now), control, *question);
+  if (const border::Border* border = control.border()) {
+    if (what == "routes") return show_routes(border->rib(), interfaces, *question);
+    if (what == "explain")
+      return fail("a border has no policies to explain; show its routes, or ask a customer");
+  }
   if (what == "routes") return show_routes(control.table(), interfaces, *question);
   if (what == "explain") return show_explanation(control.table(), interfaces, control.speaker(), *question);
   if (what == "fib") return show_fib(control.table(), interfaces, *question);

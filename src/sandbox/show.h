@@ -9,6 +9,7 @@
 
 #include "base/result.h"
 #include "bgp/speaker.h"
+#include "border/rib.h"
 #include "forwarding/forwarder.h"
 
 namespace perch::sandbox {
@@ -36,6 +37,8 @@ class ControlPlane;
 Result<nlohmann::json> show_peers(Time now, const ControlPlane& control, const Question& question);
 
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
+                                   const Question& question);
+Result<nlohmann::json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
                                    const Question& question);
 Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                 const Question& question);

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "border/route_listing.h"
 #include "config/text.h"
 #include "sandbox/show.h"
 
@@ -154,6 +155,32 @@ Result<json> show_routes(const routing::Table& table, const forwarding::Interfac
       paths.push_back(path_json(interfaces, path, question.as_received));
     return paths;
   });
+}
+
+// An address selects every prefix that holds it, as each RD has a longest match of its own.
+Result<json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
+                         const Question& question) {
+  border::RoutePosition from;
+  if (!question.after.empty()) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(question.after, absl::MaxSplits('-', 1));
+    const auto prefix = Prefix::parse(parts.second);
+    uint64_t rd = 0;
+    if (!prefix || !absl::SimpleAtoi(parts.first, &rd)) return question.bad_cursor();
+    from = {config::RouteDistinguisher{rd}, prefix->network()};
+  }
+  const auto [routes, next] =
+      border::list_routes(rib, from, question.limit, question.peer, [&](const Prefix& prefix) {
+        return question.address ? prefix.contains(*question.address)
+                                : !question.within || question.within->contains(prefix);
+      });
+  json answer{{"routes", json::array()}};
+  for (const routing::RouteReport& route : routes) {
+    json paths = json::array();
+    for (const routing::PathReport& path : route.paths) paths.push_back(path_json(interfaces, path, false));
+    answer["routes"].push_back({{"prefix", to_string(route.prefix)}, {"paths", std::move(paths)}});
+  }
+  if (next) answer["next"] = fmt::format("{}-{}", raw(next->rd), next->prefix);
+  return answer;
 }
 
 Result<json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,

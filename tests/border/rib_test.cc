@@ -225,7 +225,8 @@ class Trial {
 };
 
 TEST(Rib, SendsEachPeerWhatAModelSaysThroughAnyMixOfChanges) {
-  for (uint64_t seed = 1; seed <= 20; ++seed) {
+  const char* seeds = std::getenv("PERCH_FUZZ_SEEDS");
+  for (uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 20); ++seed) {
     SCOPED_TRACE(seed);
     Trial trial(seed);
     for (int round = 0; round < 8; ++round) {
@@ -333,6 +334,29 @@ TEST_F(OneClient, ANewTargetNeedsARefreshOnlyIfItsRoutesWereDiscarded) {
     EXPECT_EQ(rib.lacks_routes_of(kOutside), !has_room);
     for (const uint32_t each : {1, 7}) rib.remove_interest(kClient, target(each));
   }
+}
+
+TEST_F(OneClient, ATableCostsNothingForTheClientsThatImportOnlyTheDefaultRouteOfItsRd) {
+  const auto cost_with = [&](uint32_t clients, uint64_t rd) {
+    const TableKey key{config::RouteDistinguisher{rd}, Family::ipv4};
+    const auto add_clients = [&](uint32_t first) {
+      for (uint32_t number = first; number < first + clients; ++number) {
+        rib.add_peer({number}, true);
+        rib.add_interest({number}, target(2));
+        rib.start_export({number}, {kBothFamilies});
+        EXPECT_EQ(pull(rib, {number}, view).prefixes, rd);
+      }
+    };
+    const Cost before = rib.spent();
+    const Prefix default_route;
+    rib.announce(kClient, key, path_of({{target(2)}}), {&default_route, 1});
+    add_clients(1000);
+    announce(20'000, 20'000, key);
+    add_clients(2000);
+    return static_cast<double>(rib.spent() - before);
+  };
+  const double alone = cost_with(0, 1);
+  EXPECT_LT(cost_with(500, 2), 1.2 * alone);
 }
 
 TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {

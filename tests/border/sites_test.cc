@@ -17,6 +17,25 @@ TEST_F(Sites, RoutesGoOnlyWhereTheirTargetIsImported) {
   EXPECT_EQ(seen_outside()["received"], 2 * kRoutes);
 }
 
+TEST_F(Sites, ABorderListsItsRoutesAPageAtATime) {
+  const auto list = [&](nlohmann::json arguments) {
+    std::vector<nlohmann::json> rows;
+    while (true) {
+      const nlohmann::json page = borders[0]->show(now, "routes", arguments);
+      rows.insert(rows.end(), page["routes"].begin(), page["routes"].end());
+      if (!page.contains("next")) return rows;
+      arguments["after"] = page["next"];
+    }
+  };
+  EXPECT_EQ(list(nlohmann::json::object()).size(), 4 * kRoutes);
+  EXPECT_EQ(list({{"peer", to_string(address(1, 1))}}).size(), kRoutes);
+  const auto found = list({{"prefix", "26.0.7.1"}});
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_EQ(found[0]["prefix"], "26.0.7.0/24");
+  EXPECT_EQ(found[0]["paths"][0]["next_hop"]["address"], to_string(address(1, 26)));
+  EXPECT_EQ(found[0]["paths"][0]["communities"][0], "target:64500:1");
+}
+
 TEST_F(Sites, ALoneSiteNeedsNoPeer) {
   edit_west_borders([](config::Site& site) { site.borders->peers.clear(); });
   run_for(15s);

@@ -1,0 +1,64 @@
+#include "border/route_listing.h"
+
+#include "bgp/update.h"
+#include "bgp/update_writer.h"
+
+namespace perch::border {
+namespace {
+
+constexpr Cost kSliceCost = 200 * kMicrosecond;
+constexpr Cost kSkippedRouteCost = 50;
+constexpr Cost kReadRouteCost = 500;
+constexpr Cost kReportedByteCost = 40;
+
+routing::PathReport report_on(TableKey key, const Source::Kind& kind, const Path& path, bool is_best) {
+  Buffer message;
+  bgp::UpdateWriter(message, bgp::AfiSafi::vpnv4, {}).announce_at_any_length(path.attributes, Buffer{0});
+  bgp::Update update;
+  std::ignore =
+      decode_update(Bytes(message).subspan(bgp::kHeaderBytes), {{bgp::AfiSafi::vpnv4}, true, true}, update);
+  using Status = routing::PathReport::Status;
+  return {.status = is_best ? Status::best : Status::candidate,
+          .reason = is_best ? "the best path with its RD" : "another peer's path is as good or better",
+          .protocol = routing::Protocol::ibgp,
+          .peer = IpAddress::from(kind.peer),
+          .via = {key.rd, {routing::NextHop::Kind::backbone, IpAddress::from(path.next_hop), {}, path.label}},
+          .stale = kind.stale,
+          .received = update.attributes,
+          .attributes = update.attributes};
+}
+
+}  // namespace
+
+RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
+                         std::optional<IpAddress> peer, absl::FunctionRef<bool(const Prefix&)> is_wanted) {
+  RouteListing listing;
+  Cost cost = 0;
+  const auto add = [&](TableKey key, const RdTable& table, const Prefix& prefix) {
+    routing::RouteReport route{prefix};
+    for (const Record& record : table.records_of(prefix)) {
+      cost += kReadRouteCost;
+      const Source::Kind& kind = table.source(record.source).kind;
+      if (peer && peer != IpAddress::from(kind.peer)) continue;
+      const Path path = table.path_of(record);
+      route.paths.push_back(report_on(key, kind, path, record.rank != Record::Rank::alternate));
+      cost += kReportedByteCost * path.attributes.size();
+    }
+    if (!route.paths.empty()) listing.routes.push_back(std::move(route));
+  };
+  const TableKey first{from.rd, from.prefix.family()};
+  rib.visit_tables(first, [&](TableKey key, const RdTable& table) {
+    return table.visit_prefixes(key == first ? from.prefix : Prefix{{key.family}}, [&](const Prefix& prefix) {
+      if (listing.routes.size() >= most_routes || cost >= kSliceCost) {
+        listing.next = {key.rd, prefix};
+        return false;
+      }
+      cost += kSkippedRouteCost;
+      if (is_wanted(prefix)) add(key, table, prefix);
+      return true;
+    });
+  });
+  return listing;
+}
+
+}  // namespace perch::border

@@ -1,0 +1,25 @@
+#pragma once
+
+// What `perch show routes` of a border is made from: its routes in the order of RD, family, length and
+// address.
+
+#include "border/rib.h"
+#include "routing/report.h"
+
+namespace perch::border {
+
+struct RoutePosition {
+  config::RouteDistinguisher rd{};
+  Prefix prefix;
+};
+
+struct RouteListing {
+  std::vector<routing::RouteReport> routes;
+  std::optional<RoutePosition> next;
+};
+
+// One slice, of `most_routes` at most. With `peer`, only that peer's paths.
+RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
+                         std::optional<IpAddress> peer, absl::FunctionRef<bool(const Prefix&)> is_wanted);
+
+}  // namespace perch::border
