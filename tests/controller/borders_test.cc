@@ -49,6 +49,14 @@ TEST(Borders, GetTheTopOfThePoolAndKeepItWhenThePoolChanges) {
   EXPECT_EQ(site.call("POST", "/v1/apply", grown).body["site"], "unchanged");
 }
 
+TEST(Borders, AreToldOfANewPeer) {
+  TestSite site;
+  add_borders(site);
+  add_borders(site, Json::parse(R"({"peers": [{"address": "10.0.0.1"}]})"));
+  EXPECT_TRUE(site.within(5s, [&] { return site.get("/v1/site")["customers_behind"] == 0; }))
+      << borders_of(site);
+}
+
 TEST(Borders, AreNoCustomers) {
   TestSite site;
   const Answer applied = site.call("POST", "/v1/apply", site_with(Json::object()));

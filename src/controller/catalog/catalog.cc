@@ -477,7 +477,9 @@ void Catalog::store_catalog(bool changes_site) {
   cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
   if (!changes_site) return;
   cell_.switches.set_site(cell_.site.get());
-  for (const auto& [name, id] : cell_.ids) cell_.publish(cell_.customers.at(id));
+  for (auto& [id, customer] : cell_.customers) {
+    if (!customer.deleted) cell_.publish(customer);
+  }
 }
 
 void Catalog::store(Change& change) {
