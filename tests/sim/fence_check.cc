@@ -30,10 +30,16 @@ bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
 }  // namespace
 
 void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent, const Datagram& datagram) {
+  tables_.on_activity(gate, !sent);
   if (socket == runtime::Socket::fabric) {
+    if (Reader in(datagram.bytes); !sent) tables_.on_heard(gate, wire::read_fabric_header(in).value().from);
     bundles_.for_each_record(datagram.bytes,
                              [&](const wire::FabricHeader& header, const wire::Record& record) {
-                               if (!sent) return note_origin(gate, header, record);
+                               if (!sent) {
+                                 tables_.on_received(gate, header.from, record);
+                                 return note_origin(gate, header, record);
+                               }
+                               tables_.on_sent(gate, record);
                                note_leave_ack(header, record);
                                note_head(header, record);
                              });
@@ -90,8 +96,10 @@ void FenceCheck::note_origin(const Machine& gate, const wire::FabricHeader& head
   const size_t frame_at = is_segment ? wire::Provenance::kBytes : kind == sequel ? sizeof(wire::Ticket) : 0;
   const size_t key =
       kind == splice ? digest(spliced(header.to, record)) : digest(record.payload.subspan(frame_at));
-  round.origins[key].push_back(
-      {record.header.customer, record.header.epoch, header.from, header.to, is_segment});
+  Reader payload(record.payload);
+  round.origins[key].push_back({record.header.customer, record.header.epoch, header.from, header.to,
+                                is_segment,
+                                is_segment ? wire::read_provenance(payload).position : Position{}});
 }
 
 void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
@@ -100,16 +108,20 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   for (const bool tunnelled : {true, false}) {
     if (found == origins.end()) found = origins.find(digest(frame.first(io::head_bytes(frame, tunnelled))));
   }
-  if (found == origins.end())
-    return complain_(fmt::format("{} let out a frame that no host had sent", gate.name()));
+  if (found == origins.end()) {
+    if (!tables_.on_forwarded(gate, frame))
+      complain_(fmt::format("{} let out a frame that no host had sent", gate.name()));
+    return;
+  }
 
   // Customers may send equal frames only by chance; their MACs differ.
   const History& history = histories_[found->second.front().customer];
   const auto in_order = std::ranges::find_if(
       found->second, [&](const Origin& origin) { return is_in_order(gate.true_time(), history, origin); });
+  const Origin& origin = in_order == found->second.end() ? found->second.front() : *in_order;
   const auto ethernet = wire::parse_ethernet(frame);
-  check(gate, in_order == found->second.end() ? found->second.front() : *in_order,
-        ethernet && ethernet->type == wire::EtherType::arp);
+  if (ethernet) tables_.on_let_out(origin.customer, ethernet->source, origin.position);
+  check(gate, origin, ethernet && ethernet->type == wire::EtherType::arp);
 }
 
 // A gate that has been replaced, and has not left, may let out what it had queued, for a moment, as long as

@@ -1,7 +1,7 @@
 #pragma once
 
 // Watches the I/O nodes from outside, for promise 2. Each frame that one lets out is traced to the record
-// that it came in, and so to a host and an epoch.
+// that it came in, and so to a host and an epoch. What a gate forwards by itself is left to TableCheck.
 
 #include <set>
 
@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "bundles.h"
 #include "machine.h"
+#include "table_check.h"
 #include "wire/fabric.h"
 #include "wire/head.h"
 
@@ -31,6 +32,7 @@ class FenceCheck {
     Incarnation host{};
     Incarnation gate{};
     bool is_segment = false;
+    Position position;  // of a segment
   };
 
   struct History {
@@ -64,6 +66,7 @@ class FenceCheck {
   };
 
   Complain complain_;
+  TableCheck tables_{complain_};
   BundleReader bundles_;
   uint64_t terms_ = 0;
   std::map<Ipv4Address, Round> rounds_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "kernel.h"
+
 namespace perch::sim {
 namespace {
 
@@ -63,7 +65,11 @@ void Machine::charge_message(size_t bytes) {
 Time Machine::now() const {
   if (loop_) return loop_->read_clock();
   busy_until_ = std::max(busy_until_, timeline_.now()) + (is_in_round_ ? step_cost_ : Duration{});
-  const Duration since = busy_until_.time_since_epoch();
+  return by_own_clock(busy_until_);
+}
+
+Time Machine::by_own_clock(Time true_time) const {
+  const Duration since = true_time.time_since_epoch();
   return Time(offset_ + since + std::chrono::duration_cast<Duration>(since * drift_));
 }
 
@@ -73,10 +79,27 @@ std::string Machine::metrics() const {
   return metrics.print(name_);
 }
 
+Kernel& Machine::load_kernel() {
+  kernel_ = std::make_unique<Kernel>();
+  return *kernel_;
+}
+
+bool Machine::forward_in_kernel(Endpoint from, Bytes datagram) {
+  if (!kernel_) return false;
+  const Kernel::Decision decision = kernel_->decide(clock(), from.address, datagram);
+  if (decision.verdict == fib::Verdict::send) {
+    const Datagram sent{decision.to, decision.datagram};
+    if (tap_) tap_(*this, runtime::Socket::outside, true, sent);
+    underlay_.send({address_, kOutsidePort}, sent);
+  }
+  return decision.verdict != fib::Verdict::punt;
+}
+
 void Machine::start() {
   if (node_) return;
   powered_ = true;
   ++life_;
+  ++boots_;
   node_ = boot_(*this);
   if (loop_) return loop_->start(*node_);
   run_at(timeline_.now());
@@ -86,8 +109,10 @@ void Machine::stop(bool politely) {
   if (loop_) loop_->end();
   underlay_.drop_streams(address_, politely);
   ++life_;
+  if (kernel_ && node_) kernel_->hide_further_writes();
   node_.reset();
   powered_ = politely && powered_;
+  if (!powered_) kernel_.reset();
   paused_ = false;
   letters_.clear();
   tasks_.clear();
@@ -140,6 +165,7 @@ void Machine::close(runtime::StreamId stream) {
 }
 
 void Machine::receive(Endpoint from, uint16_t port, Buffer datagram) {
+  if (port == kOutsidePort && forward_in_kernel(from, datagram)) return;
   if (node_ && loop_) return loop_->receive(socket_at(port), from, std::move(datagram));
   if (!node_ || letters_.size() >= kSocketDatagrams) return;
   letters_.push_back({socket_at(port), from, std::move(datagram)});

@@ -17,6 +17,8 @@ inline constexpr uint16_t kOutsidePort = 4789;
 void speak_as(const Timeline& timeline, std::string_view name);
 void narrate(const Timeline& timeline, std::string_view text);
 
+class Kernel;
+
 class Machine final : public Station, public runtime::Network {
  public:
   using Boot = std::function<std::unique_ptr<runtime::Node>(Machine&)>;
@@ -46,6 +48,17 @@ class Machine final : public Station, public runtime::Network {
 
   // Of the present process, in Prometheus's text format.
   [[nodiscard]] std::string metrics() const;
+
+  // For an I/O node that is starting. The kernel is kept when the process is killed, until the next one
+  // starts.
+  Kernel& load_kernel();
+  [[nodiscard]] const Kernel* kernel() const { return kernel_.get(); }
+  [[nodiscard]] uint32_t boots() const { return boots_; }
+
+  // As now(), but costs the process nothing.
+  [[nodiscard]] Time clock() const {
+    return loop_ ? timeline_.now() : by_own_clock(std::max(busy_until_, timeline_.now()));
+  }
 
   void start();
   void kill() { stop(true); }
@@ -104,6 +117,8 @@ class Machine final : public Station, public runtime::Network {
 
   void post(runtime::StreamId stream, std::function<void()> task);
   void stop(bool politely);
+  [[nodiscard]] Time by_own_clock(Time true_time) const;
+  bool forward_in_kernel(Endpoint from, Bytes datagram);
   void run_at(Time when);
   void run();
   void send_notices(uint32_t starvation);
@@ -122,6 +137,8 @@ class Machine final : public Station, public runtime::Network {
 
   std::shared_ptr<const runtime::BusyNotices> notices_;
   uint32_t starvation_ = 0;  // changes when one ends
+  std::unique_ptr<Kernel> kernel_;
+  uint32_t boots_ = 0;
   std::unique_ptr<runtime::Node> node_;
   std::unique_ptr<TimedLoop> loop_;
   std::set<runtime::StreamId> secured_;  // whose handshake has been charged

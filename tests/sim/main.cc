@@ -10,6 +10,7 @@
 #include "lab/scenario/parse.h"
 #include "lasting.h"
 #include "play.h"
+#include "variant.h"
 
 namespace perch::sim {
 namespace {
@@ -19,7 +20,7 @@ Outcome play_file(const std::string& file, const Hardware& hardware, Duration in
   Result<lab::Scenario> scenario = lab::load_scenario(file);
   if (!scenario) return {.violations = {scenario.error().message}};
   scenario->seed = seed;
-  const Result<lab::Report> report = play(*scenario, hardware, interrupt_after);
+  const Result<lab::Report> report = play(chosen_variant().applied_to(*scenario), hardware, interrupt_after);
   if (!report) return {.violations = {report.error().message}};
   spdlog::info("{}", report->dump());
   return {.violations = violations_of(*report),
@@ -46,6 +47,9 @@ int main(int argc, char** argv) {
                   [](uint64_t seed) { return Outcome{.violations = test_a_claim(seed).violations}; });
   std::string chosen;
   app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
+  app.add_option("--forwarding", chosen_variant().forwarding, "Who forwards at every site")
+      ->check(CLI::IsMember({"gate", "host"}));
+  app.add_flag("--plain", chosen_variant().is_plain, "Switches send plain VXLAN, which kernels forward");
   std::string file;
   Hardware hardware;
   auto* scenario =

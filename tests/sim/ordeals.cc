@@ -46,6 +46,18 @@ void stall_nodes(Saboteur& saboteur) {
   saboteur.several_times([&](Machine& victim) { saboteur.pause_briefly(victim); });
 }
 
+// The longest stalls that have been seen on idle machines.
+void stall_one_node_for_long(Saboteur& saboteur) {
+  saboteur.sometime([&](Machine& victim) { saboteur.pause(victim, 140ms); });
+}
+
+// Its kernel goes on forwarding, while the others replace it (rule 10).
+void stop_gates_process(Saboteur& saboteur) {
+  saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) {
+    saboteur.chance(0.5) ? saboteur.pause_briefly(victim) : saboteur.pause_within_expiry(victim);
+  });
+}
+
 void cut_one_uplink(Saboteur& saboteur) {
   saboteur.sometime_at(&Site::io_nodes, [&](Machine& victim) { saboteur.cut_uplink(victim); });
 }
@@ -120,6 +132,11 @@ constexpr Ordeal with_standby(std::string_view name, double weight, void (*plan_
           .pps = 1000};
 }
 
+constexpr Ordeal in_kernel(Ordeal ordeal) {
+  ordeal.is_plain = true;
+  return ordeal;
+}
+
 constexpr std::array kOrdeals{
     Ordeal{"controllers", 8, harm_controllers, kUnnoticed},
     Ordeal{.name = "moves",
@@ -145,6 +162,8 @@ constexpr std::array kOrdeals{
     with_standby("gate_stall", 3, stall_io_node, kNoLoss),
     with_standby("stalls", 4, stall_nodes, kNoLoss, /*bfd_ms=*/300),
     with_standby("uplink", 4, cut_one_uplink, 500ms),
+    in_kernel(with_standby("paused_gate", 0, stop_gates_process, 100ms)),
+    in_kernel(with_standby("long_stall", 0, stall_one_node_for_long, kNoLoss)),
     Ordeal{"chaos", 33, cause_chaos},
     Ordeal{"firewall", 8, misconfigure_firewalls},
     Ordeal{.name = "late_frames", .weight = 2, .plan_faults = restart_hosts_in_a_pause, .pps = 2000},

@@ -36,6 +36,7 @@ struct Ordeal {
   int least_io_nodes = 2;
   Duration longest_hold{};  // for which a route's withdrawal may overtake a packet, if over the lab's 250 ms
   uint64_t pps = 300;
+  bool is_plain = false;  // VXLAN, which the I/O nodes' kernels forward
 };
 
 std::span<const Ordeal> ordeals();

@@ -8,6 +8,7 @@
 #include "operator.h"
 #include "restart_watch.h"
 #include "saboteur.h"
+#include "variant.h"
 #include "verdict.h"
 
 namespace perch::sim {
@@ -45,7 +46,8 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                    .churn_per_s = 30};
   scenario.lab.reflector_like_gobgp = mix(scenario.seed) % 2 == 0;
   scenario.lab.longest_hold = ordeal.longest_hold;
-  return scenario;
+  if (ordeal.is_plain) scenario.load.framing = lab::LoadFraming::plain;
+  return chosen_variant().applied_to(std::move(scenario));
 }
 
 class Simulation {

@@ -5,6 +5,7 @@
 #include "cheap_credentials.h"
 #include "host/host.h"
 #include "io/io_node.h"
+#include "kernel.h"
 
 namespace perch::sim {
 namespace {
@@ -83,9 +84,12 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
   };
   for (int i = 0; i < shape.io_nodes; ++i) {
     io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), kIoProfile,
-                             member([](const node::Settings& settings,
-                                       Machine& machine) { return io::make_io_node(settings, machine); },
-                                    security::NodeRole::io)));
+                             member(
+                                 [](const node::Settings& settings, Machine& machine) {
+                                   return io::make_io_node(settings, machine,
+                                                           machine.load_kernel().make_fib());
+                                 },
+                                 security::NodeRole::io)));
   }
   for (int i = 0; i < shape.hosts; ++i) {
     hosts_.push_back(&add(fmt::format("host-{}", i), address_of(2, i), kHostProfile,

@@ -1,5 +1,7 @@
 #include "stage.h"
 
+#include "variant.h"
+
 namespace perch::sim {
 namespace {
 
@@ -12,7 +14,7 @@ Stage::Stage(uint64_t seed, const Shape& shape, lab::Scenario scenario)
     : random{seed},
       underlay(timeline, random.next()),
       site(timeline, underlay, shape, random.next()),
-      plan(std::move(scenario), 1),
+      plan(chosen_variant().applied_to(std::move(scenario)), 1),
       outside(timeline, underlay, site, plan),
       admin(timeline, site, outside, plan, random.next()),
       saboteur(timeline, underlay, site, random.next(), {.begin_within = 2s, .longest = 1s}),

@@ -1,0 +1,112 @@
+#include "table_check.h"
+
+#include "base/archive.h"
+#include "fib/stream.h"
+#include "kernel.h"
+#include "wire/ip_frame.h"
+
+namespace perch::sim {
+namespace {
+
+// Promise 4, whatever the product's own timers are.
+constexpr Duration kRoutesDeadline = 120s;
+
+}  // namespace
+
+TableCheck::Gate& TableCheck::at(Customer& customer, const Machine& gate) {
+  Gate& known = customer.gates[gate.address()];
+  if (known.boot != gate.boots()) known = {.boot = gate.boots()};
+  return known;
+}
+
+bool TableCheck::forwards(const Machine& gate, const Customer& customer) {
+  return customer.mac && gate.kernel() != nullptr && gate.kernel()->may_forward(gate.clock(), *customer.mac);
+}
+
+void TableCheck::complain(const Machine& gate, CustomerId id, std::string_view when) {
+  complain_(fmt::format("customer {}: {} forwarded by its table {}", raw(id), gate.name(), when));
+}
+
+// Within a round a gate may have started a term of which it has yet to send word, so this waits for the next.
+void TableCheck::on_activity(const Machine& gate, bool is_reading) {
+  machines_.emplace(gate.address(), &gate);
+  if (gate.true_time() == checked_at_) return;
+  checked_at_ = gate.true_time();
+  if (!is_reading) return;
+  for (auto& [id, customer] : customers_) {
+    for (const auto& [address, machine] : machines_) {
+      if (forwards(*machine, customer)) check_forwarder(*machine, id, customer);
+    }
+  }
+}
+
+void TableCheck::check_forwarder(const Machine& gate, CustomerId id, Customer& customer) {
+  const Gate& known = at(customer, gate);
+  const Time now = gate.true_time();
+  check_that_alone(gate, id, customer);
+  if (known.term < customer.term)
+    complain(gate, id, fmt::format("after another gate had started term {}", raw(customer.term)));
+  if (now >= known.fenced_at) complain(gate, id, "after it had left its term");
+  const auto heard = heard_at_.find({&gate, known.owner});
+  if (heard != heard_at_.end() && now - heard->second > kRoutesDeadline)
+    complain(gate, id, "after the routes' deadline");
+}
+
+void TableCheck::check_that_alone(const Machine& gate, CustomerId id, const Customer& customer) {
+  for (const auto& [address, other] : machines_) {
+    if (other != &gate && forwards(*other, customer))
+      complain(gate, id, fmt::format("while {} did", other->name()));
+  }
+}
+
+void TableCheck::on_received(const Machine& gate, Incarnation from, const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::table) return;
+  const auto message = load<fib::Message>(record.payload).value();
+  const auto* chunk = std::get_if<fib::Chunk>(&message.body);
+  if (chunk == nullptr) return;
+  Customer& customer = customers_[record.header.customer];
+  Gate& known = at(customer, gate);
+  const fib::Version& version = chunk->state.version;
+  if (version.complete <= known.received) return;
+  known.received = version.complete;
+  known.owner = from;
+  if (version.newest <= customer.heard && forwards(gate, customer) &&
+      !fib::decode(chunk->update).value().routes.empty())
+    complain(gate, record.header.customer, "without a route that the peers had heard of");
+}
+
+void TableCheck::on_sent(const Machine& gate, const wire::Record& record) {
+  if (record.header.kind != wire::RecordKind::signal) return;
+  const auto signal = load<ownership::Signal>(record.payload).value();
+  Gate& known = at(customers_[record.header.customer], gate);
+  if (const auto* serve = std::get_if<ownership::Serve>(&signal);
+      serve != nullptr && ownership::term_of(serve->epoch) > known.term) {
+    known.term = ownership::term_of(serve->epoch);
+    known.fenced_at = kNever;
+  }
+  if (const auto* ack = std::get_if<ownership::LeaveAck>(&signal); ack != nullptr && ack->term == known.term)
+    known.fenced_at = std::min(known.fenced_at, gate.true_time() + ack->lease);
+}
+
+void TableCheck::on_let_out(CustomerId id, MacAddress source, Position position) {
+  Customer& customer = customers_[id];
+  customer.mac = source;
+  customer.heard = std::max(customer.heard, position);
+  customer.term = std::max(customer.term, ownership::term_of(position.epoch));
+}
+
+bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
+  const auto ethernet = wire::parse_ethernet(frame);
+  if (!ethernet || !wire::parse_ip(*ethernet) || gate.kernel() == nullptr ||
+      !gate.kernel()->has_table(ethernet->source))
+    return false;
+  for (auto& [id, customer] : customers_) {
+    if (customer.mac != ethernet->source) continue;
+    check_that_alone(gate, id, customer);
+    if (!forwards(gate, customer) && gate.true_time() >= at(customer, gate).fenced_at)
+      complain(gate, id, "after it had left its term");
+  }
+  return true;
+}
+
+}  // namespace perch::sim
