@@ -13,11 +13,12 @@ struct WaitingPacket {
   wire::Port port;
   Buffer frame;
   std::optional<wire::Original> original;  // until its gate has granted it
-  std::optional<wire::Original> granted;   // from then on; the gate's copy is of no concern to another owner
+  std::optional<wire::Original>
+      granted;  // from then on; whichever owner sends it thereby ends the gate's copy
 
   template <class Archive>
   void fields(Archive& a) {
-    a(since, circuit, neighbour, port, frame, original);
+    a(since, circuit, neighbour, port, frame, original, granted);
   }
 };
 

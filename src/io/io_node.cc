@@ -585,6 +585,7 @@ void IoNode::follow_steering(Time now, Customer& customer) {
     dispatcher_.repeat_grants(customer, *link_to(owner));
   }
   customer.lacks_stand_in |= steering.lacks_stand_in;
+  customer.has_recovering_owner = customer.gate.is_recovering() && customer.gate.expects_lease(now);
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 
   const Customer::Target before = customer.data;

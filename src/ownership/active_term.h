@@ -50,6 +50,7 @@ class ActiveTerm {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] bool is_new_gate() const { return serve_.new_gate; }
+  [[nodiscard]] bool was_handed_over() const { return serve_.handed_over; }
   [[nodiscard]] Epoch epoch() const { return serve_.epoch; }
 
   [[nodiscard]] Revision noted() const { return serve_.noted; }

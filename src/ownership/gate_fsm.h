@@ -128,6 +128,9 @@ class GateFsm {
   // from a host at one of its own epochs, and forwards by none until it has started a term.
   [[nodiscard]] bool accepts_table_from(Incarnation sender, Epoch epoch) const;
 
+  // Nothing but renewals is needed for the table's lease to hold.
+  [[nodiscard]] bool expects_lease(Time now) const { return !lease_.pairs.empty() && now < lease_.deadline; }
+
   // A table that has not reached this may be behind what the peers have heard.
   [[nodiscard]] Position high_water_mark() const { return inheritance_.high_water_mark; }
 
@@ -154,6 +157,7 @@ class GateFsm {
   [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
   [[nodiscard]] bool is_pursuing_term(Time now) const { return pending_ && pending_->is_wanted(now); }
   [[nodiscard]] bool is_new_gate() const { return active_ && active_->is_new_gate(); }
+  [[nodiscard]] bool was_handed_over() const { return active_ && active_->was_handed_over(); }
   [[nodiscard]] bool is_recovering() const { return active_ && active_->is_recovering(); }
   [[nodiscard]] Duration last_pause() const { return last_pause_; }
   [[nodiscard]] Duration last_failover() const { return last_failover_; }

@@ -7,6 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using enum GrantedFrames::Succession;
 
 constexpr CustomerId kAcme{1};
 constexpr Epoch kOwner{4};
@@ -19,9 +20,10 @@ class GrantedFramesTest : public testing::Test {
     granted.keep(now, customer, kOwner, wire::Ticket{ticket}, {{}, frame});
   }
 
-  std::vector<int> sent_to(Epoch owner, CustomerId customer = kAcme) {
+  std::vector<int> sent_to(Epoch owner, CustomerId customer = kAcme,
+                           GrantedFrames::Succession how = failure) {
     std::vector<int> tickets;
-    for (Backlog frames = granted.on_owner(now, customer, owner); !frames.empty();)
+    for (Backlog frames = granted.on_owner(now, customer, owner, how); !frames.empty();)
       frames.pop().frames.drain([&](const wire::Frame& frame) { tickets.push_back(frame.bytes[0]); });
     return tickets;
   }
@@ -44,9 +46,18 @@ TEST_F(GrantedFramesTest, NoneIsKeptOfAPacketWhoseSequelCameFirst) {
   EXPECT_THAT(sent_to(kPromoted), IsEmpty());
 }
 
-TEST_F(GrantedFramesTest, NoneOutlivesItsTerm) {
+TEST_F(GrantedFramesTest, OutliveAHandoverAndStillLeaveOnlyOnce) {
+  for (const uint32_t ticket : {1, 2}) keep(ticket);
+  EXPECT_THAT(sent_to(Epoch{8}, kAcme, handover), IsEmpty());
+  EXPECT_TRUE(granted.on_sequel(now, kAcme, Epoch{8}, wire::Ticket{1}, /*is_early=*/false));
+  EXPECT_THAT(sent_to(Epoch{9}), ElementsAre(2));
+  EXPECT_FALSE(granted.on_sequel(now, kAcme, Epoch{9}, wire::Ticket{2}, /*is_early=*/false));
+  EXPECT_THAT(sent_to(Epoch{12}), IsEmpty());
+}
+
+TEST_F(GrantedFramesTest, NoneOutlivesATermOfAnotherGate) {
   keep(1);
-  EXPECT_THAT(sent_to(Epoch{7}), IsEmpty());
+  EXPECT_THAT(sent_to(Epoch{7}, kAcme, by_other_gate), IsEmpty());
   EXPECT_TRUE(granted.empty());
 }
 

@@ -268,7 +268,6 @@ INSTANTIATE_TEST_SUITE_P(By, PolicedPacket, testing::Values("rate_kbps", "data_p
                          [](const auto& test) { return test.param; });
 
 TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
-  const KnownBug bug("B39", "delivered");
   timeline.run_for(3s);
   Machine& owner = holder_of("owner");
   Machine& standby = holder_of("standby");
@@ -283,13 +282,28 @@ TEST_F(GrantedPacket, OutlivesItsOwnerAndTheStandby) {
 }
 
 TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
-  const KnownBug bug("B39", "delivered");
   timeline.run_for(3s);
   const std::string shadow = holder_of("shadow").name();
   send_packet();
   timeline.run_for(50ms);
   call("POST", customer + "/move", {{"to", shadow}});
   ASSERT_TRUE(becomes(customer, "/owner", shadow));
+  timeline.run_for(500ms);
+  holder_of("owner").power_off();
+  timeline.run_for(1s);
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, OutlivesAMoveOfTheGateAndThenTheOwner) {
+  const KnownBug bug("G301", "delivered");
+  timeline.run_for(3s);
+  const std::string standby = holder_of("standby").name();
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", standby}});
+  ASSERT_TRUE(becomes(customer, "/gate", standby));
   timeline.run_for(500ms);
   holder_of("owner").power_off();
   timeline.run_for(1s);

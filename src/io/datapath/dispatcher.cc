@@ -65,6 +65,11 @@ bool awaits_lease(const Customer& customer) {
          (!customer.backlog.empty() || customer.parked.unanswered() != 0);
 }
 
+// An owner that is recovering would drop packets for which the table still has the old route.
+bool must_go_by_table(const Customer& customer) {
+  return customer.has_recovering_owner && customer.vrf && customer.vrf->is_usable();
+}
+
 bool awaits_answer(Time now, const Customer& customer) {
   return customer.parked.awaits_answer(now) && goes_to_owner(customer);
 }
@@ -139,17 +144,18 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   if (customer.steering == Kind::closed) return drop(Drop::no_term);
   const bool must_wait =
       customer.steering == Kind::hold ||
-      (plane == Plane::data && (!customer.backlog.empty() || customer.data.link->is_congested() ||
-                                (load_.is_overloaded && has_had_its_share(customer))));
+      (plane == Plane::data &&
+       (!customer.backlog.empty() || customer.data.link->is_congested() || must_go_by_table(customer) ||
+        (load_.is_overloaded && has_had_its_share(customer))));
   if (must_wait || !pass_on(now, customer, plane, frame)) hold(now, customer, frame);
 }
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
   if (customer.vrf && customer.vrf->is_usable()) review(customer);
   if (customer.goes_by_table == customer.has_table_in_force(now)) return;
+  if (!customer.goes_by_table) reclaim(now, customer);
   customer.goes_by_table = !customer.goes_by_table;
   customer.set_kernel_forwarding(false);
-  if (customer.goes_by_table) reclaim(now, customer);
 }
 
 [[gnu::noinline]] void Dispatcher::review(Customer& customer) {
@@ -193,7 +199,7 @@ void Dispatcher::on_sender_moved(Time /*now*/, Customer& customer, const wire::F
   const bool must_wait =
       customer.steering == Kind::hold ||
       (plane == Plane::data && (!customer.punted.empty() || customer.data.link->is_congested()));
-  if (!must_wait) return send_unparked(customer, plane, frame);
+  if (!must_wait) return send_punted(now, customer, plane, frame);
   // Half of the room is kept for control frames.
   const size_t before = customer.punted.bytes();
   const size_t share = plane == Plane::data ? 2 : 1;
@@ -224,7 +230,7 @@ void Dispatcher::release_punted(Time now) {
       readmit(*customer, block.frames,
               [&](const Circuit& /*circuit*/, Plane plane, const wire::Frame& frame) {
                 if (useless) return drop(Drop::hold_overflow);
-                send_unparked(*customer, plane, frame);
+                send_punted(now, *customer, plane, frame);
               });
     }
     return true;
@@ -245,6 +251,11 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
   }
   send_unparked(customer, plane, frame);
   return true;
+}
+
+// The few packets that a table cannot decide are parked, so that a host's crash loses none of them either.
+void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::control || !park(now, customer, frame)) send_unparked(customer, plane, frame);
 }
 
 void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Frame& frame) {
@@ -271,7 +282,8 @@ void Dispatcher::send_whole(const Customer& customer, Plane plane, const wire::F
 
 bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   if (customer.steering != Kind::open || !customer.parked.is_welcome(now)) return false;
-  const bool whole = !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
+  const bool whole =
+      customer.goes_by_table || !goes_to_owner(customer) || customer.parked.is_wanted_whole(now);
   if (!customer.parked.is_in_use()) [[unlikely]]
     parking_.push_back(&customer);
   const auto head = customer.parked.park(now, lot_, frame);
@@ -328,13 +340,16 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
   Writer(fabric_.add(host, {wire::RecordKind::granted, customer.id}, sizeof ticket)).u32(raw(ticket));
 }
 
-[[gnu::noinline]] void Dispatcher::on_sequel(Time now, const Customer& customer, Epoch owner,
+[[gnu::noinline]] bool Dispatcher::on_sequel(Time now, const Customer& customer, Epoch owner,
                                              wire::Ticket ticket) {
-  granted_.on_sequel(now, customer.id, owner, ticket, customer.parked.find(ticket) != nullptr);
+  return granted_.on_sequel(now, customer.id, owner, ticket, customer.parked.find(ticket) != nullptr);
 }
 
 void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
-  Backlog frames = granted_.on_owner(now, customer.id, owner);
+  using enum GrantedFrames::Succession;
+  GrantedFrames::Succession how = customer.gate.was_handed_over() ? handover : failure;
+  if (customer.gate.is_new_gate() && owner == ownership::term_of(owner)) how = by_other_gate;
+  Backlog frames = granted_.on_owner(now, customer.id, owner, how);
   if (frames.empty()) return;
   release_deferred(now);  // which came later
   send_again(customer, discounted(now, customer, std::move(frames)));
@@ -390,11 +405,13 @@ void Dispatcher::keep(Time now, Backlog& frames, const wire::Frame& frame) {
   held_bytes_ + frames.bytes() < kMaxHeldBytes ? frames.push(now, frame) : drop(Drop::hold_overflow);
 }
 
-// They go before the frames that came later and are waiting.
+// They go before the frames that came later and are waiting. Those that the table has punted have paid its
+// policers, and do not pass it again.
 void Dispatcher::send_again(Customer& customer, Backlog frames) {
-  if (customer.backlog.empty() && !frames.empty()) waiting_.push_back(&customer);
+  Backlog& queue = customer.goes_by_table ? customer.punted : customer.backlog;
+  if (queue.empty() && !frames.empty()) (customer.goes_by_table ? punting_ : waiting_).push_back(&customer);
   held_bytes_ += frames.bytes();
-  customer.backlog.put_before(std::move(frames));
+  queue.put_before(std::move(frames));
 }
 
 Time Dispatcher::poll(Time now) {
@@ -478,7 +495,7 @@ bool Dispatcher::release_block(Time now, Customer& customer) {
   const bool useless = is_useless(now, customer, customer.backlog);
   if (!useless && !customer.goes_by_table &&
       (!has_way(customer) || customer.data.link->is_congested() || awaits_answer(now, customer) ||
-       awaits_window(now, customer))) {
+       awaits_window(now, customer) || must_go_by_table(customer))) {
     watch_backlog(now, customer);
     return false;
   }

@@ -73,9 +73,9 @@ class Dispatcher final : private TableForwarder::Listener {
                  const wire::Frame& frame) {
     granted_.keep(now, customer.id, owner, ticket, frame);
   }
-  void on_sequel(Time now, const Customer& customer, Epoch owner, wire::Ticket ticket);
+  [[nodiscard]] bool on_sequel(Time now, const Customer& customer, Epoch owner, wire::Ticket ticket);
 
-  // The customer's frames go to an owner of that epoch. If it has just been promoted, so do those copies.
+  // The customer's frames go to an owner of that epoch. If the last has failed, so do those copies.
   void on_owner(Time now, Customer& customer, Epoch owner);
 
   // A stand-in cannot ask for that frame's next hop. It waits here until the owner, old or new, takes frames.
@@ -134,6 +134,7 @@ class Dispatcher final : private TableForwarder::Listener {
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void send_unparked(Customer& customer, Plane plane, const wire::Frame& frame);
+  void send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void send_whole(const Customer& customer, Plane plane, const wire::Frame& frame);
   bool park(Time now, Customer& customer, const wire::Frame& frame);
   void send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket);

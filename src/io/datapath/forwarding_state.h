@@ -66,13 +66,14 @@ struct ForwardingState {
   CustomerId id;
   State state = State::dropped;
   ownership::Steering::Kind steering = ownership::Steering::Kind::closed;
-  bool relays_backlog = false;    // to `data`, although the steering is closed
-  bool draws_on_pool = false;     // see dispatcher.h
-  bool is_shed = false;           // likewise
-  bool goes_by_table = false;     // likewise
-  bool may_use_kernel = false;    // likewise
-  bool awaits_review = false;     // likewise
-  std::unique_ptr<fib::Vrf> vrf;  // null if the site forwards on hosts
+  bool relays_backlog = false;        // to `data`, although the steering is closed
+  bool draws_on_pool = false;         // see dispatcher.h
+  bool is_shed = false;               // likewise
+  bool goes_by_table = false;         // likewise
+  bool may_use_kernel = false;        // likewise
+  bool awaits_review = false;         // likewise
+  std::unique_ptr<fib::Vrf> vrf;      // null if the site forwards on hosts
+  bool has_recovering_owner = false;  // and grants of a lease, so a lapse is brief
   Target data;
   Target control;
   Backlog backlog;

@@ -1,7 +1,5 @@
 #include "io/datapath/granted_frames.h"
 
-#include "ownership/term.h"
-
 namespace perch::io {
 namespace {
 
@@ -24,16 +22,21 @@ void GrantedFrames::keep(Time now, CustomerId customer, Epoch owner, wire::Ticke
     add(customer, owner, ticket, {now, frame.port, copy_of(frame.bytes)});
 }
 
-void GrantedFrames::on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket,
+bool GrantedFrames::on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket,
                               bool is_early) {
-  if (is_early) return add(customer, owner, ticket, {now});
+  if (is_early) add(customer, owner, ticket, {now});
   const auto found = by_customer_.find(customer);
-  if (found == by_customer_.end()) return;
-  if (const auto copy = found->second.by_ticket.extract(ticket)) deduct(found->second, copy.mapped());
+  if (is_early || found == by_customer_.end()) return true;
+  Copies& copies = found->second;
+  const auto copy = copies.by_ticket.find(ticket);
+  if (copy == copies.by_ticket.end()) return true;
+  if (copy->second.is_sent_again) return false;
+  deduct(copies, copy->second);
+  copies.by_ticket.erase(copy);
+  return true;
 }
 
 void GrantedFrames::add(CustomerId customer, Epoch owner, wire::Ticket ticket, Copy copy) {
-  if (owner != ownership::term_of(owner)) return;  // a promoted owner has no shadow
   Copies& copies = by_customer_.try_emplace(customer, Copies{owner}).first->second;
   const size_t cost = cost_of(copy.frame);
   if (copies.owner != owner || !copies.by_ticket.try_emplace(ticket, std::move(copy)).second) return;
@@ -46,17 +49,22 @@ void GrantedFrames::deduct(Copies& copies, const Copy& copy) {
   bytes_ -= cost_of(copy.frame);
 }
 
-Backlog GrantedFrames::on_owner(Time now, CustomerId customer, Epoch owner) {
+Backlog GrantedFrames::on_owner(Time now, CustomerId customer, Epoch owner, Succession how) {
   Backlog frames;
   const auto found = by_customer_.find(customer);
   if (found == by_customer_.end() || found->second.owner == owner) return frames;
-  const bool is_promotion = owner == ownership::promoted(found->second.owner);
-  for (const auto& [ticket, copy] : found->second.by_ticket) {
-    if (is_promotion && !copy.frame.empty() && now - copy.since < kLongestWait)
-      frames.push(now, {copy.port, copy.frame});
+  if (how == Succession::by_other_gate) {  // through which the packets may have left
+    bytes_ -= found->second.bytes;
+    by_customer_.erase(found);
+    return frames;
   }
-  bytes_ -= found->second.bytes;
-  by_customer_.erase(found);
+  found->second.owner = owner;
+  if (how == Succession::handover) return frames;
+  for (auto& [ticket, copy] : found->second.by_ticket) {
+    if (copy.frame.empty() || copy.is_sent_again || now - copy.since >= kLongestWait) continue;
+    frames.push(now, {copy.port, copy.frame});
+    copy.is_sent_again = true;
+  }
   return frames;
 }
 

@@ -1,10 +1,10 @@
 #pragma once
 
-// Copies of the frames whose packets wait at an owner for a neighbour, for the shadow if that is promoted.
+// Copies of the frames whose packets wait at an owner for a neighbour, for its successor if it fails.
 //
-// Whatever comes of such a packet passes this gate as a sequel, which ends the copy, and nothing of the
-// owner's passes after a promotion. So no packet leaves twice. A handover takes the packets along by another
-// way, and so a copy is good for one term only.
+// Whatever comes of such a packet passes this gate as a sequel, which ends the copy. That holds too after a
+// handover has taken the packet to another owner. Once the copy has been sent again, no sequel of the first
+// packet passes. So no packet leaves twice.
 
 #include <map>
 
@@ -18,11 +18,14 @@ class GrantedFrames {
   // `owner` is the epoch of the host that keeps the packet. There may be no room.
   void keep(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket, const wire::Frame& frame);
 
-  // `is_early` if the sequel has overtaken the word that the packet is kept.
-  void on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket, bool is_early);
+  // `is_early` if the sequel has overtaken the word that the packet is kept. Returns whether it may leave.
+  bool on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket, bool is_early);
+
+  // How an owner has come to follow the last that this gate let out.
+  enum class Succession : uint8_t { failure, handover, by_other_gate };
 
   // The customer's frames go to an owner of that epoch. Returns those that it must be sent again.
-  [[nodiscard]] Backlog on_owner(Time now, CustomerId customer, Epoch owner);
+  [[nodiscard]] Backlog on_owner(Time now, CustomerId customer, Epoch owner, Succession how);
 
   void sweep(Time now);
   [[nodiscard]] bool empty() const { return by_customer_.empty(); }
@@ -32,6 +35,7 @@ class GrantedFrames {
     Time since;
     wire::Port port;
     Buffer frame;  // empty if the packet has left
+    bool is_sent_again = false;
   };
   struct Copies {
     Epoch owner{};

@@ -87,8 +87,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (header.kind == wire::RecordKind::sequel) {
     const wire::Ticket ticket{in.u32()};
     if (!in.ok()) return drop(Drop::malformed);
-    if (customer.parked.was_reclaimed(ticket)) return;
-    dispatcher_.on_sequel(now, customer, header.epoch, ticket);
+    if (customer.parked.was_reclaimed(ticket) || !dispatcher_.on_sequel(now, customer, header.epoch, ticket))
+      return;
   }
   if (in.empty()) return;
   const Bytes frame = in.rest();
