@@ -309,7 +309,8 @@ bool Replica::take_change() {
                      summary.recovering,
                      fsm_.has_left_latest_term(),
                      fsm_.pledged_term(),
-                     outbox_.shadow_has_all()};
+                     outbox_.shadow_has_all(),
+                     summary.established != 0};
   return std::exchange(reported_, current) != current;
 }
 

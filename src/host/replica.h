@@ -126,6 +126,7 @@ class Replica final : public ownership::ReplicaControl {
     bool has_left_term = false;
     Epoch pledged_term{};
     bool shadow_has_all = false;
+    bool has_sessions = false;  // for which the leader waits out a stall
 
     bool operator==(const News&) const = default;
   };

@@ -85,7 +85,7 @@ ownership::Loss Fabric::loss(Incarnation peer) const {
   const Time now = network_.now();
   const bool is_heavy = loss.is_heavy && loss.spell.is_on();
   return {is_heavy ? std::max(now - loss.spell.since() - own_stall(now), Duration{}) : Duration{},
-          loss.grade == Grade::clean && !loss.spell.is_on()};
+          loss.grade == Grade::clean && loss.spell.is_long_over()};
 }
 
 // The handover that gives a lossy link up has to cross it, several times and within milliseconds. A signal

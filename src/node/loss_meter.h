@@ -58,6 +58,7 @@ class LossSpell {
  public:
   // `skipped` datagrams are missing between one that came at `previous_at` and this one.
   void on_arrival(Time previous_at, uint64_t skipped) {
+    in_a_row_ = skipped == 0 ? in_a_row_ + 1 : 0;
     if (skipped == 0) return forgive(1);
     if (debt_ == 0) since_ = previous_at;
     gaps_ = debt_ == 0 ? 1 : 2;
@@ -68,16 +69,20 @@ class LossSpell {
   void excuse(Duration stall) { since_ += stall; }
 
   [[nodiscard]] bool is_on() const { return debt_ > 0; }
+  // A link that carries only heartbeats is often out of debt by chance, even while it loses one in seven.
+  [[nodiscard]] bool is_long_over() const { return in_a_row_ >= kConvincingRun; }
   [[nodiscard]] bool is_one_outage() const { return gaps_ == 1; }
   [[nodiscard]] Time since() const { return since_; }
 
  private:
   static constexpr uint64_t kDebtPerLoss = 3;
   static constexpr uint64_t kMostDebt = 12;
+  static constexpr uint64_t kConvincingRun = 32;
 
   void forgive(uint64_t debt) { debt_ -= std::min(debt_, debt); }
 
   uint64_t debt_ = 0;
+  uint64_t in_a_row_ = kConvincingRun;
   int gaps_ = 0;
   Time since_{};
 };

@@ -51,6 +51,7 @@ class ActiveTerm {
   [[nodiscard]] const Members& members() const { return members_; }
   [[nodiscard]] bool is_new_gate() const { return serve_.new_gate; }
   [[nodiscard]] bool was_handed_over() const { return serve_.handed_over; }
+  [[nodiscard]] bool has_owner_answered() const { return owner_progress_ == Progress::answered; }
   [[nodiscard]] Epoch epoch() const { return serve_.epoch; }
 
   [[nodiscard]] Revision noted() const { return serve_.noted; }

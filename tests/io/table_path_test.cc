@@ -105,7 +105,8 @@ TEST_F(TablePath, GoesOnWhileAHandoverHoldsControlAndPuntedFrames) {
   EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 1U);
   customer.steering = Kind::open;
   EXPECT_THAT(end_round(), IsEmpty());
-  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 3U);
+  EXPECT_EQ(counts().circuits().at(raw(fib::kWest)).received_packets(), 2U);
+  EXPECT_EQ(customer.parked.unanswered(), 1U) << "the punted packet counts once its host has answered";
 }
 
 TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {

@@ -22,7 +22,8 @@ constexpr int kFillSeen = 8;
 class Parking : public SiteTest {
  protected:
   Parking() : Parking(scenario(20'000), 2ms) {}
-  Parking(lab::Scenario scenario, Duration to_gates) : SiteTest(std::move(scenario)) {
+  Parking(lab::Scenario scenario, Duration to_gates, const char* forwarding = "host")
+      : SiteTest(forwarded_by(forwarding, std::move(scenario))) {
     for (Machine* machine : site.all()) {
       for (const Machine* gate : site.io_nodes())
         underlay.set_delay(machine->address(), gate->address(), to_gates);
@@ -47,7 +48,7 @@ class Parking : public SiteTest {
     call("POST", customer + "/move", {{"to", to}});
     ASSERT_TRUE(becomes(customer, seat, to));
     timeline.run_for(100ms);
-    EXPECT_GT(refusals_in_handover, 0u);
+    EXPECT_EQ(refusals_in_handover > 0, plan.scenario().fleet.forwarding == "host");
     EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
   }
 
@@ -142,7 +143,16 @@ TEST_F(Parking, RecalledFramesKeepTheirOrderAndTheirHostSeesThemWhole) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
-TEST_F(Parking, ACrashLosesNothingOfCustomersWhoseHostSeesTheirFramesWhole) {
+// A gate that forwards by its table parks only the packets that it punts.
+class ParkedOrPunted : public Parking, public testing::WithParamInterface<const char*> {
+ protected:
+  ParkedOrPunted() : Parking(scenario(20'000), 2ms, GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Forwarding, ParkedOrPunted, testing::Values("host", "gate"),
+                         [](const auto& test) { return test.param; });
+
+TEST_P(ParkedOrPunted, ACrashLosesNothingOfCustomersWhoseHostSeesTheirFramesWhole) {
   start_customers();
   const std::string owner = call("GET", customer)["owner"];
   for (int i = 0; i < 40; ++i) {
@@ -154,7 +164,7 @@ TEST_F(Parking, ACrashLosesNothingOfCustomersWhoseHostSeesTheirFramesWhole) {
   EXPECT_EQ(expect_that_nobody_noticed().packets_reordered, 0u);
 }
 
-TEST_F(Parking, AStalledOwnerAndItsStandInSendEachFragmentOnce) {
+TEST_P(ParkedOrPunted, AStalledOwnerAndItsStandInSendEachFragmentOnce) {
   start_customers();
   timeline.run_for(100ms);
   Machine& owner =
@@ -170,12 +180,12 @@ TEST_F(Parking, AStalledOwnerAndItsStandInSendEachFragmentOnce) {
   for (const auto& [fragment, times] : fragments) EXPECT_EQ(times, 1);
 }
 
-TEST_F(Parking, ARecallWhileTheOwnerChangesLosesNothing) {
+TEST_P(ParkedOrPunted, ARecallWhileTheOwnerChangesLosesNothing) {
   start_customers();
   move_during_a_recall("/owner", call("GET", customer)["shadow"], ownership::Ready{});
 }
 
-TEST_F(Parking, ARecallWhileTheGateChangesLosesNothing) {
+TEST_P(ParkedOrPunted, ARecallWhileTheGateChangesLosesNothing) {
   start_customers();
   move_during_a_recall("/gate", call("GET", customer)["gate"] == "io-0" ? "io-1" : "io-0",
                        ownership::LeaveRequest{});

@@ -11,6 +11,11 @@ namespace perch::sim {
 
 using Json = nlohmann::json;
 
+inline lab::Scenario forwarded_by(const char* forwarding, lab::Scenario scenario) {
+  scenario.fleet.forwarding = forwarding;
+  return scenario;
+}
+
 class SiteTest : public testing::Test {
  protected:
   explicit SiteTest(uint64_t pps = 300) : SiteTest(scenario(pps)) {}

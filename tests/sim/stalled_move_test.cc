@@ -21,8 +21,8 @@ lab::Scenario one_customer(uint64_t pps, uint32_t packet_bytes) {
 
 class StalledMove : public SiteTest {
  protected:
-  explicit StalledMove(uint64_t pps = 5000, uint32_t packet_bytes = 128)
-      : SiteTest(one_customer(pps, packet_bytes), {.io_nodes = 3}) {
+  explicit StalledMove(uint64_t pps = 5000, uint32_t packet_bytes = 128, const char* forwarding = "")
+      : SiteTest(forwarded_by(forwarding, one_customer(pps, packet_bytes)), {.io_nodes = 3}) {
     for (Machine* machine : site.all()) machine->set_tap(std::bind_front(&StalledMove::observe, this));
   }
 
@@ -261,7 +261,7 @@ TEST_F(FloodedMove, MakesNoDuplicateIfAGateReturnsWhileItsForerunnerStillRelaysT
 // 140 MB a second, so a gate's queue is full after 240 ms.
 class HeavyMove : public StalledMove {
  protected:
-  HeavyMove() : StalledMove(100'000, 1400) {}
+  HeavyMove() : StalledMove(100'000, 1400, "host") {}
 };
 
 TEST_F(HeavyMove, IsCalledOffBeforeTheHeldFramesOverflowAndIsTriedAgain) {
