@@ -571,7 +571,7 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   }
   if (customer.steering != Kind::closed && steering.kind == Kind::closed) ++customer.turns;
   if (steering.kind == Kind::open) customer.left_at = {};
-  if (customer.merge && customer.gate.has_owner_answered()) customer.merge->on_announced();
+  if (customer.merge) customer.merge->await_announcements(customer.gate.awaits_owner());
   if (steering.kind == Kind::relay && customer.left_at == Time{}) customer.left_at = now;
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
   if (!customer.is_gate()) outbound_.forget(customer);

@@ -158,7 +158,7 @@ class GateFsm {
   [[nodiscard]] bool is_pursuing_term(Time now) const { return pending_ && pending_->is_wanted(now); }
   [[nodiscard]] bool is_new_gate() const { return active_ && active_->is_new_gate(); }
   [[nodiscard]] bool was_handed_over() const { return active_ && active_->was_handed_over(); }
-  [[nodiscard]] bool has_owner_answered() const { return active_ && active_->has_owner_answered(); }
+  [[nodiscard]] bool awaits_owner() const { return active_ && !active_->has_owner_answered(); }
   [[nodiscard]] bool is_recovering() const { return active_ && active_->is_recovering(); }
   [[nodiscard]] Duration last_pause() const { return last_pause_; }
   [[nodiscard]] Duration last_failover() const { return last_failover_; }

@@ -85,7 +85,7 @@ Kernel& Machine::load_kernel() {
 }
 
 bool Machine::forward_in_kernel(Endpoint from, Bytes datagram) {
-  if (!kernel_) return false;
+  if (!kernel_ || loop_) return false;  // on a core, forwarding must take that core's time
   const Kernel::Decision decision = kernel_->decide(clock(), from.address, datagram);
   if (decision.verdict == fib::Verdict::send) {
     const Datagram sent{decision.to, decision.datagram};

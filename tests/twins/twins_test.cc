@@ -27,8 +27,9 @@ class Twin : public testing::Test {
 
   // Each broken promise, and each limit of the file that is missed, is a failure of its own.
   static lab::Report play_and_judge(const std::string& file, Hardware hardware = {},
-                                    std::optional<uint64_t> seed = {}) {
+                                    std::optional<uint64_t> seed = {}, const std::string& forwarding = "") {
     Result<lab::Scenario> scenario = lab::load_scenario(file);
+    if (scenario && !forwarding.empty()) scenario->fleet.forwarding = forwarding;
     if (scenario && seed) scenario->seed = *seed;
     const Result<lab::Report> report =
         scenario ? play(*scenario, hardware, /*interrupt_after=*/90s) : scenario.error();
@@ -60,7 +61,8 @@ class Twin : public testing::Test {
 
 // At half speed the gates are overloaded before the drain, which would end the site's health by itself.
 TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
-  const lab::Report report = play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 2});
+  const lab::Report report =
+      play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 2}, {}, "host");
   EXPECT_GT(report.at("steps").at(0).at("loss_percent"), 5) << "the gates were to be overloaded";
   for (const lab::Report& span : report.at("healthy_s"))
     EXPECT_TRUE(span[1] <= 4 || span[0] >= 35) << "healthy in " << span << ", with slow gates from 1 to 35 s";
@@ -68,14 +70,22 @@ TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
 
 // At half speed a gate needs longer for the flood's first datagrams than others' may wait (bug Z22).
 TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElse) {
-  const lab::Report report = play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2});
+  const lab::Report report =
+      play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, {}, "host");
   EXPECT_GT(report.at("flood_sent"), 12'000'000);
   EXPECT_FALSE(logged("event=overloaded socket=outside").empty());
 }
 
 TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElseWithAnotherSeed) {
   const KnownBug bug("Z22b", "groups.light.loss_percent is 0[.]");
-  play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3);
+  play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3, "host");
+}
+
+// The two loads above do not overload gates that forward by their tables.
+TEST_F(Twin, AFloodAtSlowGatesThatForwardHarmsNobodyElse) {
+  const lab::Report report =
+      play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3, "gate");
+  EXPECT_GT(report.at("flood_sent"), 12'000'000);
 }
 
 // On so slow a core, nodes wait for longer than their peers would without busy notices.

@@ -21,7 +21,7 @@ class Merge {
 
   // Packets that this gate forwards by its table teach some switches sooner than the owner's announcements
   // teach the rest. So a quiet old gate means nothing until those have left.
-  void on_announced() { is_announced_ = true; }
+  void await_announcements(bool awaits) { awaits_announcements_ = awaits; }
 
   void on_relayed() { quiet_answers_ = 0; }
   void on_answer() {
@@ -29,7 +29,7 @@ class Merge {
   }
 
   // Whether to put a question to the old gate now.
-  bool take_question() { return is_announced_ && !direct_.empty() && !std::exchange(asked_, true); }
+  bool take_question() { return !awaits_announcements_ && !direct_.empty() && !std::exchange(asked_, true); }
 
   [[nodiscard]] bool is_over(Time now) const {
     return quiet_answers_ >= 2 || now >= ends_at_ || direct_.bytes() >= kMostBytes;
@@ -48,7 +48,7 @@ class Merge {
   Time ends_at_;
   int quiet_answers_ = 0;
   bool asked_ = false;
-  bool is_announced_ = false;
+  bool awaits_announcements_ = false;
 };
 
 }  // namespace perch::io
