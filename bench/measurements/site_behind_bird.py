@@ -97,7 +97,7 @@ def fill(net: Any, customers: int, routes: int) -> None:
 
 def patch_whole(net: Any) -> dict[str, float]:
     before, began = net.seen_by_reflectors(), time.monotonic()
-    with closing(Machines(net.site)) as machines:
+    with closing(Machines(net.site)):
         status, output = patch(net.site, "--only host,io")
     if status != 0:
         raise Invalid(output)

@@ -187,8 +187,9 @@ class Dispatcher {
   void add_config(proto::Assign& assign) {
     if (config_.empty()) {
       const Customer::Committed& committed = customer_.committed;
-      const config::Router router{customer_.id, committed.revision, *committed.site,
-                                  committed.stored->config};
+      config::Router router{customer_.id, committed.revision, *committed.site, committed.stored->config};
+      // Only a border needs its peers, and their passwords.
+      if (router.site.borders && !router.border()) router.site.borders->peers.clear();
       config_format_ =
           save_whole(config_, cell_.fleet.site_format().format, [&](Saver& out) { out(router); });
     }
