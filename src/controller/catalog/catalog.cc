@@ -534,6 +534,7 @@ void Catalog::forget(CustomerId id) {
     if (link.replica || link.gate) node->strays.insert(id);
     send_deletion(cell_, *node, id);
   }
+  cell_.bypasses.forget(id);
   cell_.customers.erase(id);
 }
 

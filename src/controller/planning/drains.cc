@@ -137,6 +137,26 @@ bool has_stopped_reporting(const Node& node, const Cell& cell) {
   return !cell.fleet.gone(node.process()) && cell.fleet.unheard_for(node.process(), cell.now()) >= kHostLost;
 }
 
+// The customers that have left the node, each with a switch that has not followed. The node may be relaying
+// their frames, or may have taken them for flooded copies and stopped.
+std::map<CustomerId, Ipv4Address> misdirected_to(const Node& node, const Cell& cell) {
+  if (node.record.role != Role::io || cell.fleet.gone(node.process())) return {};
+  std::map<CustomerId, Ipv4Address> found = cell.bypasses.toward(node);
+  std::erase_if(found, [&](const auto& entry) {
+    const Process* gate = cell.customers.at(entry.first).seated(Seat::gate);
+    return gate != nullptr && gate->node == node.name();
+  });
+  for (const CustomerId id : node.customers) {
+    const proto::GateReport* report = cell.customers.at(id).gate_report(node.process());
+    if (report != nullptr && report->unheeding_switch() != 0) found[id] = {report->unheeding_switch()};
+  }
+  return found;
+}
+
+std::string blame_switch(Ipv4Address address) {
+  return fmt::format("switch {} still sends its packets to this node", address);
+}
+
 DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
   DrainProgress outcome{.total = node.customers.size(),
                         .remaining = node.customers.size(),
@@ -150,6 +170,8 @@ DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell
       outcome.blocked.push_back({customer.name(), kOnOneMachine});
     }
   }
+  for (const auto& [id, its_switch] : misdirected_to(node, cell))
+    outcome.blocked.push_back({cell.customers.at(id).name(), blame_switch(its_switch)});
   if (outcome.blocked.empty() && has_stopped_reporting(node, cell))
     outcome.blocked.push_back({"", kDoesNotReport});
   if (!outcome.blocked.empty()) outcome.state = State::blocked;
@@ -398,15 +420,15 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
   }
   const std::set<CustomerId> bereft = bereft_of_standby(node);
   remaining.insert(bereft.begin(), bereft.end());
+  const std::map<CustomerId, Ipv4Address> misdirected = misdirected_to(node, cell_);
+  for (const auto& [id, its_switch] : misdirected) remaining.insert(id);
   std::vector<DrainProgress::Blocker> in_line;
   bool is_any_copy_held_up = false;
   for (const CustomerId id : remaining) {
     const Customer& customer = cell_.customers.at(id);
     const Link* link = customer.link(node.process());
-    if (const uint32_t its_switch = link && link->gate ? link->gate->unheeding_switch() : 0) {
-      progress.blocked.push_back(
-          {customer.name(),
-           fmt::format("switch {} still sends its packets to this node", Ipv4Address{its_switch})});
+    if (misdirected.contains(id)) {
+      progress.blocked.push_back({customer.name(), blame_switch(misdirected.at(id))});
     } else if (customer.moves.empty() && !customer.obstacle.empty() && !(link && link->released)) {
       progress.blocked.push_back({customer.name(), customer.obstacle});
     } else if (customer.moves.empty() && has_lost_a_path(node, customer, cell_.fleet)) {

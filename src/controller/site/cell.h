@@ -7,6 +7,7 @@
 // leadership. What makes that safe is that nodes are told only `Customer::committed`, and API clients are
 // answered only behind the ledger.
 
+#include "controller/site/bypasses.h"
 #include "controller/site/events.h"
 #include "controller/site/switches.h"
 #include "controller/store/ledger.h"
@@ -51,6 +52,7 @@ struct Cell {
   const security::Introducer* credentials = nullptr;  // the leader's, if the site has certificates
   Fleet fleet;
   Switches switches;
+  Bypasses bypasses;
   Events events;
   Totals totals;
   Histogram outages;

@@ -99,6 +99,7 @@ class Intake {
     note_epoch(*customer, epoch);
     if (ownership::term_of(epoch) == ownership::term_of(customer->active))
       customer->revision_at_gate = Revision{report.assigned_revision()};
+    if (epoch == customer->active) cell_.bypasses.on_gate_report(*customer, report);
     if (epoch == customer->active && report.has_fault_ms_ago())
       customer->healthy_at =
           std::max(customer->healthy_at, node_.reported_after - report.fault_ms_ago() * 1ms);
@@ -282,6 +283,7 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   node.reserves.assign(report.reserves().begin(), report.reserves().end());
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {
+    cell.bypasses.on_stray_frames(node, report.stray_frames());
     for (const Gate& gate : report.gates()) {
       intake.take(gate);
       if (const Customer* customer = cell.find(CustomerId{gate.customer()})) relay_counters(cell, *customer);

@@ -22,8 +22,9 @@ uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.v
 
 // At the old gate.
 [[gnu::noinline]] void Inbound::on_straggler(Time now, Customer& customer, const wire::Frame& frame) {
+  // The switch may have flooded once and stopped, or have sent to this node alone while it was not the gate.
   if (now < customer.left_at + kAnnouncingTakes ||
-      flooding_.floods(now, frame.port, customer.attachment.mac()))
+      flooding_.has_flooded_since(customer.left_at + kReminderGap, frame.port, customer.attachment.mac()))
     return;
   customer.gate.keep_relaying(now);
   customer.unheeded_until = now + kQuiet;
@@ -41,12 +42,12 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   Customer::Straggling& seen = customer.straggling[key_of(port)];
   if (now < seen.reminded_at + kReminderGap) return;
   seen.reminded_at = now;
-  customer.inspect_frames(now + 2 * kReminderGap);
+  customer.inspect_frames(now + kQuiet);  // for the direct copy of the next straggler
   customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
   // The switch may have begun to flood only since the move, when neither gate takes a frame for a stray.
   seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
   if (seen.times_both_ways >= kTimesUntilFlooding) flooding_.note(now, port, customer.attachment.mac());
-  if (flooding_.floods(now, port, customer.attachment.mac()))
+  if (seen.times_both_ways > 0 && flooding_.floods(now, port, customer.attachment.mac()))
     fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
   remind_switch(now, customer, circuit, port.via);
 }

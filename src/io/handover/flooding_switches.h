@@ -21,6 +21,9 @@ class FloodingSwitches {
   void note(Time now, wire::Port port, const MacAddress& destination);
 
   [[nodiscard]] bool floods(Time now, wire::Port port, const MacAddress& destination) const;
+  [[nodiscard]] bool has_flooded_since(Time time, wire::Port port, const MacAddress& destination) const {
+    return floods(time + kLongestUnicastGap, port, destination);
+  }
   [[nodiscard]] bool empty() const { return expires_at_.empty(); }
 
   // Forgets the switches that have stopped flooding.
