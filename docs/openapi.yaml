@@ -374,7 +374,7 @@ paths:
             schema:
               type: object
               required: [nodes]
-              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag, toward: *names, for_patch: *flag}
+              properties: {nodes: &names {type: array, items: *text}, unprotected: *flag, toward: *names, next: *names, for_patch: *flag}
       responses: &drains
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Drains"}}}}
         default: *error
@@ -692,6 +692,7 @@ components:
         sessions: *count
         established: *count
         resets: *count
+        pause_s: {type: number}
         move: {$ref: "#/components/schemas/Move"}
         problem: *text
         config: *config
@@ -743,12 +744,23 @@ components:
         memory_planned_bytes: *count
         table_bytes: *count
         table_capacity_bytes: *count
+        group: *count
+        capacity_pps: *count
         counters: &counts {type: object, additionalProperties: *count}
         drain: {$ref: "#/components/schemas/Drain"}
     Drains:
       type: object
       required: [drains]
-      properties: {drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}}
+      properties:
+        drains: {type: array, items: {$ref: "#/components/schemas/Drain"}}
+        unrated: *names
+        short:
+          type: array
+          items:
+            type: object
+            required: [resource, lost, nodes, needed, capacity, message]
+            properties: {resource: {enum: [packets, memory, tables, nodes]}, lost: *text, nodes: *names, needed: *count,
+                         capacity: *count, message: *text}
     Drain:
       type: object
       required: [node, state, total, remaining, holds, blocked]

@@ -10,6 +10,6 @@ Bug C7. Fixed. Effect: routing.
 
 **Fix.** A handover that leaves a lost switch behind has from its first try the longest time that it could reach before, which is that of a promotion.
 
-**Test.** `tests/sim/claims_test.cc`: `OfProtectionHoldsForAGateThatLosesItsUplinkWhileTheShadowIsSlow`.
+**Test.** `tests/sim/lost_uplink_test.cc`: `LostUplinkAndSlowShadow`. It replaces a replay of the seed, which stopped reaching this fault when placement changed.
 
 **Cost.** In such a handover, frames of the customer's other switches can be held for up to 400 ms at once. BFD that allows less than the shadow's delay can still fall.

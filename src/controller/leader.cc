@@ -19,14 +19,19 @@ constexpr Duration kLongestTick = 300ms;  // well within the nodes' patience
 constexpr Duration kLeadInterval = 100ms;
 constexpr Duration kAdmitGap = 2ms;
 
-// Reports, faults and config bring a customer to the planner at once. The sweep brings each once a second,
-// for its figures and its slow timers.
-constexpr size_t kTicksPerSweep = 1s / kTick;
+constexpr size_t kTicksPerSweep = Sweep::kTicksPerRound;
+static_assert(kTicksPerSweep * kTick == 1s);
 
 // Customers between two looks at the network.
 constexpr size_t kSlice = 256;
 
 constexpr size_t kMostDoubted = 600;  // customers in one tick
+
+// We forget what a node has said if we take it for gone, and ignore what it says of customers that etcd has
+// lost.
+bool may_lack_entries_of(const Node& node, const Cell& cell) {
+  return !node.up || node.figures_after <= node.up_since || !node.strays.empty() || cell.era.is_gathering;
+}
 
 }  // namespace
 
@@ -53,6 +58,7 @@ void Leader::note_rack(const std::string& controller, const std::string& rack) {
   held.erase("");
   cell.controller_racks.clear();
   cell.vital_racks.clear();
+  cell.unsettle_all();  // the gates' orders depend on these
   for (const auto& [each, count] : held) {
     cell.controller_racks.insert(each);
     if (2 * count >= options.controllers.size()) cell.vital_racks.insert(each);
@@ -88,6 +94,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   const uint64_t incarnation = hello.process().incarnation();
   if (node && raw(node->process().incarnation) == incarnation) {
     lead.mutable_pace()->set_read_up_to_ns(node->report_sent_at_ns);
+    lead.mutable_pace()->set_wants_all(may_lack_entries_of(*node, cell));
     if (!cell.fleet.warming(cell.now())) lead.set_memory_share_bytes(node->memory_share.value_or(0));
   }
   // The nodes' rounds begin at different ticks.
@@ -146,6 +153,8 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   }
   if ((!known || known->process() != process) && fences.is_another_nodes(process)) return nullptr;
   const NodeRecord before = known ? known->record : NodeRecord{};
+  // What counts as one failure domain depends on which machines the site has.
+  if (!known || known->machine != hello.machine()) cell.unsettle_all();
   Node& node = cell.fleet.admit(hello, stream, cell.now());
   if (hello.has_crash()) quarantine.on_crash(hello.crash(), process.node);
   if (node.record != before) {
@@ -228,14 +237,13 @@ void Leader::tick(Time now) {
   }
   if (cell.fleet.warming(now)) return;
 
-  note_changes_of_state();
   review_trials(cell);
   replan_the_doubted();
   if (may_start_another(cell)) cell.to_plan.merge(std::exchange(cell.in_line, {}));
-  sweep();
   outage_log_.tick();
   quarantine.tick();
   drains.tick();
+  drains.review_hints(patch.holder().has_value());
   errands.tick();
   refills.tick();
   balance_.tick();
@@ -244,6 +252,7 @@ void Leader::tick(Time now) {
   patch.tick(tokens);
   catalog.vacated().tick();
   end_lapsed_trial(cell, catalog, options.wall_clock());
+  sweep_.tick();
   cell.to_dispatch.merge(std::exchange(backed_up_, {}));
 }
 
@@ -257,16 +266,6 @@ void Leader::review_format() {
   lead_at_ = tick_at_ = std::min(tick_at_, cell.now());
 }
 
-void Leader::note_changes_of_state() {
-  std::erase_if(states_, [this](const auto& entry) { return !cell.fleet.find(entry.first); });
-  for (const auto& [name, node] : cell.fleet.nodes()) {
-    const std::string_view state = state_of(node, cell.fleet);
-    if (std::exchange(states_[name], state) != state) {
-      cell.log({.kind = "node", .message = fmt::format("{} is {}", name, state)});
-    }
-  }
-}
-
 // In turns if they are many, or a leader that is too busy to hear its nodes would make itself busier.
 void Leader::replan_the_doubted() {
   const std::vector<const Node*> doubted = cell.fleet.in_doubt();
@@ -277,21 +276,11 @@ void Leader::replan_the_doubted() {
   }
 }
 
-void Leader::sweep() {
-  auto next = cell.customers.upper_bound(swept_to_);
-  for (size_t n = cell.customers.size() / kTicksPerSweep + 1; n > 0 && next != cell.customers.end();
-       --n, ++next) {
-    cell.to_plan.insert(swept_to_ = next->first);
-  }
-  if (next == cell.customers.end()) swept_to_ = {};
-}
-
-// The largest choose first, while there is most room.
 void Leader::plan_some() {
   if (planning_.empty() && !cell.to_plan.empty()) {
     std::vector<std::pair<int64_t, CustomerId>> by_size;
     for (const CustomerId id : std::exchange(cell.to_plan, {})) {
-      if (const Customer* customer = cell.find(id)) by_size.emplace_back(-customer->footprint(), id);
+      if (const Customer* customer = cell.find(id)) by_size.emplace_back(-customer->weight(), id);
     }
     std::ranges::sort(by_size, std::greater{});
     for (const auto& [size, id] : by_size) planning_.push_back(id);

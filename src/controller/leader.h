@@ -4,6 +4,7 @@
 
 #include "controller/api/leader_state.h"
 #include "controller/planning/balance.h"
+#include "controller/planning/sweep.h"
 #include "controller/site/outages.h"
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
@@ -27,9 +28,7 @@ class Leader : public LeaderState {
   Time work(Time now);
   void tick(Time now);
   void review_format();
-  void note_changes_of_state();
   void replan_the_doubted();
-  void sweep();
   void plan_some();
   void dispatch_some();
 
@@ -38,13 +37,12 @@ class Leader : public LeaderState {
   Probes probes_;
   OutageLog outage_log_;
   Balance balance_{cell};
+  Sweep sweep_{cell, options.resync_s};
   RecoveryBudget budget_;
   Totals stored_totals_;
-  std::map<std::string, std::string_view> states_;  // as last logged
-  std::map<std::string, Incarnation> cloned_;       // likewise
-  std::vector<CustomerId> planning_;                // taken from cell.to_plan, the largest last
+  std::map<std::string, Incarnation> cloned_;  // as last logged
+  std::vector<CustomerId> planning_;           // taken from cell.to_plan, the largest last
   std::set<CustomerId> backed_up_;
-  CustomerId swept_to_{};
   size_t doubted_turn_ = 0;
   uint32_t ticks_ = 0;
   Time ticked_at_;

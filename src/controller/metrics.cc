@@ -155,6 +155,13 @@ void measure_site(const Leader& leader, Metrics& metrics) {
   measure_paths(leader, metrics);
   metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));
   metrics.add({"customers_moving", "Customers with a move that is queued or under way."}, cell.moving.size());
+  metrics.add(
+      {"customers_unsettled", "Customers that the leader plans each second, as they are not at rest."},
+      cell.unsettled.size());
+  metrics.add({"plans_total", "Times that this leader has planned a customer."}, cell.plans);
+  metrics.add({"found_by_resync_total",
+               "Times that it found work for a customer of which no change had given notice."},
+              cell.found_by_resync);
   metrics.add({"moves_total", "Planned changes of owner or gate, in the life of the site."},
               leader.committed_totals.moves);
   metrics.add({"moves_failed_total", "Moves that were given up, in the life of the site."},

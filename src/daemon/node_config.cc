@@ -233,6 +233,7 @@ NodeConfig read_config(const Value& root, Role role) {
             {"fast_path_mb",
              power_of_two(config.fast_path_mb, offload::kLeastTableMegabytes, offload::kMostTableMegabytes)},
             {"copy_mb_per_s", number(config.copy_mb_per_s, 1, 100'000)},
+            {"capacity_pps", number(config.capacity_pps, 1, 2'000'000'000)},
             {"drain_timeout_s", number(config.drain_timeout_s, 0, 86'400)},
             {"data_dir", text(config.data_dir)},
             {"power_status_command", text(config.power_status_command)},

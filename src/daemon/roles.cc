@@ -139,7 +139,8 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .copy_bytes_per_s = uint64_t{config.copy_mb_per_s} * 1'000'000,
           .introducer = config.credentials,
           .certificate_ends_at = certificate_ends_at(config),
-          .build = build_name()};
+          .build = build_name(),
+          .capacity_pps = config.capacity_pps};
 }
 
 bool is_clock_synchronised() {

@@ -16,6 +16,7 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   hello.set_role(role);
   hello.set_rack(settings.rack);
   hello.set_machine(settings.machine);
+  hello.set_capacity_pps(settings.capacity_pps);
   hello.set_memory_bytes(room_for_sandboxes(settings.memory_bytes));
   for (const MemoryPool& pool : settings.memory_pools) {
     proto::HostMemory::Pool& entry = *hello.mutable_memory()->add_pools();
@@ -129,6 +130,7 @@ void Member::on_lead(Time now, const proto::Lead& lead) {
     fenced_ |= Incarnation{fenced} == settings_.self.incarnation;
     fabric_.declare_gone(Incarnation{fenced});
   }
+  filter_.on_lead(lead);
   if (departure_) departure_->on_lead(now, lead.drain());
   const Format format =
       std::clamp(format_or(lead.format(), Format{}), settings_.formats.oldest, settings_.formats.newest);
@@ -193,6 +195,7 @@ Time Member::send_report(Time now) {
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   fabric_.report_losses(body);
   add_silences(now, fabric_, body);
+  filter_.apply(body);
   window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));
   report_wanted_ = false;

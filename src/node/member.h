@@ -7,6 +7,7 @@
 #include "node/controller_link.h"
 #include "node/departure.h"
 #include "node/fabric.h"
+#include "node/report_filter.h"
 #include "node/report_window.h"
 
 namespace perch::node {
@@ -70,6 +71,7 @@ class Member : public runtime::Node {
   std::vector<Watch> trials_;
   ControllerLink controllers_;
   ReportWindow window_;
+  ReportFilter filter_;
   std::optional<Departure> departure_;
   Format format_ = settings_.formats.oldest;
   bool fenced_ = false;

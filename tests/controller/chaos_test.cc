@@ -55,15 +55,25 @@ void misbehave(TestSite& site, Random& random) {
   deeds[random.below(deeds.size())]();
 }
 
+void expect_that_resync_found_nothing(TestSite& site) {
+  for (const std::string& name : site.names("controller")) {
+    if (!site.machine(name).is_up()) continue;
+    EXPECT_EQ(site.metric(name, "found_by_resync_total"), 0);
+  }
+}
+
 // Gives the final state.
-std::string play(uint64_t seed) {
-  TestSite site({.seed = seed, .io_nodes = 3, .hosts = 5, .racks = seed % 2 == 0 ? 3 : 0});
+std::string play(uint64_t seed, uint32_t resync_s = Options{}.resync_s) {
+  TestSite site(
+      {.seed = seed, .io_nodes = 3, .hosts = 5, .racks = seed % 2 == 0 ? 3 : 0, .resync_s = resync_s});
   site.provision("branch", kCustomers, {{"expected_routes", 100'000}});
   site.etcd.unknown_chance = 0.01;
   Random random{seed};
   for (int i = 0; i < 30; ++i) {
     misbehave(site, random);
-    site.run_for(from_seconds(random.unit()));
+    site.run_for(from_seconds(random.unit()) *
+                 (resync_s == 1 ? 8 : 1));  // time for customers to come to rest
+    expect_that_resync_found_nothing(site);
   }
   site.etcd.unknown_chance = 0;
   site.run_for(8s);
@@ -73,6 +83,7 @@ std::string play(uint64_t seed) {
   EXPECT_TRUE(site.settles(20s)) << site.get("/v1/status").dump(1);
   site.run_for(5s);
 
+  expect_that_resync_found_nothing(site);
   const Json customers = site.customers();
   size_t held = 0;
   for (const auto& [incarnation, node] : site.stage.nodes) held += node->held().size();
@@ -87,6 +98,13 @@ TEST(Chaos, EverythingComesRightAndNothingIsLeftBehind) {
   for (uint64_t seed = first; seed < first + count; ++seed) {
     SCOPED_TRACE(fmt::format("PERCH_SEED={}", seed));
     play(seed);
+  }
+}
+
+TEST(Chaos, AFullSweepEachSecondFindsNothingThatTheChangesHaveMissed) {
+  for (uint64_t seed = 1; seed <= from_environment("PERCH_SEEDS", 4); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    play(seed, /*resync_s=*/1);
   }
 }
 

@@ -40,6 +40,7 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   const auto order = link_.owns(stream) ? link_.on_message(stream, message) : std::nullopt;
   if (!order) return;
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
+  if (order->has_lead()) filter_.on_lead(order->lead());
   if (order->lead().has_solos()) {
     const int wanted = order->lead().solos().customers_size();
     if (std::exchange(solos_, wanted) > wanted) ++stage_.solos_stopped[self_.node];
@@ -352,6 +353,7 @@ void ScriptedNode::report(bool complete) {
   if (complete) labels_.report(report);
   report.set_overloaded(stage_.overloaded.contains(self_.node));
   report.set_short_of_cpu(stage_.short_of_cpu.contains(self_.node));
+  if (is_gate_) report.set_table_capacity_bytes(stage_.table_capacity_bytes);
   report.set_leaving(departure_.has_value());
   report.set_copies_diverged(diverged_.size());
   if (!diverged_.empty()) report.set_last_diverged(raw(diverged_.back()));
@@ -403,6 +405,8 @@ void ScriptedNode::report(bool complete) {
                         !report.gates().empty();
   if (!all && now < report_at_ && !has_news) return;
   report_at_ = now + 100ms;
+  filter_.apply(report);
+  stage_.entries_reported += report.replicas_size() + report.gates_size();
   link_.send_report(std::move(report));
 }
 

@@ -9,6 +9,7 @@
 #include "io/label_log.h"
 #include "node/controller_link.h"
 #include "node/departure.h"
+#include "node/report_filter.h"
 
 namespace perch::controller::test {
 
@@ -58,6 +59,8 @@ struct Stage {
   Duration recovery_takes = 2s;
   int copies = 0;
   int report_requests = 0;
+  int entries_reported = 0;  // whole ones
+  uint64_t table_capacity_bytes = 0;
   int cold_starts = 0;  // of customers that had been served before
 };
 
@@ -121,6 +124,7 @@ class ScriptedNode final : public runtime::Node {
   sim::Machine& machine_;
   Stage& stage_;
   node::ControllerLink link_;
+  node::ReportFilter filter_;
   std::optional<node::Departure> departure_;
   std::map<CustomerId, Holding> held_;
   std::set<CustomerId> dropped_;

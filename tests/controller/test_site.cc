@@ -84,6 +84,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
                   .controllers = peers_};
   options.introducer = std::make_shared<sim::CheapCredentials>(
       security::Identity{machine.name(), security::NodeRole::controller, machine.address()}, 0);
+  options.resync_s = shape_.resync_s;
   options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
   options.is_clock_synchronised = [this] { return has_ntp; };
   if (!shape_.admin_token.empty())
@@ -107,6 +108,9 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   const int per_machine = role == proto::ROLE_IO ? shape_.io_nodes_per_machine : shape_.hosts_per_machine;
   if (per_machine != 0) hello.set_machine(1 + index / per_machine);
   hello.set_memory_bytes(shape_.host_memory_mb << 20);
+  for (const auto& [prefix, capacity] : shape_.capacity_pps) {
+    if (machine.name().starts_with(prefix)) hello.set_capacity_pps(capacity);
+  }
   const bool is_newer = std::ranges::count(shape_.newer_format, machine.name()) != 0;
   hello.set_oldest_format(raw(is_newer ? after(kFormats.newest) : kFormats.oldest));
   hello.set_newest_format(raw(is_newer ? after(kFormats.newest) : kFormats.newest));
@@ -186,6 +190,12 @@ Answer TestSite::call(const std::string& method, const std::string& target, cons
     }
   }
   return answer;
+}
+
+int64_t TestSite::metric(const std::string& controller, const std::string& name) {
+  const std::string text = machine(controller).metrics();
+  const size_t at = text.find("\nperch_" + name);
+  return at == std::string::npos ? 0 : std::stoll(text.substr(text.find(' ', at)));
 }
 
 std::string TestSite::ticket() { return get("/v1/ticket")["ticket"]; }

@@ -24,7 +24,9 @@ struct Shape {
   int io_nodes_per_machine = 0;  // likewise; they are on the hosts' machines
   uint64_t host_memory_mb = 4096;
   Names newer_format;
-  std::string admin_token;  // without one, the API asks for none
+  std::string admin_token;                       // without one, the API asks for none
+  std::map<std::string, uint64_t> capacity_pps;  // by the beginning of the nodes' names
+  uint32_t resync_s = Options{}.resync_s;
 };
 
 struct Answer {
@@ -64,6 +66,7 @@ class TestSite {
   Json customers() { return get("/v1/customers")["customers"]; }
   Json node(const std::string& name) { return get("/v1/nodes/" + name); }
   std::string leader() { return get("/v1/status").value("leader", Json("")).get<std::string>(); }
+  int64_t metric(const std::string& controller, const std::string& name);  // zero if it has none
 
   // Adds GROUP-0, GROUP-1, ... and waits until all is well.
   void provision(const std::string& group, int count, const Json& more = Json::object());

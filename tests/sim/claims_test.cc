@@ -21,13 +21,6 @@ TEST_P(Claims, OfProtectionAndOfSafetyHoldWhenPutToTheTest) {
   EXPECT_GE(blows, kSeedsInOneCase / 2) << "to claim nothing is no way to pass";
 }
 
-TEST(Claim, OfProtectionHoldsForAGateThatLosesItsUplinkWhileTheShadowIsSlow) {
-  spdlog::set_level(spdlog::level::off);
-  const Claim claim = test_a_claim(7305939);
-  EXPECT_THAT(claim.blow, testing::EndsWith("the switches"));
-  EXPECT_THAT(claim.violations, testing::IsEmpty());
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, Claims, testing::Range<uint64_t>(1, 61, kSeedsInOneCase));
 
 }  // namespace

@@ -32,5 +32,31 @@ TEST_P(LostUplink, ResetsNoBfdSession) {
 INSTANTIATE_TEST_SUITE_P(IntervalMs, LostUplink, testing::Values(kFastestMs, 100, 300),
                          testing::PrintToStringParamName());
 
+class LostUplinkAndSlowShadow : public SeatsTest, public testing::WithParamInterface<int> {
+ protected:
+  LostUplinkAndSlowShadow()
+      : SeatsTest({.name = "c", .sessions = {5, 5}, .bfd = 1, .bfd_ms = 300}, {.io_nodes = 3, .hosts = 4},
+                  {.pps = 30, .size_bytes = 128, .churn_per_s = 30}) {}
+};
+
+// The owner's last segments wait for the shadow, and the handover waits for them.
+TEST_P(LostUplinkAndSlowShadow, ResetNoBfdSession) {
+  start_customers();
+  timeline.run_for(5s);
+  const Machine& gate = holder_of("gate");
+  const Machine& owner = holder_of("owner");
+  const Machine& shadow = holder_of("shadow");
+  underlay.set_delay(owner.address(), shadow.address(), GetParam() * 1ms);
+  timeline.run_for(20ms);
+  ASSERT_EQ(get(customer)["protected"], true);
+  cut_from_switches(gate);
+  timeline.run_for(13s);
+  EXPECT_NE(get(customer)["gate"], gate.name());
+  EXPECT_EQ(resets(), 0u);
+}
+
+INSTANTIATE_TEST_SUITE_P(JournalDelayMs, LostUplinkAndSlowShadow, testing::Values(240, 377),
+                         testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace perch::sim

@@ -94,9 +94,11 @@ void report_dry_run(const Arguments& arguments, const Nodes& nodes, const Json& 
 
 void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, Json& result) {
   Progress progress(arguments.timeout_s);
-  result = {{"drains", begin_drains(client, {{"nodes", nodes.names}, {"unprotected", arguments.unprotected}},
-                                    arguments.dry_run)}};
-  Json& drains = result["drains"];
+  const Json request{{"nodes", nodes.names}, {"unprotected", arguments.unprotected}};
+  result = client.post("/v1/drain", request.dump(), arguments.dry_run);
+  for (const Json& shortage : result.value("short", Json::array()))
+    fmt::print(stderr, "warning: without {}, {}\n", nodes.listed(), text_at(shortage, "message"));
+  Json& drains = result.at("drains");
   if (arguments.dry_run) return report_dry_run(arguments, nodes, drains);
 
   const bool in_time = wait_for_drains(client, progress, nodes.names, drains,

@@ -40,6 +40,26 @@ Result<std::vector<Node*>, Response> nodes_in(const Call& call) {
   return body ? nodes_in(call, *body) : body.error();
 }
 
+Json dry_run(const Call& call, const std::vector<Node*>& nodes, DrainMark mark) {
+  const DryRun outcome = call.leader.drains.rehearse(nodes, mark);
+  Json answer{{"drains", Json::array()}, {"short", Json::array()}, {"unrated", Json::array()}};
+  for (size_t i = 0; i < nodes.size(); ++i)
+    answer["drains"].push_back(drain_view(call.cell(), *nodes[i], outcome.drains[i]));
+  for (const Shortage& shortage : outcome.shortages) {
+    answer["short"].push_back({{"resource", shortage.resource},
+                               {"lost", shortage.lost},
+                               {"nodes", shortage.nodes},
+                               {"needed", shortage.needed},
+                               {"capacity", shortage.capacity},
+                               {"message", shortage.message}});
+  }
+  for (const auto& [name, node] : call.cell().fleet.nodes()) {
+    if (node.in_service() && node.capacity_pps == 0 && std::ranges::count(nodes, &node) == 0)
+      answer["unrated"].push_back(name);
+  }
+  return answer;
+}
+
 }  // namespace
 
 Response no_such_node(const std::string& name) { return not_found("there is no host or I/O node " + name); }
@@ -95,7 +115,7 @@ Answer delete_node(const Call& call) {
 }
 
 Answer drain(const Call& call) {
-  const auto body = object_in(call.request, {"nodes", "unprotected", "toward", "for_patch"});
+  const auto body = object_in(call.request, {"nodes", "unprotected", "toward", "next", "for_patch"});
   if (!body) return body.error();
   const Json for_patch = body->value("for_patch", Json(false));
   if (!for_patch.is_boolean()) return invalid({"for_patch", "must be true or false"});
@@ -106,26 +126,27 @@ Answer drain(const Call& call) {
 
   const auto toward = body->contains("toward") ? nodes_in(call, *body, "toward") : std::vector<Node*>();
   if (!toward) return toward.error();
+  const auto next = body->contains("next") ? nodes_in(call, *body, "next") : std::vector<Node*>();
+  if (!next) return next.error();
 
   if (for_patch == true && unprotected == true) return invalid({"unprotected", "is not for a patch"});
   DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
   if (for_patch == true) mark = DrainMark::for_patch;
   Drains& drains = call.leader.drains;
-  std::vector<DrainProgress> progress;
-  if (call.flag("dry_run")) {
-    if (call.cell().has_lost_config()) return config_is_lost();
-    progress = drains.rehearse(*nodes, mark);
-  } else {
-    for (Node* node : *nodes) {
-      if (for_patch == false || node->record.drain == DrainMark::none) drains.mark(*node, mark);
-    }
-    for (Node* node : *toward) node->favoured = true;
-    for (const Node* node : *nodes) progress.push_back(drains.progress(*node));
+  if (call.flag("dry_run"))
+    return call.cell().has_lost_config() ? config_is_lost() : ok(dry_run(call, *nodes, mark));
+  // A patch has had its dry run. Anybody else is told now what the drain will leave short.
+  const bool is_news = for_patch == false && !std::ranges::all_of(*nodes, &Node::draining);
+  Json answer = is_news ? dry_run(call, *nodes, mark) : Json::object();
+  for (Node* node : *toward) node->favoured = true;
+  for (Node* node : *next) node->wave = std::max(node->wave, Wave::next);
+  for (Node* node : *nodes) {
+    if (for_patch == false || node->record.drain == DrainMark::none) drains.mark(*node, mark);
   }
   Json views = Json::array();
-  for (size_t i = 0; i < nodes->size(); ++i)
-    views.push_back(drain_view(call.cell(), *(*nodes)[i], progress[i]));
-  return ok({{"drains", std::move(views)}});
+  for (const Node* node : *nodes) views.push_back(drain_view(call.cell(), *node, drains.progress(*node)));
+  answer["drains"] = std::move(views);
+  return ok(answer);
 }
 
 Answer undrain(const Call& call) {
@@ -141,6 +162,7 @@ Answer undrain(const Call& call) {
   }
   for (Node* node : *nodes) {
     call.leader.patch.release(node->name());
+    if (for_patch == true) node->favoured = true;
     if (for_patch == false || node->record.drain == DrainMark::for_patch)
       call.leader.drains.mark(*node, DrainMark::none);
   }

@@ -35,7 +35,8 @@ LeaderState::LeaderState(const Options& options, uint64_t generation, runtime::N
 
 std::optional<ControllerState> LeaderState::heard_from(const Peer& controller) const {
   if (controller.name == options.name)
-    return ControllerState{options.incarnation, options.is_voting(), options.self.address, options.build};
+    return ControllerState{options.incarnation, options.is_voting(), options.self.address, options.build,
+                           options.rack};
   for (const auto& [stream, caller] : callers_) {
     const proto::Hello& hello = caller.hello;
     if (hello.role() == proto::ROLE_CONTROLLER && hello.process().node() == controller.name &&
@@ -43,7 +44,8 @@ std::optional<ControllerState> LeaderState::heard_from(const Peer& controller) c
       return ControllerState{Incarnation{hello.process().incarnation()},
                              hello.voting(),
                              {hello.process().address()},
-                             build_in(hello)};
+                             build_in(hello),
+                             hello.rack()};
     }
   }
   return std::nullopt;
@@ -68,12 +70,6 @@ std::optional<Incarnation> LeaderState::process_of(const std::string& name) {
   }
   const Node* node = cell.fleet.find(name);
   return node && !cell.fleet.gone(node->process()) ? node->process().incarnation : Incarnation{};
-}
-
-std::string_view state_of(const Node& node, const Fleet& fleet) {
-  if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
-  if (fleet.gone(node.process())) return "gone";
-  return node.up ? "up" : "silent";
 }
 
 }  // namespace perch::controller

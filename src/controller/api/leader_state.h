@@ -11,6 +11,7 @@
 #include "controller/catalog/eras.h"
 #include "controller/catalog/fences.h"
 #include "controller/planning/drains.h"
+#include "controller/planning/node_watch.h"
 #include "controller/planning/quarantine.h"
 #include "controller/planning/refills.h"
 #include "controller/site/path_review.h"
@@ -29,6 +30,7 @@ struct ControllerState {
   bool voting = false;
   Ipv4Address address;
   std::string build;
+  std::string rack;
 };
 
 class LeaderState {
@@ -68,8 +70,5 @@ class LeaderState {
  private:
   std::optional<Incarnation> process_of(const std::string& name);  // see PatchClaim::ProcessOf
 };
-
-// "up", "silent", "gone" or "fenced".
-std::string_view state_of(const Node& node, const Fleet& fleet);
 
 }  // namespace perch::controller

@@ -94,6 +94,7 @@ void add_silent_switches(const LeaderState& leader, Json& problems) {
 }
 
 void add_bypassed_gates(const Cell& cell, Json& problems) {
+  if (cell.bypasses.empty()) return;
   std::set<Ipv4Address> switches;
   std::set<std::string> gates;
   std::vector<std::string> customers;

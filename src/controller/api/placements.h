@@ -32,6 +32,7 @@ class Placements {
   struct Entry {
     Whereabouts whereabouts;
     uint64_t changed_in = 0;
+    Time rests_since = kNever;  // at the last look
   };
 
   void look(const Cell& cell);

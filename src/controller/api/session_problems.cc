@@ -1,6 +1,7 @@
 #include "controller/api/session_problems.h"
 
 #include "config/text.h"
+#include "controller/site/quiet_site.h"
 
 namespace perch::controller {
 namespace {
@@ -10,10 +11,11 @@ using Sessions = proto::ReplicaReport::Sessions;
 constexpr Duration kTimeToConnect = 3s;  // for a session that has never been up
 
 // Null unless it is served in full. Whatever else it is, the status says so already.
-const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
+const Sessions* sessions_of(const Customer& customer, const Cell& cell, const QuietSite& quiet = {}) {
   const proto::ReplicaReport* report = customer.owner_report();
-  return report && !report->recovering() && is_served(customer, cell.fleet) ? &report->session_states()
-                                                                            : nullptr;
+  return report && !report->recovering() && (quiet.vouches_for(customer) || is_served(customer, cell.fleet))
+             ? &report->session_states()
+             : nullptr;
 }
 
 bool has_lost_all_routers(const Customer& customer, const Sessions& sessions) {
@@ -42,9 +44,10 @@ struct Group {
 void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
   std::map<std::string, Group> gates;
   std::map<Ipv4Address, Group> switches;
+  const QuietSite quiet(cell);
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell);
+    const Sessions* sessions = sessions_of(customer, cell, quiet);
     if (!sessions) continue;
     gates[customer.running()->gate.node].add(customer, *sessions);
     std::set<Ipv4Address> used;
@@ -67,9 +70,10 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
 // One fault for all, with the first as its example, since a shared service can have thousands of customers.
 void add_refused_routes(const Cell& cell, std::vector<SessionFault>& faults) {
   SessionFault fault{"routes_refused"};
+  const QuietSite quiet(cell);
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell);
+    const Sessions* sessions = sessions_of(customer, cell, quiet);
     if (!sessions || !sessions->has_refused()) continue;
     fault.customers.push_back(name);
     if (!fault.message.empty()) continue;
@@ -103,9 +107,10 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
   std::vector<std::string> without_gateway;
   SessionFault full{"host_full"};
   size_t without_routers = 0;
+  const QuietSite quiet(cell);
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell);
+    const Sessions* sessions = sessions_of(customer, cell, quiet);
     if (!sessions) continue;
     without_routers += has_lost_all_routers(customer, *sessions) ? 1 : 0;
     if (sessions->lacks_gateway()) without_gateway.push_back(name);
@@ -113,6 +118,7 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
       full.customers.push_back(name);
       full.nodes.insert(customer.serving()->node);
     }
+    if (sessions->reflectors_down().empty()) continue;
     for (const Ipv4Address peer : backbone_sessions_down(customer, cell)) {
       if (cell.site && (std::ranges::count(cell.site->reflectors, peer) != 0 || cell.site->border_at(peer)))
         lacking[peer].push_back(name);

@@ -10,6 +10,7 @@
 #include "controller/api/table_problems.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
+#include "controller/site/quiet_site.h"
 #include "controller/site/site_format.h"
 
 namespace perch::controller {
@@ -166,14 +167,17 @@ void add_customers(const Cell& cell, Json& status) {
   size_t with_shadow = 0;
   size_t in_effect = 0;
   uint64_t routes = 0;
+  const QuietSite quiet(cell);
   std::map<Trouble, std::vector<std::string>> troubles;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
-    const std::string_view state = state_of(customer, cell.fleet);
+    const bool is_well = quiet.vouches_for(customer);
+    const std::string_view state = is_well ? "serving" : state_of(customer, cell.fleet);
     served.add(state == "serving" || state == "recovering");
-    with_shadow += is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
-    in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
+    with_shadow += is_well || is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
+    in_effect += is_well || customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
     if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
+    if (is_well) continue;
     if (const auto trouble = trouble_of(customer, state, cell)) troubles[*trouble].push_back(name);
     if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
   }
@@ -309,6 +313,7 @@ void add_hosts_together(const Cell& cell, Json& status) {
   std::map<std::string_view, std::vector<std::string>> together;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
+    if (customer.rests_protected) continue;
     const Company hosts{.owner = customer.serving(), .shadow = customer.standing_shadow()};
     if (machine_risk(hosts, cell.fleet) > 0) {
       together["on one machine"].push_back(name);
@@ -332,6 +337,7 @@ void add_racks(const LeaderState& leader, Json& status) {
   std::vector<std::string> customers;
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
+    if (customer.rests_protected) continue;
     const Process* gate = customer.seated(Seat::gate);
     if (!gate || !customer.moves.empty()) continue;
     if (rack_risk({.owner = customer.serving(), .gate = gate}, cell.fleet) > 0) customers.push_back(name);
@@ -395,6 +401,21 @@ void add_nodes(const LeaderState& leader, Json& status) {
   status["io_nodes"] = counts[Role::io].view();
   if (!leader.cell.fleet.allows_standbys() && !leader.cell.ids.empty()) {
     status["lacks"] = "standby gates, which need a second I/O node that is not drained";
+  }
+}
+
+// A drain takes headroom on purpose, and its dry run has said how much.
+void add_headroom(const Cell& cell, Json& status) {
+  if (std::ranges::any_of(cell.fleet.nodes(), [](const auto& entry) { return entry.second.draining(); }))
+    return;
+  Headroom headroom(cell.fleet, Headroom::Load::present);
+  for (const auto& [id, customer] : cell.customers) headroom.add(customer);
+  for (const Shortage& shortage : headroom.shortages()) {
+    if (shortage.resource == "packets") {
+      status["problems"].push_back(customers_problem("no_headroom", shortage.message, shortage.nodes, {}));
+    } else if (shortage.resource != "nodes") {
+      add_lack(status, "spare memory: " + shortage.message);
+    }
   }
 }
 
@@ -484,6 +505,7 @@ Json status_view(const LeaderState& leader) {
   add_racks(leader, status);
   add_hosts_together(cell, status);
   add_unnamed_racks(cell, status);
+  add_headroom(cell, status);
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);

@@ -58,6 +58,7 @@ struct CustomerFacts {
   Json move;
   std::string problem;
   bool is_forwarded_at_gate = false;
+  Duration pause{};
 };
 
 Json to_json(const CustomerFacts& facts, bool with_config) {
@@ -71,7 +72,8 @@ Json to_json(const CustomerFacts& facts, bool with_config) {
                {"forwarding", facts.is_forwarded_at_gate ? "gate" : "host"},
                {"sessions", facts.figures.sessions()},
                {"established", facts.figures.established()},
-               {"resets", facts.figures.resets()}});
+               {"resets", facts.figures.resets()},
+               {"pause_s", to_seconds(facts.pause)}});
   if (!facts.move.is_null()) view["move"] = facts.move;
   if (!facts.problem.empty()) view["problem"] = facts.problem;
   if (with_config) view["config"] = config::to_json(config::redacted(facts.stored->config));
@@ -146,6 +148,8 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   else if (reader == Access::customer && cell.predates_era(customer) && !facts.problem.empty())
     facts.problem = "its config cannot take effect yet; the site's operators can see why";
   if (const proto::ReplicaReport* report = customer.owner_report()) facts.figures = *report;
+  if (const auto* at_gate = customer.running() ? customer.gate_report(customer.running()->gate) : nullptr)
+    facts.pause = at_gate->pause_us() * 1us;
   // The last word of an owner that has fallen silent holds only while its gate vouches for it.
   if (customer.serving() && !cell.fleet.up(*customer.serving())) {
     const bool is_vouched_for =
@@ -229,6 +233,8 @@ Json node_view(const LeaderState& leader, const Node& node) {
             {"counters", node.counters}};
   if (node.record.role == Role::io)
     view.update({{"table_bytes", node.table_bytes}, {"table_capacity_bytes", node.table_capacity_bytes}});
+  view["group"] = node.group;
+  if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
@@ -239,6 +245,7 @@ Json controller_view(const LeaderState& leader, const Peer& controller) {
   const auto heard = leader.heard_from(controller);
   return {{"name", controller.name},
           {"role", "controller"},
+          {"rack", heard ? heard->rack : ""},
           {"address", to_string(heard ? heard->address : controller.address)},
           {"state", heard ? "up" : "silent"},
           {"incarnation", heard ? Json(fmt::format("{:016x}", raw(heard->incarnation))) : Json()},

@@ -528,6 +528,7 @@ void Catalog::forget(CustomerId id) {
   Customer& customer = cell_.customers.at(id);
   cell_.log({.kind = "deleted", .customer = customer.name()});
   discharge(customer);
+  charge_switches(customer, cell_.fleet);
   for (const auto& [name, link] : customer.links) {
     Node* node = cell_.fleet.find(name);
     if (!node || node->process() != link.process) continue;
@@ -535,6 +536,7 @@ void Catalog::forget(CustomerId id) {
     send_deletion(cell_, *node, id);
   }
   cell_.bypasses.forget(id);
+  cell_.unsettled.erase(id);
   cell_.customers.erase(id);
 }
 

@@ -90,8 +90,9 @@ void Fences::fence(const Process& process, std::string_view on_word_of) {
 void Fences::tick() {
   if (!power_status_ || cell_.now() < next_round_) return;
   std::map<Incarnation, Process> awaited;
-  for (const auto& [id, customer] : cell_.customers) {
-    for (const Process& process : customer.waiting_for) awaited.try_emplace(process.incarnation, process);
+  for (const CustomerId id : cell_.unsettled) {
+    for (const Process& process : cell_.customers.at(id).waiting_for)
+      awaited.try_emplace(process.incarnation, process);
   }
   for (const Process& gate : cell_.era.awaited_gates) {
     if (cell_.fleet.may_be_off(gate, cell_.now())) awaited.try_emplace(gate.incarnation, gate);

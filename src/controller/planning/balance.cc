@@ -16,19 +16,45 @@ constexpr size_t kMostAtOnce = 8;  // from one node
 // Three quarters of the difference may change sides, so that the last moves still gain something.
 bool narrows(int64_t moved, int64_t difference) { return 4 * moved <= 3 * difference; }
 
-bool is_pinned(const Customer& customer, Seat seat, const Node& node) {
-  return node.name() == (seat == Seat::gate ? customer.record.chosen_gate : customer.config().preferred_host);
+bool is_pinned(const Customer& customer, const Node& node) {
+  return node.name() ==
+         (node.record.role == Role::io ? customer.record.chosen_gate : customer.config().preferred_host);
+}
+
+int64_t mean_load_without(const std::string& rack, Role role, const Fleet& fleet) {
+  int64_t total = 0;
+  int64_t survivors = 0;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (node.record.role != role || !node.in_service()) continue;
+    total += node.usage.load;
+    survivors += node.rack() != rack ? 1 : 0;
+  }
+  return total / std::max<int64_t>(survivors, 1);
+}
+
+// The node serves the customer; or, with a rack, would once that were lost.
+bool is_charged(const Customer& customer, const Node& node, const std::string& lost_rack) {
+  return std::ranges::any_of(customer.charges, [&](const Charge& charge) {
+    return charge.node == &node && (lost_rack.empty() ? charge.load != 0 : charge.primarys_rack == lost_rack);
+  });
 }
 
 }  // namespace
 
-bool evens_load(const Customer& customer, const Node& from, const Node& to) {
-  return narrows(customer.load(), from.usage.load + customer.load() - to.usage.load);
+bool evens_load(const Customer& customer, const Node& from, const Node& to, const Node* primary) {
+  const bool is_too_much = would_exceed_capacity(customer, from, primary);
+  if (is_too_much != would_exceed_capacity(customer, to, primary)) return is_too_much;
+  const auto load_of = [&](const Node& node) {
+    return primary ? load_after_loss(node, *primary) : node.usage.load;
+  };
+  const int64_t load = customer.load(from.record.role);
+  return narrows(load, load_of(from) + load - load_of(to));
 }
 
 void Balance::tick() {
   if (cell_.now() < review_at_) return;
   review_at_ = cell_.now() + kReviewInterval;
+  peak_.tick(cell_);
   withdraw_requests();
   review(Seat::gate);
   if (hosts_are_copying()) {
@@ -50,7 +76,7 @@ bool Balance::hosts_are_copying() const {
 void Balance::withdraw_requests() {
   std::erase_if(asked_, [this](CustomerId id) {
     Customer* customer = cell_.find(id);
-    if (customer && !customer->moves.empty()) return false;
+    if (customer && (!customer->moves.empty() || customer->next_standby)) return false;
     if (customer) customer->relieves.clear();
     return true;
   });
@@ -58,40 +84,61 @@ void Balance::withdraw_requests() {
 
 void Balance::review(Seat seat) {
   const LoadSpread spread = LoadSpread::of(seat, cell_.fleet);
+  const Time now = cell_.now();
+  auto before = std::exchange(busy_since_[seat], {});
   for (const auto& [name, node] : cell_.fleet.nodes()) {
-    if (node.record.role != role_for(seat)) continue;
-    if (!node.in_service() || !spread.is_excessive(node.usage.load)) {
-      busy_since_[seat].erase(name);
-      continue;
+    if (node.record.role != role_for(seat) || !node.in_service()) continue;
+    for (const Strain& strain : strains_of(node, spread)) {
+      const std::pair key(name, strain.lost_rack);
+      const Time since = busy_since_[seat][key] = before.try_emplace(key, now).first->second;
+      if (now - since >= (seat == Seat::gate ? kGatePatience : kHostPatience)) relieve(node, strain, spread);
     }
-    const Time since = busy_since_[seat].try_emplace(name, cell_.now()).first->second;
-    if (cell_.now() - since >= (seat == Seat::gate ? kGatePatience : kHostPatience))
-      relieve(node, seat, spread);
   }
 }
 
-void Balance::relieve(const Node& node, Seat seat, const LoadSpread& spread) {
-  std::vector<Customer*> seated;
+std::vector<Balance::Strain> Balance::strains_of(const Node& node, const LoadSpread& spread) const {
+  std::vector<Strain> strains;
+  const int64_t own = node.usage.load;
+  const int64_t bearable = own - excess_after_worst_loss(node);
+  const int64_t goal = spread.is_excessive(own) ? std::min(spread.mean, bearable) : bearable;
+  if (goal < own) strains.push_back({"", own, goal});
+  for (const auto& [rack, inherited] : node.usage.inherited) {
+    const int64_t load = own + inherited;
+    const int64_t limit = node.capacity_pps != 0 ? node.capacity_pps : load;
+    if (!spread.is_excessive(load) && load <= limit) continue;
+    // It does no harm to carry after a loss what some node carries all the time.
+    const LoadSpread after{
+        .mean = std::max(mean_load_without(rack, node.record.role, cell_.fleet), spread.heaviest)};
+    const int64_t goal_after = after.is_excessive(load) ? std::min(after.mean, limit) : limit;
+    if (goal_after < load) strains.push_back({rack, load, goal_after});
+  }
+  return strains;
+}
+
+void Balance::relieve(const Node& node, const Strain& strain, const LoadSpread& spread) {
+  const auto load_of = [&](const Customer* customer) { return customer->load(node.record.role); };
+  std::vector<Customer*> charged;
   size_t asked = 0;
   for (const CustomerId id : node.customers) {
     Customer& customer = cell_.customers.at(id);
-    const Process* holder = customer.seated(seat);
-    asked += customer.relieves == node.name();
-    if (holder && *holder == node.process() && !customer.move(seat)) seated.push_back(&customer);
+    asked += customer.relieves == node.name() && !customer.moves.empty() ? 1 : 0;
+    if (is_charged(customer, node, strain.lost_rack)) charged.push_back(&customer);
   }
-  std::ranges::stable_sort(seated, std::greater(), &Customer::load);
+  std::ranges::stable_sort(charged, std::greater(), load_of);
 
-  int64_t load = node.usage.load;
-  for (Customer* customer : std::span(seated).subspan(std::min<size_t>(1, seated.size()))) {
-    if (asked >= kMostAtOnce || load <= spread.mean || customer->load() * kNegligiblePart < spread.mean)
-      return;
-    const bool free =
-        customer->moves.empty() && customer->relieves.empty() && !is_pinned(*customer, seat, node);
-    if (!free || !narrows(customer->load(), load - spread.lightest)) continue;
+  const bool is_own = strain.lost_rack.empty();
+  const bool is_over_capacity = excess_after_worst_loss(node) > 0;
+  int64_t load = strain.load;
+  for (Customer* customer : std::span(charged).subspan(is_own && !charged.empty() ? 1 : 0)) {
+    const int64_t moved = load_of(customer);
+    if (asked >= kMostAtOnce || load <= strain.goal) return;
+    const bool is_worth_it = moved * kNegligiblePart >= spread.mean && narrows(moved, load - spread.lightest);
+    const bool is_free = customer->moves.empty() && customer->relieves.empty() && !is_pinned(*customer, node);
+    if (!is_free || !(is_worth_it || is_over_capacity)) continue;
     customer->relieves = node.name();
     asked_.insert(customer->id);
     cell_.to_plan.insert(customer->id);
-    load -= customer->load();
+    load -= moved;
     ++asked;
   }
 }

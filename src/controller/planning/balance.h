@@ -1,13 +1,15 @@
 #pragma once
 
-// Moves customers away from a gate or a host that has been much busier than the rest for a while.
+// Relieves a gate or a host that has been much busier than the rest for a while, or would be once a rack were
+// lost.
 //
-// A customer is placed before its traffic is known, so two of the busiest can end up together. This only asks
-// for a seat to be vacated; the planner finds the target, and declines if that would be no better off. A
-// node's busiest customer stays: moving it would only move the problem, and it may be a flood.
+// A customer is placed before its traffic is known, so two of the busiest can end up together, and so can
+// their shadows and standbys. This only asks for a seat to be vacated; the planner finds the target, and
+// declines if that would be no better off. A node's busiest customer stays: moving it would only move the
+// problem, and it may be a flood.
 
+#include "controller/planning/headroom.h"
 #include "controller/planning/placement.h"
-#include "controller/site/cell.h"
 
 namespace perch::controller {
 
@@ -18,19 +20,29 @@ class Balance {
   void tick();
 
  private:
+  // The load that a node has, or would have with a rack lost, and what it should come down to.
+  struct Strain {
+    std::string lost_rack;  // empty for the node's own customers
+    int64_t load = 0;
+    int64_t goal = 0;
+  };
+
   void withdraw_requests();
   [[nodiscard]] bool hosts_are_copying() const;
   void review(Seat seat);
-  void relieve(const Node& node, Seat seat, const LoadSpread& spread);
+  [[nodiscard]] std::vector<Strain> strains_of(const Node& node, const LoadSpread& spread) const;
+  void relieve(const Node& node, const Strain& strain, const LoadSpread& spread);
 
   Cell& cell_;
+  PeakWatch peak_;
   Time review_at_{};
-  std::map<Seat, std::map<std::string, Time>> busy_since_;  // then by node
+  std::map<Seat, std::map<std::pair<std::string, std::string>, Time>>
+      busy_since_;  // then by node and lost rack
   std::set<CustomerId> asked_;
 };
 
-// Whether taking `customer`, which is discharged, from one node to the other lowers the higher of their
-// loads.
-bool evens_load(const Customer& customer, const Node& from, const Node& to);
+// Whether it helps to take `customer`, which is discharged, from one node to the other: as its owner or gate,
+// or else as the shadow or standby of `primary`.
+bool evens_load(const Customer& customer, const Node& from, const Node& to, const Node* primary);
 
 }  // namespace perch::controller

@@ -197,6 +197,7 @@ Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell)
 }
 
 void Drains::mark(Node& node, DrainMark mark) {
+  if (mark != DrainMark::none) node.wave = Wave::none;
   if (node.record.drain == mark) return;
   node.record.drain = mark;
   cell_.save(node);
@@ -345,8 +346,13 @@ void Drains::tick() {
       cell_.log({.kind = "drained", .message = node.name() + describe(drain.sessions.losses(cell_))});
     drain.announced = done;
   }
-  if (std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) {
-    for (auto& [name, node] : cell_.fleet.nodes()) node.favoured = false;
+}
+
+void Drains::review_hints(bool is_patching) {
+  if (!std::ranges::all_of(drains_, [](const auto& entry) { return entry.second.announced; })) return;
+  for (auto& [name, node] : cell_.fleet.nodes()) {
+    node.favoured &= is_patching;
+    if (node.wave != Wave::none) node.wave = is_patching ? Wave::preparing : Wave::none;
   }
 }
 
@@ -498,7 +504,7 @@ void Drains::add_former_customers(DrainProgress& outcome, const Node& node) cons
   }
 }
 
-std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, DrainMark mark) {
+DryRun Drains::rehearse(const std::vector<Node*>& nodes, DrainMark mark) {
   std::map<Node*, DrainMark> real_marks;
   for (Node* node : nodes) real_marks.emplace(node, std::exchange(node->record.drain, mark));
   const Forecast forecast = rehearse_drains(cell_);
@@ -508,7 +514,7 @@ std::vector<DrainProgress> Drains::rehearse(const std::vector<Node*>& nodes, Dra
     add_former_customers(outcomes.back(), *node);
   }
   for (const auto& [node, real] : real_marks) node->record.drain = real;
-  return outcomes;
+  return {std::move(outcomes), forecast.shortages};
 }
 
 size_t holds(const Cell& cell, const Node& node) {

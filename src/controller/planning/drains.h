@@ -27,6 +27,11 @@ inline std::string_view to_string(DrainProgress::State state) {
   return std::array{"draining", "blocked", "done"}[raw(state)];
 }
 
+struct DryRun {
+  std::vector<DrainProgress> drains;
+  std::vector<Shortage> shortages;
+};
+
 class Drains {
  public:
   Drains(Cell& cell, Errands& errands, const Stored& stored);
@@ -35,10 +40,13 @@ class Drains {
   void note_leaving(Node& node);
   void tick();
 
+  // Once every drain is done, the next wave of a patch is prepared. Without a patch, the hints are dropped.
+  void review_hints(bool is_patching);
+
   [[nodiscard]] DrainProgress progress(const Node& node) const;
 
   // What would become of marking all of `nodes`, in their order. Leaves everything as it was.
-  std::vector<DrainProgress> rehearse(const std::vector<Node*>& nodes, DrainMark mark);
+  DryRun rehearse(const std::vector<Node*>& nodes, DrainMark mark);
 
  private:
   struct Drain {

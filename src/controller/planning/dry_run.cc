@@ -15,7 +15,7 @@ std::vector<Customer*> customers_of_marked_nodes(Cell& cell) {
   std::set<std::pair<int64_t, CustomerId>> by_size;
   for (const auto& [name, node] : cell.fleet.nodes()) {
     if (!node.draining()) continue;
-    for (const CustomerId id : node.customers) by_size.emplace(-cell.customers.at(id).footprint(), id);
+    for (const CustomerId id : node.customers) by_size.emplace(-cell.customers.at(id).weight(), id);
   }
   std::vector<Customer*> customers;
   for (const auto& [size, id] : by_size) {
@@ -41,6 +41,8 @@ class ScratchCustomer {
     discharge(copy_);
     recharge(original_, fleet_);
   }
+
+  [[nodiscard]] const Customer& copy() const { return copy_; }
 
   // Returns whether the planner wants another term.
   bool plan(Time now) {
@@ -120,6 +122,7 @@ class ScratchCustomer {
       const Process* seated = holder(members, entry.first);
       return seated != nullptr && *seated == entry.second.to;
     });
+    copy_.next_standby.reset();
     copy_.record.term = Term{.members = members};
     copy_.active = copy_.record.started = members.epoch;
     obstacles_.clear();
@@ -160,6 +163,11 @@ Forecast dry_run_planner(Cell& cell) {
     for (ScratchCustomer& customer : customers) customer.finish_moves();
   }
   for (const ScratchCustomer& customer : customers) customer.add_to(forecast);
+  Headroom headroom(cell.fleet, Headroom::Load::peak);
+  for (const auto& [id, customer] : cell.customers)
+    headroom.add(customer);  // those with a copy have no charges
+  for (const ScratchCustomer& customer : customers) headroom.add(customer.copy());
+  forecast.shortages = headroom.shortages();
   return forecast;
 }
 

@@ -6,7 +6,7 @@
 // that it makes is taken to succeed, and it is run again until it has nothing more to do. See
 // journal/bug-dry-run-refuses-after-an-undrain.md.
 
-#include "controller/site/cell.h"
+#include "controller/planning/headroom.h"
 
 namespace perch::controller {
 
@@ -15,6 +15,7 @@ using SeatOf = std::pair<CustomerId, Seat>;
 struct Forecast {
   std::map<SeatOf, std::string> obstacles;
   std::map<SeatOf, Process> targets;  // of the seats that would move
+  std::vector<Shortage> shortages;    // once they have, at the peak
 
   // In the order in which they must begin. None if the planner needs no help, or nothing would help.
   std::vector<std::pair<SeatOf, Errand>> errands;

@@ -31,12 +31,13 @@ void Errands::make_room_for_one() {
     return entry.second.in_service() && entry.second.usage.leaving > 0;
   };
   if (std::ranges::any_of(std::as_const(cell_.fleet).nodes(), is_settling)) return;
-  auto next = cell_.customers.upper_bound(helped_);
-  for (size_t n = 0; n < cell_.customers.size(); ++n, ++next) {
-    if (next == cell_.customers.end()) next = cell_.customers.begin();
-    if (!waits_for_room(next->second, cell_.fleet)) continue;
-    helped_ = next->first;
-    return hand_out(rehearse_room_for(next->second, cell_));
+  auto next = cell_.unsettled.upper_bound(helped_);
+  for (size_t n = 0; n < cell_.unsettled.size(); ++n, ++next) {
+    if (next == cell_.unsettled.end()) next = cell_.unsettled.begin();
+    const Customer& customer = cell_.customers.at(*next);
+    if (!waits_for_room(customer, cell_.fleet)) continue;
+    helped_ = customer.id;
+    return hand_out(rehearse_room_for(customer, cell_));
   }
 }
 

@@ -21,12 +21,13 @@ constexpr Duration kCutRemembered = 10min;  // nobody tests a link that no term 
 // For a whole copy, however it gets on: this, and a second for each megabyte.
 constexpr Duration kCopyOverdue = 1min;
 
-// A node must have been up this long before anything moves to it merely to improve matters.
-constexpr Duration kSettled = 3s;
+// A smaller table is copied in about the time of a handover, so there is nothing to prepare.
+constexpr int64_t kWorthPreparingBytes = 4 << 20;
+constexpr std::string_view kPrepare = "prepare";  // the `cause` of such a move
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
-                              lagging, cut_link, unreached, other_border)
+                              lagging, cut_link, unreached, other_border, prepare)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -102,6 +103,7 @@ class Review {
         gate_(customer.running()->gate) {}
 
   MoveOutcome run() && {
+    customer_.awaits_target = false;
     std::erase_if(customer_.shunned, [this](const auto& entry) { return entry.second <= now_; });
     std::erase_if(customer_.cut_from_standby, [this](const auto& entry) { return entry.second <= now_; });
     customer_.failed_targets.forget_old(now_);
@@ -125,11 +127,22 @@ class Review {
         if (reason == Reason::requested) return end_request();
         if (reason == Reason::lagging) customer_.shadow_lag.wait_again();
       } else {
-        return;
+        return keep_up(customer_.moves.at(seat), reason);
       }
       reason = reason_for(seat);  // it may have rested on the move that has just ended
     }
-    if (reason != Reason::none) begin(seat, reason);
+    if (reason == Reason::none) return;
+    begin(seat, reason);
+    // NodeWatch says when these two may have become possible.
+    if (!customer_.move(seat) && reason != Reason::racks && reason != Reason::idle_gate)
+      customer_.awaits_target = true;
+  }
+
+  // A copy that was made ahead is not late while it waits, and serves the first real reason that comes.
+  void keep_up(Move& move, Reason reason) const {
+    if (move.cause != kPrepare) return;
+    if (customer_.in_step(move.to)) move.since = move.began_at = now_;
+    move.cause = boost::describe::enum_to_string(reason, "");
   }
 
   // ---- Why
@@ -157,6 +170,7 @@ class Review {
     if (owner_.node != preferred && should_swap_for_lag()) return Reason::lagging;
     if (is_beside_other_border(Seat::owner)) return Reason::other_border;
     if (is_asked_to_relieve(Seat::owner)) return Reason::load;
+    if (should_prepare(Seat::owner)) return Reason::prepare;
     return refill_target(Seat::owner) ? Reason::refill : Reason::none;
   }
 
@@ -204,13 +218,20 @@ class Review {
     return customer_.relieves == present()[seat]->node && is_quiet_but_for(seat);
   }
 
+  // A border that waited with a copy would keep the other from moving.
+  [[nodiscard]] bool should_prepare(Seat seat) const {
+    const Node* host = fleet_.running(*present()[seat]);
+    return host && host->wave == Wave::preparing && !customer_.is_border() && is_quiet_but_for(seat) &&
+           customer_.footprint() >= kWorthPreparingBytes;
+  }
+
   // A host that is being refilled, and should have the seat. A move that is under way keeps to its target.
   [[nodiscard]] const Node* refill_target(Seat seat) const {
     const bool pinned = seat == Seat::owner && owner_.node == customer_.config().preferred_host;
     if (pinned || customer_.is_border() || !is_quiet_but_for(seat) || !customer_.in_step(*shadow_))
       return nullptr;
     const Move* move = customer_.move(seat);
-    for (const Node* host : hosts_short_of(seat, *present()[seat], fleet_)) {
+    for (const Node* host : hosts_short_of(seat, *present()[seat], fleet_.running(gate_)->group, fleet_)) {
       Company after = present();
       after[seat] = &host->process();
       if (*after.owner == *after.shadow && seat == Seat::owner) after.shadow = &owner_;  // they swap
@@ -259,7 +280,7 @@ class Review {
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_beside_other_border(Seat::gate)) return Reason::other_border;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
-    const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, fleet_) : nullptr;
+    const Node* idle = is_quiet_but_for(Seat::gate) ? idle_gate(gate_, owner_, fleet_) : nullptr;
     return idle && !would_overload(customer_, Seat::gate, *idle, fleet_) ? Reason::idle_gate : Reason::none;
   }
 
@@ -278,6 +299,8 @@ class Review {
     if (has_lossy_shadow(customer_, fleet_)) return Reason::lossy_path;
     if (spoils_standby(Seat::shadow)) return Reason::standby;
     if (customer_.shadow_lag.is_too_long() || customer_.shadow_lag.is_flapping()) return Reason::lagging;
+    if (is_asked_to_relieve(Seat::shadow)) return Reason::load;
+    if (should_prepare(Seat::shadow)) return Reason::prepare;
     if (refill_target(Seat::shadow)) return Reason::refill;
     if (is_beside_other_border(Seat::shadow)) return Reason::other_border;
     return racks_could_improve(Seat::shadow) ? Reason::racks : Reason::none;
@@ -371,7 +394,7 @@ class Review {
 
   [[nodiscard]] const std::string* named_target(Reason reason) const {
     if (reason == Reason::requested) return &customer_.record.move_to;
-    if (reason == Reason::idle_gate) return &idle_gate(gate_, fleet_)->name();
+    if (reason == Reason::idle_gate) return &idle_gate(gate_, owner_, fleet_)->name();
     return reason == Reason::preferred ? &customer_.config().preferred_host : nullptr;
   }
 
@@ -399,6 +422,14 @@ class Review {
       const int added_risk = rack_risk(after, fleet_) - rack_risk(present(), fleet_);
       return target != *shadow_ && (added_risk < 0 || (added_risk == 0 && !joins_borders));
     }
+    if (reason == Reason::prepare) {
+      const Node* node = fleet_.running(target);
+      return node && node->favoured && target != *shadow_ &&
+             rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
+    }
+    // The shadow then leaves the gate's rack by itself.
+    if (reason == Reason::load && seat == Seat::gate)
+      return grave_part_of(rack_risk(after, fleet_)) <= grave_part_of(rack_risk(present(), fleet_));
     if (reason == Reason::idle_gate || reason == Reason::load || reason == Reason::standby)
       return rack_risk(after, fleet_) <= rack_risk(present(), fleet_);
     if (const std::string* name = named_target(reason)) return target.node == *name;
@@ -456,21 +487,31 @@ class Review {
     // A host that still has a copy is asked for no room, but it may be the one that was just given up.
     if (reason == Reason::unprotected && would_burst(*fleet_.running(*target), customer_))
       return on_no_target(seat, reason, "no host has room for its shadow");
-    const bool optional = reason == Reason::racks || reason == Reason::other_border ||
-                          reason == Reason::crowded || reason == Reason::idle_gate ||
-                          reason == Reason::load || reason == Reason::standby || reason == Reason::lossy_path;
+    const bool optional = reason == Reason::prepare || reason == Reason::racks ||
+                          reason == Reason::other_border || reason == Reason::crowded ||
+                          reason == Reason::idle_gate || reason == Reason::load ||
+                          reason == Reason::standby || reason == Reason::lossy_path;
     if (optional && (now_ - fleet_.running(*target)->up_since < kSettled || !serves(reason, seat, *target)))
       return;
     // Or the seat would go back and forth.
     if (optional && reason != Reason::crowded && customer_.shadow_lag.has_left(target->incarnation, now_))
       return;
-    const Process* from = present()[seat];
-    if (reason == Reason::load &&
-        !evens_load(customer_, *fleet_.find(from->node), *fleet_.find(target->node)))
-      return;
     if (reason == Reason::lagging)
       seat == Seat::owner ? customer_.shadow_lag.note_swap(now_) : customer_.shadow_lag.note_try();
     queue(seat, *target, reason);
+  }
+
+  // In the customer's own group, if that will do.
+  [[nodiscard]] Result<Process> lighter_node(Seat seat) const {
+    Vacancy vacancy = vacancy_for(customer_, seat, fleet_);
+    const Node* from = fleet_.find(present()[seat]->node);
+    const Node* primary = seat == Seat::shadow ? fleet_.running(owner_) : nullptr;
+    for (const bool ignores_groups : {false, true}) {
+      vacancy.ignores_groups = ignores_groups;
+      auto target = choose(customer_, vacancy, fleet_);
+      if (!target || (from && evens_load(customer_, *from, *fleet_.running(*target), primary))) return target;
+    }
+    return fail("no node has less load");
   }
 
   void begin_errand(Seat seat, Reason reason) {
@@ -492,6 +533,7 @@ class Review {
   [[nodiscard]] Result<Process> target_for(Seat seat, Reason reason) const {
     if (reason == Reason::lossy_link) return *relief(seat);
     if (reason == Reason::cut_link) return *gate_past_a_cut();
+    if (reason == Reason::load) return lighter_node(seat);
     if (reason == Reason::lagging && seat == Seat::owner) return *shadow_;
     if (reason == Reason::refill) {
       const Node* host = refill_target(seat);
@@ -515,7 +557,7 @@ class Review {
       for (const auto& [name, node] : fleet_.nodes()) {
         if (fleet_.cut(standby, node.process())) vacancy.excluded.push_back(name);
       }
-    } else if (seat == Seat::owner && reason != Reason::load) {
+    } else if (seat == Seat::owner) {
       return choose_or_swap(customer_, fleet_);
     }
     if (seat == Seat::shadow && !shadow_ && customer_.standing_shadow()) {
@@ -557,11 +599,26 @@ class Review {
   MoveOutcome outcome_;
 };
 
+// While a replacement learns the routes again, only the present gate and standby have them all. A gate that
+// is losing packets, or that stops whatever we do, cannot wait for that.
+bool would_lose_last_routes(const Customer& customer, const Move& move, const Fleet& fleet) {
+  const Process& gate = customer.running()->gate;
+  const proto::GateReport* report = customer.gate_report(gate);
+  if (!customer.recovering() || !report || report->table() != proto::GateReport::TABLE_IN_USE) return false;
+  static constexpr std::array<std::string_view, 4> kCanWait{"drain", "racks", "load", "idle_gate"};
+  const Node* node = fleet.running(gate);
+  return std::ranges::count(kCanWait, move.cause) != 0 && node &&
+         node->mark() != DrainMark::allow_unprotected && !node->paths.lost_switch_of(customer.config());
+}
+
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
   const Move* move = customer.move(seat);
-  if (!move || move->phase != Phase::copying || !cell.fleet.up(move->to)) return nullptr;
+  if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
+    return nullptr;
   if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
-  return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
+  const bool is_ready =
+      seat == Seat::gate ? !would_lose_last_routes(customer, *move, cell.fleet) : customer.in_step(move->to);
+  return is_ready ? &move->to : nullptr;
 }
 
 // A shadow that is replaced is released, and a copy that it was sending would begin again.
@@ -618,6 +675,39 @@ void review_moves(Cell& cell, Customer& customer) {
   const MoveOutcome outcome = plan_moves(customer, cell.fleet, now, Waits::kept);
   for (const Event& failure : outcome.failures) log_failure(cell, failure);
   if (had_request && customer.record.move_to.empty()) cell.save(customer);
+}
+
+bool is_moving(const Customer& customer) {
+  return std::ranges::any_of(customer.moves, [&](const auto& entry) {
+    const Move& move = entry.second;
+    return move.cause != kPrepare || move.phase == Phase::queued || !customer.in_step(move.to);
+  });
+}
+
+bool awaits_rest_of_rack(const Cell& cell, const Customer& customer) {
+  const Fleet& fleet = cell.fleet;
+  const Node* first = customer.moves.empty() ? nullptr : fleet.find(customer.moves.begin()->second.from);
+  if (!first || !first->draining() || !customer.errands.empty()) return false;
+  const auto leaves_with_rack = [&](const Node* node) {
+    return node && node->rack() == first->rack() && node->draining() &&
+           node->mark() != DrainMark::allow_unprotected;
+  };
+  bool is_copying = false;
+  for (const auto& [seat, move] : customer.moves) {
+    if (!leaves_with_rack(fleet.find(move.from)) || move.is_overdue || !customer.failed_targets.empty())
+      return false;
+    is_copying |= seat != Seat::gate && !ready_target(cell, customer, seat);
+  }
+  if (!is_copying || !has_shadow_in_step(customer, fleet) || !has_ready_standby(customer, fleet))
+    return false;
+  const Node* standby = fleet.running(*customer.running()->standby);
+  const NodePaths& paths = fleet.running(customer.running()->gate)->paths;
+  if ((standby->draining() && !leaves_with_rack(standby)) || paths.lost_switch_of(customer.config()) ||
+      paths.has_lossy_path())
+    return false;
+  return std::ranges::all_of(fleet.nodes(), [&](const auto& entry) {
+    return entry.second.rack() != first->rack() || entry.second.draining();
+  });
 }
 
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {

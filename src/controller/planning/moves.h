@@ -34,6 +34,13 @@ MoveOutcome plan_moves(Customer& customer, const Fleet& fleet, Time now, Waits w
 // The same for a real customer: it also stores, counts and logs the outcome.
 void review_moves(Cell& cell, Customer& customer);
 
+// It has a move, other than a copy that has been made ahead for the next wave of a patch.
+bool is_moving(const Customer& customer);
+
+// A whole rack is being drained, and one of the customer's copies is still on its way out. Its other members
+// there wait for that, so that all leave in one handover. They do not if anything is amiss.
+bool awaits_rest_of_rack(const Cell& cell, const Customer& customer);
+
 // The members once the moves that are ready have been made, if that changes anything.
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer);
 

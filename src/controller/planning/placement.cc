@@ -1,7 +1,9 @@
 #include "controller/planning/placement.h"
 
+#include "controller/planning/headroom.h"
 #include "controller/site/better_paths.h"
 #include "controller/site/site_format.h"
+#include "controller/site/usage.h"
 
 namespace perch::controller {
 namespace {
@@ -13,6 +15,9 @@ constexpr double kFillAtMost = 0.85;
 // A host keeps to the gates that it has until they carry this much more than the lightest.
 constexpr double kGateImbalance = 1.2;
 constexpr double kGateSlack = 400;
+
+// A node is preferred for the customer's switches until it has this much of the mean.
+constexpr double kSwitchShare = 1.1;
 
 // A gate is refilled up to this share of the mean number of customers, less a few.
 constexpr double kIdleGate = 0.7;
@@ -68,27 +73,38 @@ bool is_sound_gate(const Node& node) {
 struct Census {
   double mean = 0;
   int64_t fewest = INT64_MAX;
+  bool is_amid_patch = false;
+
+  [[nodiscard]] bool are_few(int64_t customers) const {
+    return static_cast<double>(customers) < mean * kIdleGate - kIdleGateSlack;
+  }
+
+  // The next wave of a patch fills it, with customers that must move anyway.
+  [[nodiscard]] bool has_idle_gate() const { return are_few(fewest) && !is_amid_patch; }
 };
 
 Census census_of_gates(const Fleet& fleet) {
   Census census;
   int gates = 0;
+  int favoured = 0;
   for (const auto& [name, node] : fleet.nodes()) {
     if (!is_sound_gate(node)) continue;
     census.mean += static_cast<double>(node.usage.customers);
     census.fewest = std::min(census.fewest, node.usage.customers);
     ++gates;
+    favoured += node.favoured ? 1 : 0;
   }
+  census.is_amid_patch = favoured > 0 && favoured < gates;
   census.mean /= std::max(gates, 1);
   return census;
 }
 
 // Of those that carry no more than the mean load.
-const Node* emptiest_quiet_gate(const Fleet& fleet) {
+const Node* emptiest_quiet_gate(uint32_t group, const Fleet& fleet) {
   const int64_t mean_load = LoadSpread::of(Seat::gate, fleet).mean;
   const Node* emptiest = nullptr;
   for (const auto& [name, node] : fleet.nodes()) {
-    if (!is_sound_gate(node) || node.usage.load > mean_load) continue;
+    if (!is_sound_gate(node) || node.group != group || node.usage.load > mean_load) continue;
     if (!emptiest || node.usage.customers < emptiest->usage.customers) emptiest = &node;
   }
   return emptiest;
@@ -97,13 +113,20 @@ const Node* emptiest_quiet_gate(const Fleet& fleet) {
 class Search {
  public:
   Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
-      : customer_(customer), vacancy_(vacancy), fleet_(fleet), footprint_(customer.footprint()) {
+      : customer_(customer),
+        vacancy_(vacancy),
+        fleet_(fleet),
+        footprint_(customer.footprint()),
+        load_(customer.load(role_for(vacancy.seat))) {
     Company company = vacancy.company;
     for (const Seat seat : kSeats) {
       const Node* node = seat != vacancy.seat && company[seat] ? fleet.find(company[seat]->node) : nullptr;
       if (node) others_.push_back(node);
       if (seat == Seat::owner) owner_ = node;
     }
+    uses_groups_ = !vacancy.ignores_groups && std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
+      return entry.second.group != 0;
+    });
   }
 
   [[nodiscard]] Misfit misfit(const Node& node) const {
@@ -171,18 +194,34 @@ class Search {
     if (fitting.empty()) return explain(nearest, nearest_node);
 
     const Means means = means_of(fitting);
-    const auto rank = [&](const Node* node) {
-      Company company = vacancy_.company;
-      company[vacancy_.seat] = &node->process();
-      return std::tuple(!node->paths.has_passed_for(customer_.config()), node->overloaded, flaws(*node),
-                        customer_.failed_targets.turns(node->name()), rack_risk(company, fleet_),
-                        meets_other_border(customer_, node), !is_familiar(*node, means),
-                        !is_favoured(*node, means), !is_partner(*node, means), cost(*node, means));
-    };
-    return std::ranges::min(fitting, {}, rank)->process();
+    std::vector<Rank> ranks;
+    ranks.reserve(fitting.size());
+    for (const Node* node : fitting) ranks.push_back(rank(*node, means));
+    return fitting[std::ranges::min_element(ranks, std::less()) - ranks.begin()]->process();
   }
 
  private:
+  // The least is chosen, so the first field weighs most.
+  struct Rank {
+    bool has_untested_path = false;
+    bool is_overloaded = false;
+    std::tuple<bool, bool, bool> flaws;
+    int failed_turns = 0;
+    int grave_rack_risk = 0;
+    bool lacks_headroom = false;
+    int rack_risk = 0;
+    bool meets_other_border = false;
+    bool needs_copy = false;
+    size_t distance_of_group = 0;
+    size_t new_switches = 0;
+    bool is_new_to_owner = false;  // a gate that the owner uses already fills its bundles
+    bool is_unfavoured = false;
+    bool is_new_partner = false;
+    double cost = 0;
+
+    auto operator<=>(const Rank&) const = default;
+  };
+
   // Over the fitting nodes, with the customer's share added so that none is zero.
   struct Means {
     double fill = 0;
@@ -192,7 +231,79 @@ class Search {
     double seats = 0;
     int partners = 0;  // that have shadows of the owner's
     double lightest = std::numeric_limits<double>::max();
+    int64_t own_load = 0;  // without what a failover would add
+    double failover_load = 0;
+    std::map<const Node*, size_t> new_switches;  // for each I/O node, those of the customer's that it lacks
+    size_t most_new_switches = 0;
   };
+
+  [[nodiscard]] Rank rank(const Node& node, const Means& means) const {
+    Company company = vacancy_.company;
+    company[vacancy_.seat] = &node.process();
+    const int risk = rack_risk(company, fleet_);
+    const bool is_gate = vacancy_.seat == Seat::gate;
+    return {.has_untested_path = !node.paths.has_passed_for(customer_.config()),
+            .is_overloaded = node.overloaded,
+            .flaws = flaws(node),
+            .failed_turns = customer_.failed_targets.turns(node.name()),
+            .grave_rack_risk = grave_part_of(risk),
+            .lacks_headroom = lacks_headroom(node, means),
+            .rack_risk = risk,
+            .meets_other_border = meets_other_border(customer_, &node),
+            .needs_copy = !is_gate && customer_.replica(node.process()) == nullptr,
+            .distance_of_group = distance_of_group(node, means),
+            .new_switches = is_gate ? new_switches(node, means) : 0,
+            .is_new_to_owner = is_gate && !is_owners_gate(node, means),
+            .is_unfavoured = !is_favoured(node, means),
+            .is_new_partner = !is_partner(node, means),
+            .cost = cost(node, means)};
+  }
+
+  // With three racks, the hosts leave one rack to the gate. If part of that rack is drained, its other I/O
+  // nodes would take all the load. So one whose capacity is not known is held to its share.
+  [[nodiscard]] bool lacks_headroom(const Node& node, const Means& means) const {
+    if (would_exceed_capacity(customer_, node, vacancy_.seat == Seat::shadow ? owner_ : nullptr)) return true;
+    if (vacancy_.seat != Seat::gate || node.capacity_pps != 0) return false;
+    return LoadSpread{.mean = means.own_load + load_}.is_excessive(node.usage.load + load_);
+  }
+
+  // How many of the other members are outside the node's group. The first member goes by the switches
+  // instead.
+  [[nodiscard]] size_t distance_of_group(const Node& node, const Means& means) const {
+    if (!uses_groups_) return 0;
+    const bool has_share =
+        seats_on(node) > means.seats * kGroupShare + kShadowSlack ||
+        static_cast<double>(node.usage.load) > static_cast<double>(means.own_load) * kGroupShare + kGateSlack;
+    if (!others_.empty()) {
+      const auto is_outside = [&](const Node* other) { return has_share || other->group != node.group; };
+      return static_cast<size_t>(std::ranges::count_if(others_, is_outside));
+    }
+    size_t fewest = means.most_new_switches;
+    if (seats_on(node) > means.seats * kSwitchShare) return fewest;
+    for (const auto& [gate, count] : means.new_switches) {
+      if (gate->group == node.group) fewest = std::min(fewest, count);
+    }
+    return fewest;
+  }
+
+  // A gate tests its own customers' switches often, and the others seldom.
+  [[nodiscard]] size_t new_switches(const Node& gate, const Means& means) const {
+    const bool has_share =
+        static_cast<double>(gate.usage.load + load_) > static_cast<double>(means.own_load) * kSwitchShare;
+    return has_share ? means.most_new_switches : means.new_switches.at(&gate);
+  }
+
+  void count_new_switches(Means& means) const {
+    const std::vector<uint32_t> switches = switches_of(customer_.config());
+    for (const auto& entry : fleet_.nodes()) {
+      const Node& node = entry.second;
+      if (node.record.role != Role::io) continue;
+      const auto is_new = [&](uint32_t address) { return !node.switches.contains(address); };
+      const auto count = static_cast<size_t>(std::ranges::count_if(switches, is_new));
+      means.new_switches[&node] = count;
+      if (node.in_service()) means.most_new_switches = std::max(means.most_new_switches, count);
+    }
+  }
 
   [[nodiscard]] bool is_serving_owner() const {
     return vacancy_.seat != Seat::gate && vacancy_.company.owner && customer_.serving() &&
@@ -279,22 +390,26 @@ class Search {
     for (const Node* node : nodes) {
       means.fill += fill(*node, node->usage.memory + footprint_) / count;
       means.arriving += static_cast<double>(node->usage.arriving + footprint_) / count;
-      means.load += (load_on(*node) + static_cast<double>(customer_.load())) / count;
+      means.load += (load_on(*node) + static_cast<double>(load_)) / count;
       means.sessions += static_cast<double>(node->usage.sessions + customer_.sessions()) / count;
       means.seats += seats_on(*node) / count;
       if (vacancy_.seat == Seat::shadow && owner_ && load_on(*node) > 0) ++means.partners;
       means.lightest = std::min(means.lightest, load_on(*node));
+      means.own_load += node->usage.load;
     }
+    means.own_load /= std::ssize(nodes);
+    if (vacancy_.seat == Seat::shadow && owner_) {
+      for (const Node* node : nodes)
+        means.failover_load +=
+            static_cast<double>(load_after_loss(*node, *owner_, means.own_load) + load_) / count;
+    }
+    if (vacancy_.seat == Seat::gate || (uses_groups_ && others_.empty())) count_new_switches(means);
     return means;
   }
 
-  // A host that holds the customer saves a copy. A gate that the owner uses already fills its bundles.
-  [[nodiscard]] bool is_familiar(const Node& node, const Means& means) const {
-    if (vacancy_.seat != Seat::gate) return customer_.replica(node.process()) != nullptr;
-
+  [[nodiscard]] bool is_owners_gate(const Node& node, const Means& means) const {
     return owner_ && load_with(*owner_, node.name()) > 0 &&
-           load_on(node) + static_cast<double>(customer_.load()) <=
-               means.lightest * kGateImbalance + kGateSlack;
+           load_on(node) + static_cast<double>(load_) <= means.lightest * kGateImbalance + kGateSlack;
   }
 
   // The growth of the sum of squares of each resource, measured in its mean: so a large table goes by memory,
@@ -303,8 +418,10 @@ class Search {
     const auto growth = [](auto used, auto added, double mean) {
       return static_cast<double>(2 * used + added) * static_cast<double>(added) / (mean * mean);
     };
-    double cost = growth(load_on(node), static_cast<double>(customer_.load()), means.load);
+    double cost = growth(load_on(node), static_cast<double>(load_), means.load);
     if (vacancy_.seat == Seat::gate) return cost;
+    if (means.failover_load > 0)
+      cost += growth(load_after_loss(node, *owner_, means.own_load), load_, means.failover_load);
     cost += growth(fill(node, node.usage.memory), fill(node, footprint_), means.fill);
     // A small copy has a lane of its own, and waits for no large one.
     if (footprint_ >= kSmallBytes) cost += growth(node.usage.arriving, footprint_, means.arriving);
@@ -346,8 +463,10 @@ class Search {
   const Vacancy& vacancy_;
   const Fleet& fleet_;
   int64_t footprint_;
+  int64_t load_;
   std::vector<const Node*> others_;
   const Node* owner_ = nullptr;
+  bool uses_groups_ = false;
 };
 
 }  // namespace
@@ -356,12 +475,14 @@ LoadSpread LoadSpread::of(Seat seat, const Fleet& fleet) {
   int64_t total = 0;
   int64_t count = 0;
   int64_t lightest = 0;
+  int64_t heaviest = 0;
   for (const auto& [name, node] : fleet.nodes()) {
     if (node.record.role != role_for(seat) || !node.in_service()) continue;
     total += node.usage.load;
+    heaviest = std::max(heaviest, node.usage.load);
     lightest = count++ == 0 ? node.usage.load : std::min(lightest, node.usage.load);
   }
-  return {total / std::max<int64_t>(count, 1), lightest};
+  return {total / std::max<int64_t>(count, 1), lightest, heaviest};
 }
 
 bool LoadSpread::is_excessive(int64_t load) const {
@@ -369,7 +490,9 @@ bool LoadSpread::is_excessive(int64_t load) const {
 }
 
 bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet) {
-  return seat != Seat::shadow && LoadSpread::of(seat, fleet).is_excessive(node.usage.load + customer.load());
+  return seat != Seat::shadow &&
+         (would_exceed_capacity(customer, node, nullptr) ||
+          LoadSpread::of(seat, fleet).is_excessive(node.usage.load + customer.load(role_for(seat))));
 }
 
 int64_t load_with(const Node& node, const std::string& partner) {
@@ -431,15 +554,14 @@ bool has_its_share(const Process& gate, const Fleet& fleet) {
   return node && static_cast<double>(node->usage.customers) >= census_of_gates(fleet).mean;
 }
 
-const Node* idle_gate(const Process& gate, const Fleet& fleet) {
+const Node* idle_gate(const Process& gate, const Process& owner, const Fleet& fleet) {
   const Census census = census_of_gates(fleet);
-  const auto are_few = [&](int64_t customers) {
-    return static_cast<double>(customers) < census.mean * kIdleGate - kIdleGateSlack;
-  };
-  if (!are_few(census.fewest) || !has_its_share(gate, fleet)) return nullptr;
-  const Node* emptiest = emptiest_quiet_gate(fleet);
-  return emptiest && are_few(emptiest->usage.customers) ? emptiest : nullptr;
+  if (!census.has_idle_gate() || !has_its_share(gate, fleet)) return nullptr;
+  const Node* emptiest = emptiest_quiet_gate(fleet.find(owner.node)->group, fleet);
+  return emptiest && census.are_few(emptiest->usage.customers) ? emptiest : nullptr;
 }
+
+bool has_idle_gate(const Fleet& fleet) { return census_of_gates(fleet).has_idle_gate(); }
 
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet) {
   return Search(customer, vacancy, fleet).best();

@@ -3,15 +3,20 @@
 // Chooses a node for one seat of one customer. journal/placement.md gives the reasons.
 //
 // A node must be up, undrained, speak the site's format and have room, and an I/O node must not have lost
-// a switch of the customer's. Of those, a passed test of the paths decides first; then overload; then their
-// quality; then racks; then keeping the borders apart; then a copy that is there already; then the cost,
-// which is how much the customer would add to the unevenness of memory and load. The customer must be
-// discharged, so that it is not counted against itself.
+// a switch of the customer's. Search::rank() orders those that are left. Its last resort is the cost, which
+// is how much the customer would add to the unevenness of memory and load. The customer must be discharged,
+// so that it is not counted against itself.
 
 #include "base/result.h"
 #include "controller/site/customer.h"
 
 namespace perch::controller {
+
+// A node must have been up this long before anything moves to it merely to improve matters.
+inline constexpr Duration kSettled = 3s;
+
+// A node is preferred for its group only until it has this much of the mean, in load and in seats.
+inline constexpr double kGroupShare = 1.3;
 
 // Who has the other seats. Any may be null.
 struct Company {
@@ -34,12 +39,14 @@ struct Vacancy {
   bool may_be_cut_off = false;    // from the company
   bool must_be_no_worse = false;  // in its paths, than the seat's present holder
   bool may_be_overloaded = true;  // as a repair must take what there is
+  bool ignores_groups = false;
 };
 
 // The load of the nodes in service that could have a seat of one kind.
 struct LoadSpread {
   int64_t mean = 0;
   int64_t lightest = 0;
+  int64_t heaviest = 0;
 
   static LoadSpread of(Seat seat, const Fleet& fleet);
 
@@ -47,7 +54,8 @@ struct LoadSpread {
   [[nodiscard]] bool is_excessive(int64_t load) const;
 };
 
-// Whether the customer, which is discharged, would make the node's load excessive. A shadow adds none.
+// Whether the customer, which is discharged, would make the node's load excessive, or exceed its capacity. A
+// shadow adds none.
 bool would_overload(const Customer& customer, Seat seat, const Node& node, const Fleet& fleet);
 
 // The part of a node's load that it shares with that partner; see Usage.
@@ -60,7 +68,10 @@ int64_t capacity(const Node& host);
 // cost.
 int rack_risk(const Company& company, const Fleet& fleet);
 
-// The part of that which is for owner and shadow on one machine. It outweighs the rest.
+// All of that but for gate and shadow sharing a rack, after whose loss the owner and the standby go on.
+constexpr int grave_part_of(int rack_risk) { return rack_risk & ~1; }
+
+// The part that is for owner and shadow on one machine. It outweighs the rest.
 int machine_risk(const Company& company, const Fleet& fleet);
 
 // Whether the customer, which is discharged, is a border, and the other border has a seat on the node.
@@ -78,9 +89,10 @@ std::optional<std::string> fault_of_links(const Customer& customer, const Vacanc
 // The gate has at least the mean number of customers.
 bool has_its_share(const Process& gate, const Fleet& fleet);
 
-// An I/O node that has come back nearly empty, and should take a customer over from `gate`. This goes by the
-// number of customers; one that has few because they are busy is not idle.
-const Node* idle_gate(const Process& gate, const Fleet& fleet);
+// An I/O node that has come back nearly empty, and should take a customer of `owner` over from `gate`. This
+// goes by the number of customers; one that has few because they are busy is not idle.
+const Node* idle_gate(const Process& gate, const Process& owner, const Fleet& fleet);
+bool has_idle_gate(const Fleet& fleet);
 
 // The best node, or what is lacking.
 Result<Process> choose(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet);

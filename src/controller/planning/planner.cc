@@ -5,6 +5,7 @@
 #include "controller/planning/placement.h"
 #include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
+#include "controller/planning/rest.h"
 #include "controller/planning/standby.h"
 #include "controller/site/outages.h"
 #include "controller/site/reports.h"
@@ -58,6 +59,7 @@ void finish_moves(Cell& cell, Customer& customer) {
     cell.log({"moved", customer.name(), seat, describe(seat, move), move.from, move.to.node,
               std::string(move.cause), cell.now() - move.began_at,
               seat == Seat::owner ? last_pause(customer) : std::nullopt});
+    if (customer.relieves == move.from) customer.relieves.clear();
     if (customer.record.move_to == customer.move(seat)->to.node) customer.record.move_to.clear();
     customer.moves.erase(seat);
     if (customer.moves.empty()) customer.had_slow_copy = false;
@@ -150,6 +152,8 @@ bool outlives_choice_of_gate(const Customer& customer, const Members& next, cons
 
 void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   members.standby = choose_standby(customer, members, cell.fleet);
+  customer.next_standby.reset();
+  if (customer.moves.empty()) customer.relieves.clear();
   TermRecord& record = customer.record;
   if (outlives_choice_of_gate(customer, members, cell.fleet)) record.chosen_gate.clear();
   members.epoch = next_epoch(cell, customer);
@@ -289,7 +293,9 @@ void decide(Cell& cell, Customer& customer) {
     return;
   }
   review_moves(cell, customer);
+  review_standby(customer, cell.fleet);
   try_links_of_moves(cell, customer);
+  if (awaits_rest_of_rack(cell, customer)) return;
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
   if (needs_new_standby(customer, cell.fleet)) return renew_standby(cell, customer);
   const Members& running = *customer.running();
@@ -318,6 +324,7 @@ bool may_start_another(const Cell& cell) {
 
 void plan(Cell& cell, Customer& customer) {
   if (customer.deleted) return;
+  ++cell.plans;
   discharge(customer);
   std::erase_if(customer.links, [&](const auto& entry) {
     return !cell.fleet.running(entry.second.process) || cell.fleet.gone(entry.second.process);
@@ -328,14 +335,17 @@ void plan(Cell& cell, Customer& customer) {
   note_false_start(cell, customer);
   advance_healthy_at(customer, cell.fleet);
   note_health(cell, customer);
+  measure_traffic(customer, cell.now());
   decide(cell, customer);
+  note_rest(cell, customer);
   recharge(customer, cell.fleet);
+  charge_switches(customer, cell.fleet);
   for (auto& [name, link] : customer.links) {
     if (customer.in_any_term(link.process)) count_bytes(cell, link);
   }
 
   keep_in(cell.starting, customer.id, is_starting(customer));
-  keep_in(cell.moving, customer.id, !customer.moves.empty());
+  keep_in(cell.moving, customer.id, is_moving(customer));
   keep_in(cell.recovering, customer.id, customer.recovering());
   cell.to_dispatch.insert(customer.id);
 }

@@ -66,7 +66,8 @@ void Quarantine::tick() {
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (node.is_solo()) keep(node);
   }
-  for (const auto& [id, customer] : cell_.customers) {
+  for (const CustomerId id : cell_.unsettled) {
+    const Customer& customer = cell_.customers.at(id);
     if (customer.deleted) continue;
     keep_unknown_solos(customer);
     if (customer.strikes() > 0) add_solos(customer);

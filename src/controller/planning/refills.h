@@ -22,7 +22,8 @@ class Refills {
   std::map<std::string, Time> busy_at_;
 };
 
-// The marked hosts that should take the seat from `holder`, the emptiest first. The customer is discharged.
-std::vector<const Node*> hosts_short_of(Seat seat, const Process& holder, const Fleet& fleet);
+// The marked hosts that should take the seat from `holder`, the emptiest first. `group` is that of its gate.
+// The customer is discharged.
+std::vector<const Node*> hosts_short_of(Seat seat, const Process& holder, uint32_t group, const Fleet& fleet);
 
 }  // namespace perch::controller

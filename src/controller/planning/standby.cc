@@ -1,6 +1,7 @@
 #include "controller/planning/standby.h"
 
 #include "base/random.h"
+#include "controller/planning/balance.h"
 #include "controller/planning/placement.h"
 #include "controller/site/better_paths.h"
 #include "ownership/timing.h"
@@ -45,25 +46,73 @@ bool misses_a_host(const Node& standby, const Members& members, const Fleet& fle
   return hosts_missed(standby, members, fleet) > 0;
 }
 
-// Each gate's load is spread evenly over the other nodes, so that a failover overloads none of them, and so
-// that they share the work of announcing the circuits.
-const Node* best_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
+// Each rack's load is spread over the other nodes, so that its loss overloads none of them, and so that they
+// share the work of announcing the circuits.
+const Node* best_standby(const Customer& customer, const Members& members, const Fleet& fleet,
+                         bool goes_by_load = false) {
+  constexpr double kFavouredShare = 1.1;
   const Vacancy vacancy = vacancy_of_standby(members);
   const Node* gate = fleet.running(members.gate);
-  const auto rank = [&](const Node* node) {
-    return std::tuple(hosts_missed(*node, members, fleet), is_worse(customer, *node, members, fleet),
-                      rack_risk_of(*node, members, fleet),
-                      gate != nullptr ? load_with(*gate, node->name()) : 0,
-                      mix(raw(node->process().incarnation) + raw(customer.id)));
-  };
-  const Node* best = nullptr;
+  const int64_t mean = LoadSpread::of(Seat::gate, fleet).mean;
+  std::vector<std::pair<const Node*, int64_t>> fitting;  // with the load that a failover would leave each
+  int64_t total = 0;
   for (const auto& [name, node] : fleet.nodes()) {
     if (node.record.role != Role::io || !node.paths.has_passed_for(customer.config())) continue;
-    if (fleet.cut(members.gate, node.process())) continue;
-    if ((best == nullptr || rank(&node) < rank(best)) && check_fit(customer, vacancy, node, fleet))
-      best = &node;
+    if (fleet.cut(members.gate, node.process()) || !check_fit(customer, vacancy, node, fleet)) continue;
+    const int64_t load = gate != nullptr ? load_after_loss(node, *gate, mean) : 0;
+    fitting.emplace_back(&node, load);
+    total += load + customer.load(Role::io);
   }
-  return best;
+  const auto rank = [&](const std::pair<const Node*, int64_t>& entry) {
+    const Node& node = *entry.first;
+    const double share = static_cast<double>(entry.second * std::ssize(fitting)) / static_cast<double>(total);
+    const bool is_in_group =
+        !goes_by_load && gate != nullptr && node.group == gate->group && share <= kGroupShare;
+    const bool is_favoured = !goes_by_load && node.favoured && share <= kFavouredShare;
+    const auto [fails_with_gate, fails_with_owner] = rack_risk_of(node, members, fleet);
+    return std::tuple(hosts_missed(node, members, fleet), is_worse(customer, node, members, fleet),
+                      fails_with_gate, would_exceed_capacity(customer, node, gate), fails_with_owner,
+                      !is_in_group, !is_favoured, entry.second,
+                      mix(raw(node.process().incarnation) + raw(customer.id)));
+  };
+  return fitting.empty() ? nullptr : std::ranges::min(fitting, {}, rank).first;
+}
+
+// A node that would be as good a standby as `present`, and that a failover would leave with less load.
+const Node* lighter_standby(const Customer& customer, const Node& present, const Members& members,
+                            const Fleet& fleet) {
+  const Node* gate = fleet.running(members.gate);
+  if (gate == nullptr) return nullptr;
+  for (const bool goes_by_load : {false, true}) {
+    const Node* best = best_standby(customer, members, fleet, goes_by_load);
+    if (best != nullptr && best != &present && evens_load(customer, present, *best, gate) &&
+        rack_risk_of(*best, members, fleet) <= rack_risk_of(present, members, fleet) &&
+        !is_worse(customer, *best, members, fleet) && !misses_a_host(*best, members, fleet))
+      return best;
+  }
+  return nullptr;
+}
+
+// The standby that a term with these members has unless there is a fault with it.
+const Node* incumbent(const Customer& customer, const Members& members, const Fleet& fleet) {
+  const auto if_usable = [&](const std::optional<Process>& process) -> const Node* {
+    // One that is out of reach could not be sent the term, and the gate would wait for it to be ready.
+    if (!process || *process == members.gate || fleet.draining(*process) || fleet.gone(*process) ||
+        fleet.is_out_of_reach(*process))
+      return nullptr;
+    return fleet.running(*process);
+  };
+  if (const Node* next = if_usable(customer.next_standby); next != nullptr && next->up) return next;
+  const Node* present = customer.latest() ? if_usable(customer.latest()->standby) : nullptr;
+  const Node* gate =
+      present != nullptr && members.gate != customer.latest()->gate ? fleet.running(members.gate) : nullptr;
+  if (gate == nullptr) return present;
+  // It was chosen for the loss of another gate.
+  const bool is_busy = would_exceed_capacity(customer, *present, gate) ||
+                       LoadSpread::of(Seat::gate, fleet)
+                           .is_excessive(load_after_loss(*present, *gate) + customer.load(Role::io));
+  const Node* lighter = is_busy ? lighter_standby(customer, *present, members, fleet) : nullptr;
+  return lighter != nullptr ? lighter : present;
 }
 
 bool is_cut_off(const Node& standby, const Members& members, const Fleet& fleet) {
@@ -98,12 +147,7 @@ const Node* drained_standby(const Customer& customer, const Members& members, co
 
 std::optional<Process> choose_standby(const Customer& customer, const Members& members, const Fleet& fleet) {
   const Members* latest = customer.latest();
-  const Node* present = latest && latest->standby ? fleet.running(*latest->standby) : nullptr;
-  if (present &&
-      (present->process() == members.gate || present->draining() || fleet.gone(present->process())))
-    present = nullptr;
-  // It could not be sent the term, and the gate would wait for it to be ready.
-  if (present && fleet.is_out_of_reach(present->process())) present = nullptr;
+  const Node* present = incumbent(customer, members, fleet);
   const auto risk = [&](const Node* node) { return rack_risk_of(*node, members, fleet); };
   const bool is_sound = present && !is_impaired(customer, *present, members, fleet);
   const bool is_good = is_sound && !is_worse(customer, *present, members, fleet);
@@ -123,6 +167,25 @@ std::optional<Process> choose_standby(const Customer& customer, const Members& m
       chosen = drained;
   }
   return chosen ? std::optional(chosen->process()) : std::nullopt;
+}
+
+void review_standby(Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  const Node* present = running.standby ? fleet.running(*running.standby) : nullptr;
+  if (!customer.next_standby && present != nullptr && customer.relieves == present->name() &&
+      customer.moves.empty()) {
+    if (const Node* lighter = lighter_standby(customer, *present, running, fleet))
+      customer.next_standby = lighter->process();
+  }
+  if (customer.next_standby && choose_standby(customer, running, fleet) != customer.next_standby)
+    customer.next_standby.reset();
+}
+
+bool has_ideal_standby(const Customer& customer, const Fleet& fleet) {
+  const Members& running = *customer.running();
+  const Node* standby = running.standby ? fleet.running(*running.standby) : nullptr;
+  return standby != nullptr && rack_risk_of(*standby, running, fleet) == std::pair(false, false) &&
+         !is_impaired(customer, *standby, running, fleet) && !is_worse(customer, *standby, running, fleet);
 }
 
 Result<> check_drain_of_standby(const Customer& customer, const Members& members, const Fleet& fleet) {

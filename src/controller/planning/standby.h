@@ -10,6 +10,12 @@ namespace perch::controller {
 // For a term with these members. The standby of the customer's latest term stays while it will do.
 std::optional<Process> choose_standby(const Customer& customer, const Members& members, const Fleet& fleet);
 
+// Sets `next_standby`, if the customer has been asked to relieve its standby and a lighter one will do.
+void review_standby(Customer& customer, const Fleet& fleet);
+
+// No change of another node could be a reason to replace it.
+bool has_ideal_standby(const Customer& customer, const Fleet& fleet);
+
 // The running term should be replaced by one with the same gate and hosts.
 bool needs_new_standby(const Customer& customer, const Fleet& fleet);
 

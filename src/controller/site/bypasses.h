@@ -13,6 +13,7 @@ class Bypasses {
   void on_gate_report(const Customer& customer, const proto::GateReport& report);
   void on_stray_frames(const Node& node, const proto::StrayFrames& strays);
   void forget(CustomerId id);
+  [[nodiscard]] bool empty() const { return by_switch_.empty(); }
 
   // The customers whose frames a switch sends to the node, or may, if no node is yet known to get them.
   [[nodiscard]] std::map<CustomerId, Ipv4Address> toward(const Node& node) const;

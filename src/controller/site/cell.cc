@@ -46,6 +46,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
     switches.set_customer(id, customer.config());
     index_for(customer.name())[customer.name()] = id;
     to_plan.insert(id);
+    unsettle(customer);
   }
 }
 
@@ -70,6 +71,17 @@ bool Cell::predates_era(const Customer& customer) const {
          customer.revision_in_effect() < Revision{era.number * kRevisionsPerEra};
 }
 
+void Cell::unsettle(Customer& customer) {
+  if (customer.rest == Rest::unsettled) return;
+  customer.rest = Rest::unsettled;
+  customer.rests_protected = false;
+  unsettled.insert(customer.id);
+}
+
+void Cell::unsettle_all() {
+  for (auto& [id, customer] : customers) unsettle(customer);
+}
+
 void Cell::save(Customer& customer) {
   if (customer.deleted) return;  // its nodes report on it until that is committed
   ledger.put(keys::term(customer.id), customer.record);
@@ -77,6 +89,7 @@ void Cell::save(Customer& customer) {
 }
 
 void Cell::publish(Customer& customer) {
+  unsettle(customer);
   ledger.then([this, id = customer.id, committed = snapshot(*this, customer)](Outcome outcome) {
     Customer* current = find(id);
     if (outcome != Outcome::committed || !current) return;

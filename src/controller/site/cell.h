@@ -45,6 +45,11 @@ struct Cell {
   void publish(Customer& customer);
 
   void replan_customers_of(const Node& node) { to_plan.insert(node.customers.begin(), node.customers.end()); }
+
+  // Has the next sweep plan them, which is within a second.
+  void unsettle(Customer& customer);
+  void unsettle_all();
+
   void log(Event event) { events.add(now(), std::move(event)); }
 
   runtime::Network& network;
@@ -56,6 +61,8 @@ struct Cell {
   Events events;
   Totals totals;
   Histogram outages;
+  uint64_t plans = 0;            // of one customer each
+  uint64_t found_by_resync = 0;  // those that had work to do, of which no change had given notice
 
   std::shared_ptr<const config::Site> site;
   Revision site_revision{};
@@ -81,6 +88,7 @@ struct Cell {
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h
 
   std::set<CustomerId> to_plan;
+  std::set<CustomerId> unsettled;  // all that wait for anything, and those that have lately changed
   std::set<CustomerId> to_dispatch;
   std::set<CustomerId> moving;
   std::set<CustomerId> awaiting_trials;

@@ -15,6 +15,10 @@ constexpr int64_t kBytesPerRoute = 100;
 // Makes idle customers count for something, so that they spread too.
 constexpr int64_t kBaseLoad = 100;
 
+// A sparse table takes 30 to 100 bytes a route, and a full one about 6.
+constexpr int64_t kBaseTableBytes = 16 << 10;
+constexpr int64_t kTableBytesPerRoute = 48;
+
 bool has_fresh_standby(const Customer& customer, const Fleet& fleet, Time now) {
   return has_ready_standby(customer, fleet) && fleet.has_fresh_report(*customer.running()->standby, now);
 }
@@ -124,12 +128,17 @@ int64_t Customer::footprint() const {
   return bytes + std::max<int64_t>(config().expected_routes - routes, 0) * kBytesPerRoute;
 }
 
-// A new owner or gate has measured nothing for its first second, so the higher of the two counts.
-int64_t Customer::load() const {
-  const Replica* at_owner = owner_report();
-  const proto::GateReport* at_gate = running() ? gate_report(running()->gate) : nullptr;
-  return kBaseLoad +
-         std::max(at_owner ? at_owner->packets_per_s() : 0, at_gate ? at_gate->packets_per_s() : 0);
+int64_t Customer::table_bytes() const {
+  const Replica* report = owner_report();
+  const uint64_t routes = std::max<uint64_t>(config().expected_routes, report ? report->routes() : 0);
+  return kBaseTableBytes + static_cast<int64_t>(std::min<uint64_t>(routes, UINT32_MAX)) * kTableBytesPerRoute;
+}
+
+int64_t Customer::load(Role role) const { return kBaseLoad + traffic.at(role); }
+
+int64_t Customer::weight() const {
+  constexpr int64_t kBytesPerPacketPerS = 1000;  // so a full table weighs as much as 100,000 packets a second
+  return footprint() + traffic.at_gate * kBytesPerPacketPerS;
 }
 
 bool lacks_leader(const Customer& customer, const Process& host, const Fleet& fleet) {

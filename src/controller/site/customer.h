@@ -73,7 +73,13 @@ struct Customer : ObservedState, PlannerState {
 
   // What one copy needs, or will once the expected routes have come.
   [[nodiscard]] int64_t footprint() const;
-  [[nodiscard]] int64_t load() const;
+  [[nodiscard]] int64_t table_bytes() const;  // the same, at its gate and at its standby
+
+  // Packets a second, for a node of that role that serves it. Never zero.
+  [[nodiscard]] int64_t load(Role role) const;
+
+  // The largest and the busiest customers choose their nodes first, while there is most room.
+  [[nodiscard]] int64_t weight() const;
   [[nodiscard]] int64_t sessions() const { return std::ssize(config().neighbours) + kReflectors; }
 };
 

@@ -22,6 +22,7 @@ class FailedTargets {
   void add(Time now, const std::string& node, Kind kind, Duration bfd_limit = {});
   void forget(const std::string& node) { failures_.erase(node); }
   void forget_old(Time now);
+  [[nodiscard]] bool empty() const { return failures_.empty(); }
 
   // How often the node has had its turn.
   [[nodiscard]] int turns(const std::string& node) const;

@@ -1,5 +1,6 @@
 #include "controller/site/fleet.h"
 
+#include "controller/site/groups.h"
 #include "controller/site/memory_shares.h"
 #include "ownership/solo.h"
 #include "ownership/timing.h"
@@ -46,6 +47,7 @@ Fleet::Fleet(const std::map<std::string, NodeRecord>& records, std::set<Incarnat
     : fenced_(std::move(fenced)), listening_since_(now) {
   for (const auto& [name, record] : records)
     add(name) = {.record = record, .heard_at = now, .silent_since = now};
+  assign_groups(*this);
 }
 
 Node* Fleet::find(const std::string& name) { return const_cast<Node*>(std::as_const(*this).find(name)); }
@@ -61,6 +63,7 @@ void Fleet::remove(const std::string& name) {
   by_name_.erase(name);
   nodes_.erase(name);
   divide_memory(*this);
+  assign_groups(*this);
 }
 
 const Node* Fleet::running(const Process& process) const {
@@ -303,9 +306,11 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
     }
   }
   node.machine = hello.machine();
+  node.capacity_pps = static_cast<int64_t>(std::min<uint64_t>(hello.capacity_pps(), UINT32_MAX));
   node.build = build_in(hello);
   if (!node.is_solo()) node.memory = hello.memory();
   divide_memory(*this);
+  assign_groups(*this);
   node.stream = stream;
   node.switches_sent = 0;
   node.has_its_trials = false;

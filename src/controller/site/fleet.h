@@ -26,9 +26,11 @@ struct Usage {
   int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;
   int64_t borders = 0;   // that have a seat here
-  int64_t sessions = 0;  // of owners and shadows alike, as both work on every keepalive
+  int64_t sessions = 0;                      // of owners and shadows alike, as both work on every keepalive
+  int64_t tables = 0;                        // bytes, at gates and standbys alike
+  std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
   std::map<std::string, int64_t>
-      load_with;  // a host's load, by the node that is its gate or its shadow; a gate's, by its standby
+      inherited;  // the load that its shadows or standbys would take on, by the rack that is lost
 };
 
 struct SiteFormat {
@@ -48,6 +50,13 @@ struct NodeLease {
   std::set<CustomerId> untold;  // may have a committed term that the node has not been sent
   Time report_read_at{};
   Time ends_at{};
+};
+
+// A node's place in a patch, beside being drained or favoured.
+enum class Wave : uint8_t {
+  none,
+  next,       // to be drained after those that are being drained
+  preparing,  // those are empty, so its large tables are copied ahead
 };
 
 struct Node {
@@ -97,6 +106,11 @@ struct Node {
   uint64_t table_capacity_bytes = 0;
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
+  absl::flat_hash_map<uint32_t, uint32_t>
+      switches;                      // of the customers whose gate it is: how many have each address
+  int64_t capacity_pps = 0;          // by its latest hello to this leader; zero if it is not known
+  uint32_t group = 0;                // see groups.h
+  Wave wave = Wave::none;            // a hint, like `favoured`
 
   proto::HostMemory memory;              // by its latest hello to this leader
   std::optional<uint64_t> memory_share;  // see memory_shares.h
@@ -111,6 +125,7 @@ struct Node {
   }
   // `perch init` gives a node without one its own name for a rack.
   [[nodiscard]] bool has_rack() const;
+  [[nodiscard]] const std::string& rack() const { return record.rack.empty() ? name() : record.rack; }
   [[nodiscard]] bool has_fresh_report(Time now) const;  // see Fleet::has_fresh_report()
   [[nodiscard]] bool is_solo() const { return record.solo_for != CustomerId{}; }
   [[nodiscard]] bool draining() const { return mark() != DrainMark::none; }

@@ -33,6 +33,14 @@ struct Link {
   Epoch released_below{};
 };
 
+// Packets a second. The owner gets only those that the gate does not forward by its table.
+struct Traffic {
+  int64_t at_gate = 0;
+  int64_t at_owner = 0;
+
+  [[nodiscard]] int64_t at(Role role) const { return role == Role::io ? at_gate : at_owner; }
+};
+
 // The part of a customer that follows from what its nodes report.
 struct ObservedState {
   std::map<std::string, Link> links;
@@ -45,6 +53,10 @@ struct ObservedState {
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
   Time told_at = Time::min();       // the same for all its peers but `untold`, if it is later
   std::vector<uint32_t> untold;
+
+  Time active_since = Time::min();
+  Traffic traffic;
+  Traffic peak_traffic;  // when the site was last at its busiest; see planning/headroom.h
 
   Time lacks_reflector_since = kNever;  // by its owners' reports
   Time promoted_at = Time::min();

@@ -33,6 +33,8 @@ struct Options {
   std::shared_ptr<TokenFiles> token_files;  // with neither of these, the API asks for no token
   int64_t certificate_ends_at = 0;          // in seconds since 1970, if it has one
   std::string build;
+  uint32_t resync_s =
+      60;  // how often a customer is planned although nothing has changed; see planning/sweep.h
   PowerStatus power_status;                                       // optional
   std::function<bool()> is_voting = [] { return true; };          // its own etcd member
   std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known

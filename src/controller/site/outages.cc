@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kWriteInterval = 1s;
 
-// The planner looks at each customer once a second, so evidence on a healthy one is younger than this.
+// Evidence on a healthy customer is younger than this, even under a slow leader.
 constexpr Duration kUsualAge = 2s;
 
 // Between the wall clocks of two controllers, rounding to seconds included.
@@ -110,7 +110,8 @@ void OutageLog::tick() {
                        .of_others = cell_.is_blank() ? kLongestOutage : kUsualAge,
                        .boot_id = options_.boot_id};
   size_t untold = 0;
-  for (const auto& [id, customer] : cell_.customers) {
+  for (auto& [id, customer] : cell_.customers) {
+    advance_healthy_at(customer, cell_.fleet);  // nobody else does for a customer at rest
     const auto told_outage = outage_of_told_peers(customer, now);
     if (told_outage && untold + customer.untold.size() <= kMostUntoldInARecord) {
       untold += customer.untold.size();

@@ -51,6 +51,12 @@ struct Charge {
   int64_t load = 0;
   int64_t sessions = 0;
   std::vector<std::string> partners;
+  int64_t tables = 0;
+
+  // Of a shadow or a standby: the owner or gate whose load it would take on.
+  const Node* primary = nullptr;
+  std::string primarys_rack;
+  int64_t inherited = 0;
 };
 
 // What the hosts have been told; see reserves.h.
@@ -60,8 +66,22 @@ struct Reserve {
   Time rests_until{};
 };
 
+// When the planner next looks at a customer; see planning/sweep.h.
+enum class Rest : uint8_t {
+  at_rest,     // when it or one of its nodes changes
+  improvable,  // also when any other node does
+  unsettled,   // within a second
+  swept,       // now, and it may come to rest
+  resynced,    // now, though nothing has changed
+};
+
 // The part of a customer that the planner keeps from one look to the next. None of it is stored.
 struct PlannerState {
+  Rest rest = Rest::at_rest;
+  Time swept_at{};
+  bool rests_protected = false;  // with no two seats in one rack, when it came to rest; see QuietSite
+  bool awaits_target = false;    // a seat has a reason to move, and no move
+
   std::optional<Time> failover_since;  // its shadow has consented to its standby
   bool needs_pledge = false;           // of its owner, while its gate moves to the standby
 
@@ -75,10 +95,13 @@ struct PlannerState {
   std::map<Seat, Errand> errands;
   std::map<std::string, Time> shunned;           // hosts to which a copy failed, and until when
   std::map<std::string, Time> cut_from_standby;  // hosts that it had to leave for that, and until when
-  std::string relieves;              // a node that is too busy, and which it has been asked to leave
-  std::string held_back;             // why it may have no term of this era yet; see catalog/vacated.h
-  std::string obstacle;              // to whatever should happen next
-  std::vector<Process> waiting_for;  // one of them must speak, or be proven gone
+  std::string relieves;                 // a node that is too busy, and which it has been asked to leave
+  std::string held_back;                // why it may have no term of this era yet; see catalog/vacated.h
+  std::string obstacle;                 // to whatever should happen next
+  std::vector<Process> waiting_for;     // one of them must speak, or be proven gone
+  std::optional<Process> next_standby;  // chosen to relieve the present one
+  std::string switches_gate;            // the node in whose `switches` it is counted,
+  std::shared_ptr<const CustomerRecord> switches_config;  // and by which config
   Reserve reserve;
   FailedTargets failed_targets;
   bool had_slow_copy = false;  // which was given up for another, since its last move

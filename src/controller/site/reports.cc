@@ -22,7 +22,11 @@ class Intake {
 
   // Whatever we told this node before, or it us, may have been lost.
   void start_afresh() {
-    for (const CustomerId id : node_.customers) cell_.customers.at(id).links.erase(node_.name());
+    for (const CustomerId id : node_.customers) {
+      Customer& customer = cell_.customers.at(id);
+      customer.links.erase(node_.name());
+      cell_.unsettle(customer);
+    }
     cell_.replan_customers_of(node_);
     node_.strays.clear();
   }
@@ -30,6 +34,7 @@ class Intake {
   void take(const Replica& report) {
     Customer* customer = admit(report.customer(), report.state() == Replica::STATE_DROPPED);
     if (!customer) return;
+    cell_.unsettle(*customer);
     Link& link = link_of(*customer);
     const Replica before = link.replica.value_or(Replica{});
     const bool changed =
@@ -78,6 +83,7 @@ class Intake {
   void take(const Gate& report) {
     Customer* customer = admit(report.customer(), report.state() == Gate::STATE_DROPPED);
     if (!customer) return;
+    cell_.unsettle(*customer);
     Link& link = link_of(*customer);
     if (!link.gate || link.gate->state() != report.state() || link.gate->epoch() != report.epoch() ||
         report.lacks_pledge() || link.gate->leaderless_size() != report.leaderless_size()) {
@@ -104,6 +110,20 @@ class Intake {
       customer->healthy_at =
           std::max(customer->healthy_at, node_.reported_after - report.fault_ms_ago() * 1ms);
     tell_of_promotion(*customer, report);
+  }
+
+  void take(const proto::Figures& figures) {
+    Customer* customer = cell_.find(CustomerId{figures.customer()});
+    if (customer == nullptr || customer->link(node_.process()) == nullptr) return;
+    Link& link = customer->links.at(node_.name());
+    if (link.gate) link.gate->set_packets_per_s(figures.packets_per_s());
+    if (link.replica && is_entitled(*customer)) {
+      link.replica->set_packets_per_s(figures.packets_per_s());
+      link.replica->set_routes(figures.routes());
+      link.replica->set_memory_bytes(figures.memory_bytes());
+    }
+    measure_traffic(*customer, node_.heard_at);
+    recharge(*customer, cell_.fleet);
   }
 
  private:
@@ -191,6 +211,7 @@ class Intake {
     const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
     if (epoch <= customer.active || !members || !members->host_at(epoch)) return;
     customer.active = epoch;
+    customer.active_since = cell_.now();
     // A standby may have missed a change, and may be out of our hearing.
     const Gate* at_gate = customer.gate_report(members->gate);
     customer.revision_at_gate =
@@ -291,7 +312,21 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   } else {
     for (const Replica& replica : report.replicas()) intake.take(replica);
   }
+  for (const proto::Figures& figures : report.figures()) intake.take(figures);
   answer_dropped(cell, node, report);
+}
+
+void reread_reports(Cell& cell, Customer& customer) {
+  for (const auto& [name, link] : customer.links) {
+    if (!cell.fleet.up(link.process)) continue;
+    Intake intake(cell, *cell.fleet.find(name), /*complete=*/false);
+    if (link.replica) intake.take(Replica(*link.replica));
+    if (!link.gate) continue;
+    Gate gate = *link.gate;
+    gate.clear_fault_ms_ago();  // it counts from when the report was written
+    intake.take(gate);
+  }
+  relay_counters(cell, customer);
 }
 
 }  // namespace perch::controller

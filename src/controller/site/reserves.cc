@@ -73,6 +73,11 @@ const Node* reserve_holder(const Customer& customer, const Fleet& fleet) {
   return holder && holder->has_reserve_of(customer.id) ? holder : nullptr;
 }
 
+bool lacks_reserve(const Cell& cell, const Customer& customer) {
+  return !customer.is_border() && is_forwarded_on_hosts(cell, customer) &&
+         (!customer.reserve.holder || customer.reserve.epoch != customer.active);
+}
+
 void dispatch_reserve(Cell& cell, Customer& customer) {
   // While a customer is in trouble, its reserve may turn out to be its last copy.
   if (customer.stuck_since || customer.is_border() || !customer.serving() || cell.era.is_gathering) return;

@@ -11,6 +11,9 @@ namespace perch::controller {
 // would choose.
 const Node* reserve_holder(const Customer& customer, const Fleet& fleet);
 
+// The customer, which is served, would be given one if a host had the room and the time.
+bool lacks_reserve(const Cell& cell, const Customer& customer);
+
 // Chooses or withdraws the reserve, and tells the hosts.
 void dispatch_reserve(Cell& cell, Customer& customer);
 

@@ -60,6 +60,11 @@ class ShadowLag {
     cuts_ = 0;
   }
 
+  // No lag or cut is being timed, so note() need not be called until the shadow is behind again.
+  [[nodiscard]] bool is_idle() const {
+    return since_ == kNever && relapsing_since_ == kNever && cuts_ == 0 && !is_cut_;
+  }
+
   [[nodiscard]] bool is_flapping() const { return cuts_ >= kCutsUntilFlapping; }
 
   [[nodiscard]] bool is_lasting() const { return since_ != kNever && behind_at_ - since_ >= kCaughtUpAfter; }

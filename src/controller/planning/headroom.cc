@@ -1,0 +1,171 @@
+#include "controller/planning/headroom.h"
+
+#include "controller/planning/placement.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kPeakKeptFor = 24h;
+constexpr double kNewPeak = 1.02;  // times the last; noting one takes a pass over all customers
+
+int64_t load_after_worst_loss(const Node& node) {
+  int64_t most = 0;
+  for (const auto& [rack, load] : node.usage.inherited) most = std::max(most, load);
+  return node.usage.load + most;
+}
+
+int64_t table_capacity(const Node& node) {
+  return static_cast<int64_t>(std::min(node.table_capacity_bytes, uint64_t{1} << 48));  // so that sums cannot overflow
+}
+
+int64_t lack_of(const Shortage& shortage) { return shortage.needed - shortage.capacity; }
+
+const char* name_of(Role role) { return role == Role::io ? "I/O node" : "host"; }
+
+}  // namespace
+
+int64_t load_after_loss(const Node& node, const Node& lost, int64_t least) {
+  const auto found = node.usage.inherited.find(lost.rack());
+  return std::max(node.usage.load, least) + (found == node.usage.inherited.end() ? 0 : found->second);
+}
+
+int64_t excess_after_worst_loss(const Node& node) {
+  return node.capacity_pps == 0 ? 0 : std::max<int64_t>(load_after_worst_loss(node) - node.capacity_pps, 0);
+}
+
+bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary) {
+  if (node.table_capacity_bytes != 0 &&
+      node.usage.tables + customer.table_bytes() > table_capacity(node))
+    return true;
+  if (node.capacity_pps == 0) return false;
+  const int64_t load = primary != nullptr ? load_after_loss(node, *primary) : load_after_worst_loss(node);
+  return load + customer.load(node.record.role) > node.capacity_pps;
+}
+
+void PeakWatch::tick(Cell& cell) {
+  int64_t load = 0;
+  for (const auto& [name, node] : cell.fleet.nodes())
+    load += node.record.role == Role::io ? node.usage.load : 0;
+  if (static_cast<double>(load) <= static_cast<double>(load_) * kNewPeak && cell.now() < at_ + kPeakKeptFor)
+    return;
+  load_ = load;
+  at_ = cell.now();
+  for (auto& [id, customer] : cell.customers) customer.peak_traffic = customer.traffic;
+}
+
+Headroom::Headroom(const Fleet& fleet, Load load)
+    : fleet_(fleet), load_(load), is_any_rated_(std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
+        return entry.second.capacity_pps != 0;
+      })) {}
+
+void Headroom::add(const Customer& customer) {
+  if (!is_any_rated_) return;
+  for (const Charge& charge : customer.charges) {
+    const Role role = charge.node->record.role;
+    const int64_t load =
+        std::max(customer.traffic.at(role), load_ == Load::peak ? customer.peak_traffic.at(role) : 0);
+    if (charge.load != 0) carried_[charge.node].load += load;
+    if (charge.primary != nullptr) carried_[charge.primary].by_backup[charge.node] += load;
+  }
+}
+
+std::vector<Headroom::Loss> Headroom::losses(Role role) const {
+  std::vector<const Node*> nodes;
+  std::set<std::string> racks;
+  for (const auto& [name, node] : fleet_.nodes()) {
+    if (node.record.role != role || !node.in_service()) continue;
+    nodes.push_back(&node);
+    racks.insert(node.rack());
+  }
+  std::vector<Loss> losses;
+  for (const std::string& rack : racks)
+    std::erase_if(losses.emplace_back(Loss{rack, nodes}).survivors,
+                  [&](const Node* node) { return node->rack() == rack; });
+  for (const Node* node : nodes) {
+    if (!racks.contains(node->name()))
+      std::erase(losses.emplace_back(Loss{node->name(), nodes}).survivors, node);
+  }
+  return losses;
+}
+
+std::optional<Shortage> Headroom::lack_of_packets(Role role, const Loss& loss) const {
+  absl::flat_hash_map<const Node*, int64_t> loads;
+  for (const Node* node : loss.survivors) loads[node] = 0;
+  int64_t unprotected = 0;  // which the leader would spread over all
+  for (const auto& [node, carried] : carried_) {
+    if (node->record.role != role || node->is_solo()) continue;
+    if (loads.contains(node)) {
+      loads[node] += carried.load;
+      continue;
+    }
+    unprotected += carried.load;
+    for (const auto& [backup, load] : carried.by_backup) {
+      if (!loads.contains(backup)) continue;
+      loads[backup] += load;
+      unprotected -= load;
+    }
+  }
+  Shortage shortage{"packets", loss.name};
+  const Node* worst = nullptr;
+  for (const Node* node : loss.survivors) {
+    const int64_t needed = loads[node] + unprotected / std::ssize(loss.survivors);
+    if (node->capacity_pps == 0 || needed <= node->capacity_pps) continue;
+    shortage.nodes.insert(node->name());
+    if (needed - node->capacity_pps <= lack_of(shortage)) continue;
+    worst = node;
+    shortage.needed = needed;
+    shortage.capacity = node->capacity_pps;
+  }
+  if (worst == nullptr) return std::nullopt;
+  shortage.message = fmt::format("if {} were lost, {} would get {} packets/s, and can carry {}", loss.name,
+                                 worst->name(), shortage.needed, shortage.capacity);
+  return shortage;
+}
+
+// Shadows and standbys have their memory already. This is for those that would replace them.
+std::optional<Shortage> Headroom::lack_of_memory(Role role, const Loss& loss) const {
+  const bool is_io = role == Role::io;
+  Shortage shortage{is_io ? "tables" : "memory", loss.name};
+  for (const auto& [name, node] : fleet_.nodes())
+    shortage.needed += is_io ? node.usage.tables : node.usage.memory - node.usage.leaving;
+  for (const Node* node : loss.survivors) {
+    if (is_io && node->table_capacity_bytes == 0) return std::nullopt;
+    shortage.capacity += is_io ? table_capacity(*node) : std::max<int64_t>(capacity(*node), 0);
+  }
+  if (loss.survivors.size() < 2 || shortage.needed <= shortage.capacity) return std::nullopt;
+  for (const Node* node : loss.survivors) shortage.nodes.insert(node->name());
+  shortage.message = fmt::format(
+      "if {} were lost, the other {}s would need {} MB{} to protect every customer again, and have {}",
+      loss.name, name_of(role), (shortage.needed >> 20) + 1, is_io ? " for tables" : "",
+      shortage.capacity >> 20);
+  return shortage;
+}
+
+std::vector<Shortage> Headroom::shortages() const {
+  std::vector<Shortage> found;
+  for (const Role role : {Role::io, Role::host}) {
+    std::map<std::string_view, Shortage> worst;
+    const auto note = [&](std::optional<Shortage> shortage) {
+      if (!shortage) return;
+      Shortage& known = worst[shortage->resource];
+      if (lack_of(*shortage) > lack_of(known)) known = *std::move(shortage);
+    };
+    for (const Loss& loss : losses(role)) {
+      if (loss.survivors.empty()) {
+        note(Shortage{"nodes",
+                      loss.name,
+                      {},
+                      1,
+                      0,
+                      fmt::format("if {} were lost, no {} would be left", loss.name, name_of(role))});
+        continue;
+      }
+      if (is_any_rated_) note(lack_of_packets(role, loss));
+      note(lack_of_memory(role, loss));
+    }
+    for (auto& [resource, shortage] : worst) found.push_back(std::move(shortage));
+  }
+  return found;
+}
+
+}  // namespace perch::controller

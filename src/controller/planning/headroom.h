@@ -1,0 +1,79 @@
+#pragma once
+
+// What each node would carry once any one node or rack were lost, and its shadows and standbys had been
+// called on.
+//
+// Placement keeps that as even as it can, which is the best that equal nodes allow. It also keeps it within
+// `capacity_pps`, for the nodes that state one. See journal/planning-for-the-failure.md.
+
+#include "controller/site/cell.h"
+
+namespace perch::controller {
+
+// The node's load once the rack of `lost` is gone. A node that has less than `least` of its own is taken to
+// have that, since an empty one will soon be filled.
+int64_t load_after_loss(const Node& node, const Node& lost, int64_t least = 0);
+
+// By how much the worst such load is more than the node can carry. Zero if it is not, or if that is not
+// known.
+int64_t excess_after_worst_loss(const Node& node);
+
+// With the customer, which is discharged: as its owner or gate, or else as the shadow or standby of
+// `primary`.
+bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary);
+
+// Keeps each customer's `peak_traffic`.
+class PeakWatch {
+ public:
+  void tick(Cell& cell);
+
+ private:
+  int64_t load_ = 0;
+  Time at_{};
+};
+
+struct Shortage {
+  std::string_view resource;  // "packets", "memory", "tables" or "nodes"
+  std::string lost;           // a rack or a node
+  std::set<std::string> nodes;
+  int64_t needed = 0;
+  int64_t capacity = 0;
+  std::string message;
+};
+
+// Judges the nodes that are in service. It is told of the customers one by one, as a dry run has copies of
+// some.
+class Headroom {
+ public:
+  enum class Load : uint8_t { present, peak };
+
+  Headroom(const Fleet& fleet, Load load);
+
+  // By its charges.
+  void add(const Customer& customer);
+
+  // For each role and resource, the loss that leaves it shortest, if any does.
+  [[nodiscard]] std::vector<Shortage> shortages() const;
+
+ private:
+  struct Loss {
+    std::string name;
+    std::vector<const Node*> survivors;
+  };
+
+  struct Carried {
+    int64_t load = 0;
+    absl::flat_hash_map<const Node*, int64_t> by_backup;
+  };
+
+  [[nodiscard]] std::vector<Loss> losses(Role role) const;
+  [[nodiscard]] std::optional<Shortage> lack_of_packets(Role role, const Loss& loss) const;
+  [[nodiscard]] std::optional<Shortage> lack_of_memory(Role role, const Loss& loss) const;
+
+  const Fleet& fleet_;
+  Load load_;
+  bool is_any_rated_;
+  absl::flat_hash_map<const Node*, Carried> carried_;
+};
+
+}  // namespace perch::controller

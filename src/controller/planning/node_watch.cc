@@ -1,0 +1,66 @@
+#include "controller/planning/node_watch.h"
+
+#include "controller/planning/placement.h"
+
+namespace perch::controller {
+
+std::string_view state_of(const Node& node, const Fleet& fleet) {
+  if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
+  if (fleet.gone(node.process())) return "gone";
+  return node.up ? "up" : "silent";
+}
+
+bool NodeWatch::poll() {
+  const Fleet& fleet = cell_.fleet;
+  const Time now = cell_.now();
+  const SiteCondition site{fleet.site_format().format, fleet.gathering(now),
+                           cell_.moving.empty() && cell_.recovering.empty()};
+  bool has_news = std::exchange(site_, site) != site;
+  std::erase_if(seen_, [&](const auto& entry) { return fleet.find(entry.first) == nullptr; });
+  bool wants_refill = false;
+  for (const auto& [name, node] : fleet.nodes()) {
+    auto& [condition, appeal] = seen_[name];
+    has_news |= review(node, condition);
+    has_news |= review(node, appeal, now);
+    wants_refill |= node.record.refill;
+  }
+  // A node that is to be filled may take any customer.
+  if (has_news && (wants_refill || has_idle_gate(fleet))) cell_.unsettle_all();
+  return has_news;
+}
+
+bool NodeWatch::review(const Node& node, Condition& seen) {
+  const Condition condition{.incarnation = node.process().incarnation,
+                            .state = state_of(node, cell_.fleet),
+                            .mark = node.mark(),
+                            .wave = node.wave,
+                            .is_full = node.full,
+                            .is_overfilled = node.usage.memory - node.usage.leaving > capacity(node),
+                            .is_overloaded = node.overloaded,
+                            .is_short_of_cpu = node.short_of_cpu};
+  if (condition == seen) return false;
+  if (condition.state != seen.state)
+    cell_.log({.kind = "node", .message = fmt::format("{} is {}", node.name(), condition.state)});
+  seen = condition;
+  for (const CustomerId id : node.customers) cell_.unsettle(cell_.customers.at(id));
+  for (const uint32_t id : node.reserves) {
+    if (Customer* customer = cell_.find(CustomerId{id})) cell_.unsettle(*customer);
+  }
+  return true;
+}
+
+bool NodeWatch::review(const Node& node, Appeal& seen, Time now) {
+  const NodePaths& paths = node.paths;
+  const Appeal appeal{
+      .is_settled = now - node.up_since >= kSettled,
+      .wants_refill = node.record.refill,
+      .is_favoured = node.favoured,
+      .customers = node.usage.customers,
+      .shadows = node.usage.shadows,
+      .faults = {node.silences.size(), paths.count_lossy_peers(), paths.unproven.addresses().size(),
+                 paths.lost.addresses().size(), paths.poor.addresses().size(),
+                 paths.unlisted.addresses().size(), paths.narrow.size()}};
+  return std::exchange(seen, appeal) != appeal;
+}
+
+}  // namespace perch::controller
