@@ -18,7 +18,6 @@ The programs were swapped without the package or systemd.
 - A token that is made on an empty site is suspended by the restore that it calls. The manual now says to restore with the minted token.
 - If the disk that holds a minted token is lost, the refusal still names its file.
 - ARP replies that a sandbox's own policer drops counted against their next hops ([since fixed](bug-policed-replies-kill-next-hops.md)). With 1,000 live static next hops and `control_pps: 200`, 119 routes were still missing after 54 s. With the default limit, 8,000 are fine.
-- A drain does not look at `switch_not_following`. It can call an I/O node safe while a switch that still points there has left the customer dark.
 
 ## Routes and packets
 

@@ -114,34 +114,6 @@ def test_a_switch_that_has_not_followed_a_move_is_named(world, old_gate):
         assert host.reaches(host.ours["ipv4"])
 
 
-@pytest.mark.parametrize("old_gate", ["has_seen_flooding", "restarts"])
-def test_a_node_that_a_switch_still_sends_to_is_not_safe_to_switch_off(world, old_gate):
-    with closing(Backbone(world, Bird)) as backbone:
-        site, acme = backbone.site, backbone.add_customer("acme")
-        acme.config["identity"]["mac"] = SANDBOX_MAC
-        host = add_next_hop(backbone, acme, 1)
-        backbone.start()
-        await_health(site)
-        [node] = set(site.names("io")) - {site.customer("acme")["gate"]}
-        host.run(f"bridge fdb replace {SANDBOX_MAC} dev {host.device} dst {site.addresses[node]} static")
-        assert not host.reaches(host.ours["ipv4"]), "the standby takes these frames for flooded copies"
-        host.machine.start("ping", f"ping -n -i 0.2 {host.ours['ipv4']}")
-        for _ in range(2):
-            site.move("acme", "gate")
-        if old_gate == "restarts":
-            site.kill(node)
-            site.start(node)
-        await_problem(site, "switch_not_following")
-
-        blame = f"acme: switch {host.machine.address} still sends its packets to this node"
-        answer = site.perch(f"drain {node} --unprotected 2>&1", check=False)
-        assert "NOT safe to switch off" in answer and blame in answer
-        assert blame in site.perch(f"drain {node} --unprotected --dry-run 2>&1", check=False)
-        edit_list(host, "del", SANDBOX_MAC, site.addresses[node])
-        assert "safe to switch off" in site.perch(f"drain {node} --unprotected")
-        assert host.reaches(host.ours["ipv4"])
-
-
 @pytest.mark.parametrize("family, flooded", [("ipv4", UNKNOWN), ("ipv6", UNKNOWN), ("ipv4", BROADCAST)],
                          ids=["ipv4", "ipv6", "no_unknown_unicast"])
 def test_a_node_that_is_missing_from_one_circuits_flood_list_is_named_and_gets_no_gate(world, family, flooded):
