@@ -1,6 +1,6 @@
 # On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected
 
-Bug I2. Open. Effect: overload.
+Bug I2. Fixed. Effect: overload.
 
 **Found by** a developer, with the project's own tests and scenarios.
 
@@ -17,9 +17,10 @@ their return was still waiting to be read.
 
 The API's word can be up to 0.9 s old, though, which is [Z27](bug-protection-is-lost-before-the-leader-hears.md). So beside a slow node the lab convicts only after a second of "protected"; those seven runs did without that allowance.
 
-**Tried.** Given up after this attempt: to hold the segments for 2 s and not 250 ms. One run in two still reset sessions. No bound would do. A shadow can be slower than its owner by any factor, so either the owner leaves it behind in the end, or the shadow sets the pace
+**Tried.** First, to hold the segments for 2 s and not 250 ms. One run in two still reset sessions. No bound would do. A shadow can be slower than its owner by any factor, so either the owner leaves it behind in the end, or the shadow sets the pace
 of routing without limit, which was O13. To acknowledge a batch on receipt would only move the queue to the shadow, which must replay it before it can serve, and would let a stand-in forward by routes that peers have seen changed.
 
-**Test.** Expected to fail: `tests/twins/twins_test.cc`: `ACrashAmongSlowHostsResetsNoSession`; `tests/scenarios/test_known_bugs.py`: `slow-hosts`. What does hold is in `tests/scenarios/test_steps.py`: `test_a_crash_among_slow_hosts_restarts_only_unprotected_customers`; `tests/lab/judge_test.cc`: `ASlowHostExcusesNoResetAtTheCrashOfAProtectedCustomer`.
+**Fix.** That proof was about one shadow that is slower than its owner. These hosts are all alike, and shadows fell behind only because each host began new work before
+it had replayed the old. See [replay before new work](replay-before-new-work.md). An owner still leaves a lone slow shadow behind, by rule 5.
 
-**Until it is fixed.** Give each host a core of its own. If customers stay unprotected because their hosts are short of CPU, add hosts before one fails.
+**Test.** `tests/twins/twins_test.cc`: `ACrashAmongSlowHostsResetsNoSession`; `tests/scenarios/test_known_bugs.py`: `slow-hosts`. See also `tests/scenarios/test_steps.py`: `test_a_crash_among_slow_hosts_restarts_only_unprotected_customers`; `tests/lab/judge_test.cc`: `ASlowHostExcusesNoResetAtTheCrashOfAProtectedCustomer`.

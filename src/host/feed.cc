@@ -114,8 +114,8 @@ bool Feed::send_batches(Subscriber& subscriber) {
       channels_.send(subscriber.stream, {customer_, CopyFirst{subscriber.request.request}});
       return true;
     }
-    const Message batch{customer_,
-                        Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes}};
+    const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(),
+                                         entry->bytes, entry->is_quick}};
     (entry->position == unhurried_ || subscriber.host == reserve_) && !behind
         ? channels_.send_in_company(subscriber.stream, batch)
         : channels_.send(subscriber.stream, batch);

@@ -24,6 +24,8 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
     owner_ = owner;
     retry(now, kAtOnce);
   }
+  // An owner takes segments and timers as they come, so those must not wait for a turn here either.
+  if (!queue_.empty() && queue_.front().is_quick) replay_run(now);
   if (download_ && now >= judge_source_at_) judge_source(now);
   if (state_ == State::copying) return judge_source_at_;
   if (state_ == State::following) return kNever;
@@ -93,7 +95,7 @@ void Follower::on_batch(Time now, const Batch& batch) {
   Buffer bytes;
   make_room(bytes, batch.bytes.size());
   append(bytes, batch.bytes);
-  queue_.push_back({batch.position, batch.wanted_from, std::move(bytes)});
+  queue_.push_back({batch.position, batch.wanted_from, std::move(bytes), batch.is_quick});
 }
 
 void Follower::start_download(Time now) {
@@ -127,13 +129,20 @@ Time Follower::work_due_at() const {
 
 std::optional<ownership::Marker> Follower::work(Time now) {
   if (!queue_.empty()) {
-    if (replay_one(now)) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
-    report_room(now);
-    if (outgrows_host(now)) stop_for_room();
+    replay_run(now);
   } else if (download_ && download_->due_at() <= now) {
     add_chunk(now);
   }
   return queue_.empty() ? std::exchange(marker_, std::nullopt) : std::nullopt;
+}
+
+// The next batch, and the quick ones behind it.
+void Follower::replay_run(Time now) {
+  bool is_sound = replay_one(now);
+  while (!queue_.empty() && queue_.front().is_quick) is_sound = replay_one(now);
+  if (is_sound) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
+  report_room(now);
+  if (outgrows_host(now)) stop_for_room();
 }
 
 // The allowance is larger than an owner's on a full host, so that with both hosts full the session that grows

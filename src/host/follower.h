@@ -47,6 +47,7 @@ class Follower {
     Position position;
     uint64_t wanted_from = 0;
     Buffer bytes;
+    bool is_quick = false;
   };
 
   [[nodiscard]] Position received() const {
@@ -59,6 +60,7 @@ class Follower {
   void report_room(Time now);
   bool outgrows_host(Time now);
   void stop_for_room();
+  void replay_run(Time now);
   bool replay_one(Time now);
   void retry(Time now, Duration after);
   void unsubscribe();

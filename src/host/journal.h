@@ -20,7 +20,8 @@ class Journal {
     Position position;
     Time at;
     Buffer bytes;
-    Cost spent = 0;  // by this copy of the sandbox, up to and including this batch
+    Cost spent = 0;         // by this copy of the sandbox, up to and including this batch
+    bool is_quick = false;  // it spent nothing
   };
 
   [[nodiscard]] Position head() const { return head_; }
@@ -36,7 +37,8 @@ class Journal {
   void append(Time now, Position position, Buffer bytes, Cost spent = 0) {
     bytes_ += bytes.size();
     if (entries_.full()) entries_.set_capacity(std::max<size_t>(2 * entries_.size(), 2));
-    entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes), spent});
+    entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes), spent,
+                        std::exchange(spent_, spent) == spent});
     while (bytes_ > kMaxBytes) pop();
   }
 
@@ -77,6 +79,7 @@ class Journal {
   Position head_;
   boost::circular_buffer<Entry> entries_;  // grows and shrinks by halves
   size_t bytes_ = 0;
+  Cost spent_ = 0;
 };
 
 }  // namespace perch::host

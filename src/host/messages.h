@@ -42,6 +42,7 @@ struct Batch {
   Position position;
   uint64_t wanted_from = 0;  // the oldest batch that any follower may still need
   Bytes bytes;
+  bool is_quick = false;  // it has no long work
 };
 struct Applied {
   Position position;

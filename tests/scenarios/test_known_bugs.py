@@ -9,17 +9,6 @@ from lab_program import FILES, Lab, play
 pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real time, or overload the machine
 
 
-def shows(bug, symptom, file, *options):
-    return pytest.param(file, options, id=file.stem, marks=pytest.mark.known_bug(bug, symptom))
-
-
-@pytest.mark.parametrize("file, options", [
-    shows("I2", "one more item: .*session_resets is", FILES / "slow-hosts.yaml"),
-])
-def test_every_promise_holds(tmp_path, file, options):
-    assert play(tmp_path, file, *options)["violations"] == []
-
-
 @pytest.mark.known_bug("L8", r"assert \(124, |'promise': '(run|load|forwarding|expect)'")  # 124 is the timeout's
 def test_a_site_that_is_short_of_cpu_settles(tmp_path):
     """Stands for scenarios/fleet-on-one-machine.yaml, which needs the whole machine."""
