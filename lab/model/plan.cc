@@ -70,6 +70,7 @@ double share_probed(const Step& step, const FleetSpec& fleet) {
   double share = 0;
   if (const auto* patch = std::get_if<step::PatchAll>(&step.action)) {
     for (const Role role : patch->roles) share = std::max(share, share_on(role) * patch->at_once);
+    if (patch->by_rack) share = 3.0 * patch->at_once / rack_count(fleet);
   }
   for (const Selectors& side : selectors_of(step.action)) {
     for (const Selector& selector : side) {

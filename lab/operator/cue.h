@@ -33,6 +33,7 @@ struct StepEnded {
 struct Drained {
   uint32_t step = 0;
   Nodes nodes;
+  bool has_rebooted = false;  // they are to start again; otherwise to stop
 };
 
 struct Probed {

@@ -193,7 +193,7 @@ void Part::follow(const cue::StepEnded& cue, Time /*at*/) {
 void Part::follow(const cue::Drained& cue, Time /*at*/) {
   const std::lock_guard lock(mutex_);
   if (!std::holds_alternative<step::PatchAll>(plan_.scenario().steps[cue.step].action)) return;
-  for_daemons(cue.nodes, &Daemon::kill);
+  if (!cue.has_rebooted) return for_daemons(cue.nodes, &Daemon::kill);
   for_daemons(cue.nodes, [&](Daemon& daemon) { note(daemon.release(Disk::kept)); });
 }
 

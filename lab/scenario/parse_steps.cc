@@ -99,14 +99,20 @@ class ActionParser {
   }
 
   step::PatchAll patch_all(const Value& value) {
-    const Fields fields(value, {"at_once", "roles"});
+    const Fields fields(value, {"at_once", "roles", "by", "reboot_s"});
     step::PatchAll patch;
     fields.read("at_once", patch.at_once, 1, kMaxCount);
+    if (const Value* reboot = fields.find("reboot_s")) patch.reboot = reboot->seconds();
+    if (const Value* by = fields.find("by")) {
+      if (by->text() != "rack") by->reject("expected 'rack'");
+      patch.by_rack = true;
+      patch.roles = {Role::host, Role::io, Role::controller};
+    }
     if (const Value* roles = fields.find("roles")) {
       patch.roles.clear();
       for (const Value& role : roles->items()) patch.roles.push_back(parse_perchd_role(role));
     }
-    say(fmt::format("{} at once", patch.at_once));
+    say(fmt::format("{}{} at once", patch.by_rack ? "by rack, " : "", patch.at_once));
     return patch;
   }
 

@@ -31,6 +31,8 @@ struct Move {
 struct PatchAll {
   uint32_t at_once = 1;
   std::vector<Role> roles{Role::host};
+  bool by_rack = false;
+  Duration reboot{};  // for which each node stays down
 };
 
 struct Fence {

@@ -15,9 +15,11 @@ std::map<uint32_t, std::vector<std::string>> names_by_site(const Nodes& nodes) {
   return names;
 }
 
-Result<> tell_sites(Desk& desk, const std::string& path, const Nodes& nodes) {
+Result<> tell_sites(Desk& desk, const std::string& path, const Nodes& nodes,
+                    const Json& hints = Json::object()) {
   for (const auto& [site, names] : names_by_site(nodes)) {
     Json body{{"nodes", names}};
+    body.update(hints);
     if (path == "/v1/drain" && !desk.can_protect(site)) body["unprotected"] = true;
     const Answer answer = desk.apis[site].insist(post(path, body), patience_for(kElection));
     if (!answer.ok()) return Error{answer.problem};
@@ -81,11 +83,11 @@ Result<> check_empty(Desk& desk, Nodes nodes) {
   return fail("it was called done while {} was still there", desk.plan.customer(left.front()).local_name);
 }
 
-Result<> drain_in_site(Desk& desk, DrainLog& log) {
+Result<> drain_in_site(Desk& desk, DrainLog& log, const Json& hints) {
   log.customers = customers_on(desk, log.nodes);
   log.span.from = desk.clock.now();
   desk.set_drained(log.nodes, true);
-  if (Result<> marked = tell_sites(desk, "/v1/drain", log.nodes); !marked) {
+  if (Result<> marked = tell_sites(desk, "/v1/drain", log.nodes, hints); !marked) {
     desk.set_drained(log.nodes, false);
     return marked;
   }
@@ -108,12 +110,12 @@ Customers customers_on(const Desk& desk, const Nodes& nodes) {
       [&](uint32_t site) { return std::ranges::count(nodes, site, &NodeName::site) > 0; });
 }
 
-Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains) {
+Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains, const Json& hints) {
   std::map<uint32_t, DrainLog> logs;
   for (const NodeName node : nodes) logs[node.site].nodes.push_back(node);
   std::deque<Future<Result<>>> results;
   for (auto& [site, log] : logs)
-    results.emplace_back(std::bind_front(drain_in_site, std::ref(desk), std::ref(log)));
+    results.emplace_back(std::bind_front(drain_in_site, std::ref(desk), std::ref(log), hints));
   Result<> outcome = Ok{};
   for (Future<Result<>>& future : results) {
     if (Result<> result = future.get(); !result) outcome = result;

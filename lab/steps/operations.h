@@ -12,8 +12,9 @@ inline constexpr Duration kProbeMargin = 500ms;
 Customers customers_on(const Desk& desk, const Nodes& nodes);
 
 // Also ends, as a success, when another step undrains the nodes. Adds to `drains` one for each site
-// that did not refuse outright.
-Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains);
+// that did not refuse outright. `hints` are more keys for the request.
+Result<> drain(Desk& desk, const Nodes& nodes, std::vector<DrainLog>& drains,
+               const Json& hints = Json::object());
 Result<> undrain(Desk& desk, const Nodes& nodes);
 Result<> fence(Desk& desk, const Nodes& nodes);
 Result<> move(Desk& desk, CustomerIndex customer, std::optional<NodeName> to);

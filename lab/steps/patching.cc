@@ -22,6 +22,26 @@ std::vector<Nodes> batches_of(const FleetSpec& fleet, const step::PatchAll& patc
   return batches;
 }
 
+// As `perch patch --by rack` does, but the leader's rack takes its turn like any other.
+std::vector<Nodes> waves_of(const FleetSpec& fleet, const step::PatchAll& patch, uint32_t site) {
+  std::vector<Nodes> waves((rack_count(fleet) + patch.at_once - 1) / patch.at_once);
+  for (const Role role : patch.roles) {
+    for (uint32_t number = 0; number < count_of(fleet, role); ++number) {
+      const NodeName node{site, role, number};
+      Nodes& wave = waves[rack_of(fleet, node) / patch.at_once];
+      const bool goes_alone =
+          role == Role::controller && std::ranges::count(wave, role, &NodeName::role) != 0;
+      goes_alone ? waves.push_back({node}) : wave.push_back(node);
+    }
+  }
+  return waves;
+}
+
+Nodes carriers_among(Nodes nodes) {
+  std::erase_if(nodes, [](NodeName node) { return node.role == Role::controller; });
+  return nodes;
+}
+
 class SitePatching {
  public:
   SitePatching(Desk& desk, uint32_t step, uint32_t site)
@@ -30,10 +50,12 @@ class SitePatching {
   Result<> run() {
     const Duration began = desk_.clock.now();
     const auto& patch = std::get<step::PatchAll>(desk_.scenario().steps[step_].action);
-    for (Nodes batch : batches_of(desk_.layout.fleet(), patch, site_)) {
+    std::vector<Nodes> batches = (patch.by_rack ? waves_of : batches_of)(desk_.layout.fleet(), patch, site_);
+    for (size_t turn = 0; turn < batches.size(); ++turn) {
+      Nodes& batch = batches[turn];
       std::erase_if(batch, [&](NodeName node) { return desk_.is_down(node); });
       if (batch.empty()) continue;
-      const Result<> done = batch.front().role == Role::controller ? restart(batch) : patch_carriers(batch);
+      const Result<> done = patch_batch(batch, patch.by_rack ? hints_for(batches, turn) : Json::object());
       took = desk_.clock.now() - began;
       if (!done) return fail("{}: {}", to_string(batch.front()), done.error().message);
     }
@@ -46,16 +68,26 @@ class SitePatching {
   Duration took{};
 
  private:
-  Result<> patch_carriers(const Nodes& nodes) {
+  static Json hints_for(const std::vector<Nodes>& waves, size_t turn) {
+    Json hints = Json::object();
+    for (const Nodes& patched : std::span(waves).first(turn)) {
+      for (const NodeName node : carriers_among(patched)) hints["toward"].push_back(local_name(node));
+    }
+    return hints;
+  }
+
+  Result<> patch_batch(const Nodes& batch, const Json& hints) {
+    const Nodes nodes = carriers_among(batch);
+    if (nodes.empty()) return restart(batch);
     const Customers customers = customers_on(desk_, nodes);
     log.touched.insert(log.touched.end(), customers.begin(), customers.end());
     probing_.add(customers);
     desk_.clock.sleep_until(std::max(desk_.clock.now() + 50ms, last_drained_ + kProbeMargin));
     probing_.set(customers);
 
-    Result<> done = drain(desk_, nodes, log.drains);
+    Result<> done = drain(desk_, nodes, log.drains, hints);
     last_drained_ = desk_.clock.now();
-    if (done) done = restart(nodes);
+    if (done) done = restart(batch);
     const Result<> undrained = undrain(desk_, nodes);
     return done ? undrained : done;
   }
@@ -80,6 +112,9 @@ class SitePatching {
     std::map<NodeName, std::string> incarnations;
     for (const NodeName node : nodes) incarnations[node] = field<std::string>(describe(node), "incarnation");
     desk_.give(cue::Drained{step_, nodes});
+    desk_.clock.sleep_until(desk_.clock.now() +
+                            std::get<step::PatchAll>(desk_.scenario().steps[step_].action).reboot);
+    desk_.give(cue::Drained{step_, nodes, /*has_rebooted=*/true});
     for (const NodeName node : nodes) {
       if (!wait_for([&] { return is_back(node, incarnations[node]); }, kLongestRestart)) {
         return fail("{} did not come back", to_string(node));

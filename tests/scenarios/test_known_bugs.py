@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from lab_program import FILES, Lab, play
+from lab_program import FILES, Lab
 
 pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real time, or overload the machine
 

@@ -42,6 +42,15 @@ def test_two_sites_behind_borders_are_patched(tmp_path):
     assert report["violations"] == [] and outcomes(report) == ["done", "done"]
 
 
+def test_a_site_is_patched_a_rack_at_a_time(tmp_path):
+    assert outcomes(held(tmp_path, "patch-by-rack")) == ["done"]
+
+
+@pytest.mark.twinned
+def test_a_crash_among_slow_hosts_resets_no_session(tmp_path):
+    held(tmp_path, "slow-hosts")
+
+
 def test_one_crash_or_pause_resets_no_session(tmp_path):
     assert outcomes(held(tmp_path, "crashes")) == ["done"] * 5
 

@@ -23,10 +23,7 @@ void LabPart::give(const lab::Cue& cue, Time at) {
                  [&](cue::Phase phase) { enter(phase, at); },
                  [&](const cue::StepBegan& began) { begin_step(began, at); },
                  [&](const cue::StepEnded& ended) { end_step(ended.step); },
-                 [&](const cue::Drained& drained) {
-                   set_killed(drained.nodes, true);
-                   set_killed(drained.nodes, false);
-                 },
+                 [&](const cue::Drained& drained) { set_killed(drained.nodes, !drained.has_rebooted); },
                  [&](const cue::Probed& probed) {
                    for (const lab::CustomerIndex customer : probed.customers)
                      peers_.shard().probe(customer, probed.on);
