@@ -44,11 +44,13 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   seen.reminded_at = now;
   customer.inspect_frames(now + kQuiet);  // for the direct copy of the next straggler
   customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
-  // The switch may have begun to flood only since the move, when neither gate takes a frame for a stray.
+  // Only what is seen now may end the relay: the switch may have begun to flood, or ceased to, since the
+  // move.
   seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
-  if (seen.times_both_ways >= kTimesUntilFlooding) flooding_.note(now, port, customer.attachment.mac());
-  if (seen.times_both_ways > 0 && flooding_.floods(now, port, customer.attachment.mac()))
+  if (seen.times_both_ways >= kTimesUntilFlooding) {
+    flooding_.note(now, port, customer.attachment.mac());
     fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+  }
   remind_switch(now, customer, circuit, port.via);
 }
 
