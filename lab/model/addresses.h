@@ -65,6 +65,11 @@ inline uint32_t sandbox_label(const CustomerPlan& customer) { return 1000 + cust
 inline uint32_t backbone_distinguisher_number(const CustomerPlan& customer) {
   return 1'000'000 + customer.index;
 }
+// The target of the backbone's routes.
+inline uint32_t backbone_target_number(const CustomerPlan& customer) {
+  return customer.behind_borders && customer.internet_of ? 2'000'000 + *customer.internet_of
+                                                         : target_number(customer);
+}
 inline uint32_t backbone_label(const CustomerPlan& customer) { return 500'000 + customer.index; }
 
 constexpr uint64_t route_target(uint32_t number) { return 2ull << 48 | uint64_t{kProviderAs} << 32 | number; }

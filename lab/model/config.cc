@@ -145,6 +145,11 @@ json customer_config(const Plan& plan, const Underlay& underlay, CustomerIndex i
               {"static_routes", json::array({json{{"prefix", marker_prefix(version)}}})},
               {"policies", policies(customer, version)},
               {"expected_routes", customer.routes}};
+  if (backbone_target_number(customer) != target_number(customer)) {
+    const std::string internet = provider_number(backbone_target_number(customer));
+    config["vpn"]["import_targets"].push_back(internet);
+    config["vpn"]["shared_targets"].push_back({{"target", internet}, {"with", json::array({"*"})}});
+  }
   // The backbone's packets come from the reflectors, also to a customer that has no route of theirs.
   for (PeerIndex reflector = 0; customer.behind_borders && reflector < kReflectors; ++reflector)
     config["vpn"]["tunnel_sources"].push_back(

@@ -133,6 +133,16 @@ CustomerIndex Plan::index_of(CustomerName name) const {
   return name.site * customers_per_site() + group_starts_[name.group] + name.number;
 }
 
+CustomerIndex Plan::first_with_internet_like(const CustomerPlan& customer) const {
+  const auto shape_of = [](const CustomerPlan& each) {
+    return std::tuple(each.name.site, each.routes, each.from_backbone, each.ipv6, each.policy_terms);
+  };
+  const auto first = std::ranges::find_if(customers_, [&](const CustomerPlan& other) {
+    return other.internet_of && shape_of(other) == shape_of(customer);
+  });
+  return first == customers_.end() ? customer.index : first->index;
+}
+
 void Plan::add_site(uint32_t site) {
   uint32_t next_vni = raw(kFirstCircuitVni);
   for (uint32_t g = 0; g < scenario_.groups.size(); ++g) {
@@ -149,6 +159,8 @@ void Plan::add_site(uint32_t site) {
                             .seed = mix(mix(mix(mix(scenario_.seed) + first_site) + g) + number),
                             .first_vni = Vni{next_vni}};
       draw_shape(customer, group);
+      if (group.internet) customer.internet_of = first_with_internet_like(customer);
+      customer.internet_seed = mix(scenario_.seed);
       next_vni += customer.routers;
       if (!group.start_on.empty() && !customer.provisioned) {
         customer.preferred_host = local_name(group.start_on[number % group.start_on.size()]);
@@ -175,7 +187,8 @@ void Plan::share_load(uint32_t site) {
   for (CustomerPlan& customer : members) {
     const double weight = scenario_.groups[customer.name.group].weight;
     customer.traffic_share = weight * std::pow(ranks[customer.in_site], -scenario_.load.customer_skew);
-    customer.churn_share = weight * std::sqrt(customer.routes);
+    customer.churn_share =
+        weight * std::sqrt(customer.routes * (customer.internet_of ? 1 - customer.from_backbone : 1));
     if (customer.provisioned) continue;
     traffic += customer.traffic_share;
     churn += customer.churn_share;

@@ -30,6 +30,10 @@ struct CustomerPlan {
   uint32_t routers = 0;
   Vni first_vni{};  // of its first router's circuit; the others follow
   double from_backbone = 0;
+  // If those routes are the Internet's table: the site's first customer that has it. Behind borders, only
+  // that one's reflectors announce it.
+  std::optional<CustomerIndex> internet_of;
+  uint64_t internet_seed = 0;
   double ipv6 = 0;
   uint32_t policy_terms = 0;
   uint16_t hold_s = 0;
@@ -97,6 +101,7 @@ class Plan {
 
  private:
   void add_site(uint32_t site);
+  [[nodiscard]] CustomerIndex first_with_internet_like(const CustomerPlan& customer) const;
   void share_load(uint32_t site);
   void assign_shards();
   [[nodiscard]] uint32_t idlest_for(const CustomerPlan& customer, const std::vector<double>& busy) const;

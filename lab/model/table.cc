@@ -33,7 +33,7 @@ uint32_t transit_as(Random& random) {
 }  // namespace
 
 Table::Table(const CustomerPlan& customer)
-    : seed_(mix(customer.seed + 7)),
+    : seed_(mix((customer.internet_of ? customer.internet_seed : customer.seed) + 7)),
       routers_(customer.routers),
       all_routers_(customer.routers * static_cast<uint32_t>(customer.vpn.size())),
       tags_(Policy::tags_for(customer.policy_terms)),

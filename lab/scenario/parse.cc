@@ -61,9 +61,9 @@ std::string parse_group_name(const Value& value, const Scenario& scenario) {
 }
 
 Group parse_group(const Value& value, const Scenario& scenario) {
-  const Fields fields(value, {"group", "count", "routes", "sessions", "full_feeds", "from_backbone", "ipv6",
-                              "graceful_restart", "slow_readers", "weight", "policy_terms", "md5", "bfd",
-                              "bfd_ms", "hold_s", "span_sites", "start_on"});
+  const Fields fields(value, {"group", "count", "routes", "sessions", "full_feeds", "from_backbone",
+                              "internet", "ipv6", "graceful_restart", "slow_readers", "weight",
+                              "policy_terms", "md5", "bfd", "bfd_ms", "hold_s", "span_sites", "start_on"});
   Group group{.name = parse_group_name(fields.required("group"), scenario), .hold_s = scenario.hold_s};
   fields.read("count", group.count, 0, 100'000);
   if (const Value* routes = fields.find("routes")) group.routes = parse_spread(*routes, 1, kMaxRoutes);
@@ -72,6 +72,8 @@ Group parse_group(const Value& value, const Scenario& scenario) {
   }
   if (const Value* feeds = fields.find("full_feeds")) group.full_feeds = feeds->integer(0, kMaxSessions);
   fields.read("from_backbone", group.from_backbone, 0, 1);
+  if (const Value* internet = fields.find("internet"))
+    group.internet = internet->choice<bool>({"false", "true"});
   fields.read("ipv6", group.ipv6, 0, 1);
   fields.read("graceful_restart", group.graceful_restart, 0, 1);
   fields.read("slow_readers", group.slow_readers, 0, 1);

@@ -64,6 +64,7 @@ struct Group {
   Spread sessions{4, 4};               // in all, the two to the reflectors included; at least 3
   std::optional<uint32_t> full_feeds;  // by default all routers up to 5,000 routes, else 2
   double from_backbone = 0.2;
+  bool internet = false;  // those routes are the site's one Internet table
   double ipv6 = 0;
   double graceful_restart = 1;
   double slow_readers = 0;

@@ -22,6 +22,8 @@ BackboneReflector::BackboneReflector(ShardContext& context, uint32_t site, uint3
 void BackboneReflector::add(const CustomerPlan& customer, Peer& peer) {
   by_distinguisher_[distinguisher(distinguisher_number(customer))] = &peer;
   by_target_[route_target(target_number(customer))] = &peer;
+  feeds_[route_target(target_number(customer))] = &peer;
+  feeds_.emplace(route_target(backbone_target_number(customer)), &peer);
 }
 
 // Each is polled afterwards, so that its customer hears of the change.
@@ -152,8 +154,8 @@ Result<> BackboneReflector::on_update(Time now, Update& update) {
 
 // A border that gives up a target discards its routes by itself, so they are not withdrawn.
 void BackboneReflector::on_membership(const Membership& membership) {
-  const auto end = by_target_.upper_bound(membership.last_target);
-  for (auto entry = by_target_.lower_bound(membership.first_target); entry != end; ++entry) {
+  const auto end = feeds_.upper_bound(membership.last_target);
+  for (auto entry = feeds_.lower_bound(membership.first_target); entry != end; ++entry) {
     if (!membership.is_wanted) {
       wanted_.erase(entry->first);
     } else if (wanted_.insert(entry->first).second) {
@@ -168,7 +170,7 @@ void BackboneReflector::start_feed(Peer& peer) {
 }
 
 void BackboneReflector::on_route_refresh() {
-  for (const uint64_t target : wanted_) start_feed(*by_target_.at(target));
+  for (const uint64_t target : wanted_) start_feed(*feeds_.at(target));
 }
 
 void BackboneReflector::on_silence_ended(Time since, Time now) {

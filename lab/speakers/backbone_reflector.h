@@ -59,7 +59,8 @@ class BackboneReflector final : public Scheduled, SessionUser {
   Session session_;
   std::map<uint64_t, Peer*> by_distinguisher_;
   std::map<uint64_t, Peer*> by_target_;
-  std::set<uint64_t> wanted_;  // by the border
+  std::map<uint64_t, Peer*> feeds_;  // by the targets that they announce
+  std::set<uint64_t> wanted_;        // by the border
   std::deque<Peer*> turns_;
   std::set<const Peer*> waiting_;                          // in `turns_`
   std::deque<std::pair<uint64_t, Peer*>> unacknowledged_;  // with the end of what each wrote

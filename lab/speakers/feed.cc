@@ -74,7 +74,11 @@ void Feed::start() {
     if (!carries(customer_, family)) continue;
     // A session that customers share has one End-of-RIB for all.
     const bool has_own_session = !(customer_.behind_borders && self_.is_backbone());
-    walks_.push_back({family, routes_.table().routes_of(family, self_), has_own_session});
+    const bool is_announced_for_another =
+        !has_own_session && customer_.internet_of.value_or(customer_.index) != customer_.index;
+    walks_.push_back({family,
+                      is_announced_for_another ? RouteRange{} : routes_.table().routes_of(family, self_),
+                      has_own_session});
     for (uint32_t member = 0; self_.is_backbone() && member < customer_.vpn.size(); ++member) {
       if (member != self_.member)
         walks_.push_back({family, routes_.table().routes_of_member(family, member)});
@@ -170,7 +174,9 @@ Path Feed::path_of(const AttributeSet& set, Variant variant, const ShortPrefix& 
                                        IpAddress::from(sandbox_address(*remote))}
                                 : Path{routes_.table().announced(set, variant),
                                        address_of(customer_, self_.peer, End::peer, prefix.family)};
-  if (self_.is_backbone()) path.targets.push_back(route_target(target_number(customer_)));
+  if (self_.is_backbone())
+    path.targets.push_back(
+        route_target(remote != nullptr ? target_number(customer_) : backbone_target_number(customer_)));
   return path;
 }
 

@@ -8,9 +8,11 @@ constexpr uint32_t kMaxBurst = 64;
 constexpr int kAttempts = 16;
 constexpr int kFlapRoutesPerTick = 256;
 
-// Another site's routes are churned there.
+// Another site's routes are churned there. The Internet's table stays as it is, since other shards check it
+// too.
 bool origin_may_speak(Time now, Customer& customer, RouteIndex route) {
   const Origin origin = customer.routes().table().set_of(route).origin;
+  if (origin.is_backbone() && customer.plan().internet_of) return false;
   return !customer.routes().is_far(origin) && customer.may_speak(now, origin);
 }
 

@@ -122,6 +122,16 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
   }
 }
 
+// The Internet's table has one label for all who import it.
+CustomerIndex Inlet::user_of_label(const CustomerPlan& labelled_for, Ipv4Address sender) const {
+  if (!labelled_for.internet_of || !labelled_for.behind_borders) return labelled_for.index;
+  const auto neighbours = plan_.customers_in(labelled_for.name.site);
+  const uint32_t in_site = sender.value - sandbox_address(neighbours.front()).value;
+  const bool imports_it =
+      in_site < neighbours.size() && neighbours[in_site].internet_of == labelled_for.index;
+  return imports_it ? neighbours[in_site].index : labelled_for.index;
+}
+
 // Labels are unique over all sites, so the label alone says whose packet the backbone takes this for.
 void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled) {
   const auto mpls = wire::parse_mpls(labelled);
@@ -131,7 +141,8 @@ void Inlet::on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Byte
   const CustomerIndex for_sandbox = mpls->label - sandbox_label(plan_.customer(0));
   if (for_backbone < customers_.size()) {
     const bool addressed_rightly = outer.destination.v4() == reflector_address(at.site, raw(at.role));
-    traffic_.on_packet(now, {for_backbone, 0}, at.role, *inner, addressed_rightly);
+    traffic_.on_packet(now, {user_of_label(plan_.customer(for_backbone), outer.source.v4()), 0}, at.role,
+                       *inner, addressed_rightly);
   } else if (for_sandbox < customers_.size() && plan_.customer(for_sandbox).name.site != at.site) {
     const bool addressed_rightly = outer.destination.v4() == sandbox_address(plan_.customer(for_sandbox));
     traffic_.on_packet(now, {for_sandbox, 0}, at.role, *inner, addressed_rightly);

@@ -25,6 +25,7 @@ class Inlet {
   void on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame);
   void on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
+  [[nodiscard]] CustomerIndex user_of_label(const CustomerPlan& labelled_for, Ipv4Address sender) const;
   void send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet);
   void on_backbone_frame(const Delivery& delivery, Bytes bytes);
   [[nodiscard]] Customer* any_customer_in(uint32_t site) const;

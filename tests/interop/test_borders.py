@@ -90,6 +90,7 @@ def test_a_new_customer_needs_no_new_config_and_is_sent_only_if_it_is_external(w
         net.add_customer("outer", static_routes=[{"prefix": B}]).config["vpn"]["external"] = True
         net.apply()
         net.expect_prefixes(net.reflector, B)
+        assert {route["prefix"] for route in net.site.json("show routes border:a")["routes"]} == {A, B}
         net.assert_no_reset()
 
         net.reflector.kill()

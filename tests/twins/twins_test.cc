@@ -59,6 +59,10 @@ class Twin : public testing::Test {
   std::ostringstream log_;
 };
 
+TEST_F(Twin, TheBackboneHearsNothingOfFaultsBehindBorders) {
+  EXPECT_THAT(outcomes(play_and_judge("tests/scenarios/files/borders.yaml")), Each("done"));
+}
+
 // At half speed the gates are overloaded before the drain, which would end the site's health by itself.
 TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
   const lab::Report report =
