@@ -129,5 +129,17 @@ TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {
   EXPECT_TRUE(customer.vrf->allows_kernel());
 }
 
+TEST_F(TablePath, GivesACapturedCustomerBackToTheKernelIfItOverloadsUserSpace) {
+  fib.renew(owner, kNever);
+  customer.capture = std::make_unique<Capture>(network.time);
+  for (const bool is_overloaded : {false, true}) {
+    network.present_load.is_overloaded = is_overloaded;
+    end_round();
+    for (uint16_t number = 0; number < 100; ++number) offer(number);
+    EXPECT_EQ(end_round().size(), 100U);
+    EXPECT_EQ(customer.vrf->allows_kernel(), is_overloaded);
+  }
+}
+
 }  // namespace
 }  // namespace perch::io

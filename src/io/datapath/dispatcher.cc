@@ -169,8 +169,11 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 void Dispatcher::finish_reviews(Time now) {
   if (load_.is_behind && !load_.is_overloaded) return;
   std::erase_if(in_review_, [&](Customer* customer) {
+    // A capture misses data frames rather than have the customer lose them.
+    const bool is_captured =
+        customer->capture && !(load_.is_overloaded && customer->passed_in_spell > kFramesInSpell);
     const bool is_inspected =
-        customer->capture || customer->bypass || customer->merge || now < customer->inspected_until;
+        is_captured || customer->bypass || customer->merge || now < customer->inspected_until;
     if (customer->goes_by_table && !is_inspected && (customer->backlog.empty() || load_.is_overloaded))
       customer->set_kernel_forwarding(true);
     customer->awaits_review = awaits_lease(*customer);
