@@ -58,7 +58,7 @@ struct NodeConfig {
   uint32_t copy_mb_per_s = 0;
   std::optional<offload::Hook> fast_path;  // nothing is the fastest that suits
   uint32_t fast_path_mb = 0;               // zero follows the machine's memory
-  uint32_t capacity_pps = 0;  // zero if it is not known
+  uint32_t capacity_pps = 0;               // zero if it is not known
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as

@@ -110,4 +110,25 @@ void Adjacencies::refresh(Adjacency& adjacency) {
   publish(adjacency.circuit, circuits_.find(circuit));
 }
 
+// Gateways and routers have a subnet's lowest addresses, as a rule.
+void Adjacencies::choose_usual_senders(Vni vni) {
+  constexpr int kMaxCandidates = 16;
+  const Ref ref = circuits_.find(vni);
+  if (ref == 0) return;
+  CircuitRecord& circuit = account_.at<CircuitRecord>(ref);
+  size_t chosen = 0;
+  auto next = by_name_.lower_bound({Hop::neighbour, vni});
+  for (int tried = 0; tried < kMaxCandidates && next != by_name_.end(); ++tried, ++next) {
+    const Adjacency& neighbour = at(next->second);
+    if (neighbour.mac == 0 || neighbour.circuit != ref || neighbour.way == 0 ||
+        neighbour.way >> 32 != neighbour.heard_via)
+      continue;
+    publish(circuit.usual_switches[chosen], neighbour.heard_via);
+    publish(circuit.usual_senders[chosen],
+            sender_word(neighbour.mac & (Adjacency::kResolved - 1), neighbour.heard_via));
+    if (++chosen == std::size(circuit.usual_senders)) return;
+  }
+  for (u64& unused : std::span(circuit.usual_senders).subspan(chosen)) publish(unused, 0);
+}
+
 }  // namespace perch::fib

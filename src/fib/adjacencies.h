@@ -25,6 +25,9 @@ class Adjacencies {
   // The config or a path's MTU has changed.
   void refresh();
 
+  // Sets CircuitRecord::usual_senders and usual_switches, so it is only for the table that packets go by.
+  void choose_usual_senders(Vni vni);
+
   [[nodiscard]] size_t size() const { return by_name_.size(); }
 
  private:

@@ -17,9 +17,9 @@ void prefetch_node(Memory memory, Ref link) {
   if ((link & kIsPath) == 0) prefetch(memory, link + 128);
 }
 
+// Or the record, if the trie has only one.
 void prefetch_second_node(Memory memory, Ref root) {
-  if ((root & kIsPath) == 0) return;
-  if (const Path& path = memory.at<Path>(node_of(root)); path.is_leaf == 0) prefetch_node(memory, path.next);
+  if ((root & kIsPath) != 0) prefetch_node(memory, memory.at<Path>(node_of(root)).next);
 }
 
 void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
@@ -29,23 +29,12 @@ void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
     prefetch(memory, in.vrf + 64);
     prefetch(memory, in.traffic);
   }
-  std::array<Ref, 4 * kMaxBatch> roots;
-  size_t size = 0;
-  for (const Packet& packet : packets) {
-    if (packet.in == 0) continue;
+  const auto pes_of = [memory](const Packet& packet) {
     const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
-    const VrfRecord& vrf = memory.at<VrfRecord>(in.vrf);
-    const auto add_if = [&](bool is_read, Ref root) {
-      roots[size] = root;
-      size += is_read;
-    };
-    add_if(true, vrf.local_addresses[0]);
-    add_if(in.is_core != 0, vrf.table.pes);
-    add_if(packet.via != in.first_switch, in.switches);
-    add_if(in.switches != 0, vrf.table.stations);
-  }
-  for (const Ref root : std::span(roots).first(size)) prefetch_node(memory, root);
-  for (const Ref root : std::span(roots).first(size)) prefetch_second_node(memory, root);
+    return packet.in != 0 && in.is_core != 0 ? memory.at<VrfRecord>(in.vrf).table.pes : 0;
+  };
+  for (const Packet& packet : packets) prefetch_node(memory, pes_of(packet));
+  for (const Packet& packet : packets) prefetch_second_node(memory, pes_of(packet));
 }
 
 void find_routes(Memory memory, std::span<Packet* const> packets) {

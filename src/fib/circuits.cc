@@ -155,7 +155,8 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
     }
     if (switches.size() == 1) switches.clear();
     if (!set_prefixes(record.switches, switches)) return false;
-    publish(record.first_switch, circuit.switches.empty() ? 0 : circuit.switches.front().address.value);
+    for (u32& usual : record.usual_switches)
+      publish(usual, circuit.switches.empty() ? 0 : circuit.switches.front().address.value);
     entry.switches = circuit.switches;
   }
   const auto acl_named = [&acls](const std::string& name) { return name.empty() ? 0 : acls.at(name); };
@@ -258,6 +259,14 @@ uint64_t Circuits::way_to(Vni vni, Ipv4Address its_switch) const {
   const size_t mtu =
       std::min<size_t>(account_.at<CircuitRecord>(found->second.record).mtu, fib_.mtus_.toward(to->address));
   return uint64_t{to->address.value} << 32 | uint64_t{to->port} << 16 | mtu;
+}
+
+std::vector<Vni> Circuits::with_several_switches() const {
+  std::vector<Vni> vnis;
+  for (const auto& [vni, entry] : entries_) {
+    if (entry.switches.size() > 1) vnis.push_back(vni);
+  }
+  return vnis;
 }
 
 bool Circuits::is_on_core(Ipv4Address pe) const {

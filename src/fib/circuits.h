@@ -31,6 +31,7 @@ class Circuits {
 
   [[nodiscard]] Vni core_vni() const { return core_vni_; }
   [[nodiscard]] Ref find(Vni vni) const;
+  [[nodiscard]] std::vector<Vni> with_several_switches() const;
   [[nodiscard]] uint64_t way_to(Vni vni, Ipv4Address its_switch) const;  // see Adjacency::way
   [[nodiscard]] const std::vector<Ipv4Address>& gateways() const { return gateways_; }
 

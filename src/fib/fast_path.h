@@ -147,6 +147,10 @@ PERCH_FIB_INLINE bool is_for_sandbox(const Memory& memory, const VrfRecord& vrf,
          find(memory, of_family(vrf.local_addresses, p), p.destination) != 0;
 }
 
+PERCH_FIB_INLINE bool is_from_usual_switch(const CircuitRecord& in, const Packet& p) {
+  return p.via == once(in.usual_switches[0]) || p.via == once(in.usual_switches[1]);
+}
+
 template <class Memory>
 PERCH_FIB_INLINE bool is_known_pe(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
   const Ref pe = find(memory, vrf.table.pes, ipv4_key(p.tunnel_source));
@@ -173,7 +177,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   if (get_mac(ethernet) != p.own_mac || p.source_mac == p.own_mac || (p.source_mac >> 40 & 1) != 0 ||
       (type != kEtherIpv4 && type != kEtherIpv6) || !may_forward(memory, vrf, p.stage, p.now))
     return Verdict::punt;
-  if (p.via != once(in.first_switch) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
+  if (!is_from_usual_switch(in, p) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
 
   p.is_ipv6 = type == kEtherIpv6;
   p.packet_at = kEthernetBytes;
@@ -334,6 +338,9 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
 // Whether the sandbox has the frame's sender behind another switch.
 template <class Memory>
 PERCH_FIB_INLINE bool has_sender_moved(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
+  const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
+  const u64 sender = sender_word(p.source_mac, p.via);
+  if (sender == once(in.usual_senders[0]) || sender == once(in.usual_senders[1])) return false;
   const Key station = station_key(p.vni, p.source_mac, p.via);
   return longest_match(memory, once(vrf.table.stations), station, kKeyBits).length == kStationBits;
 }

@@ -115,16 +115,19 @@ enum class Urpf : u8 { off, loose, strict };
 struct alignas(64) CircuitRecord {
   u32 vni;
   Ref vrf;
-  u32 first_switch;
   Ref switches;  // trie, if there are several
   Ref acl_in;    // List of AclRule
   Ref acl_out;
-  u64 bytes_per_s;  // zero is unlimited
   Ref traffic;      // of lane zero
+  u64 bytes_per_s;  // zero is unlimited
   u16 mtu;
   u8 urpf;
   u8 is_core;
   u8 is_bundled;
+
+  // Most frames come from one or two routers. These spare them a search of the switches and of the stations.
+  u32 usual_switches[2];
+  u64 usual_senders[2];  // see sender_word()
 
   // Written by all lanes.
   alignas(64) Bucket policer;
@@ -132,6 +135,11 @@ struct alignas(64) CircuitRecord {
   PuntBucket moves;
   u64 drops[kDropSlots];
 };
+
+static_assert(__builtin_offsetof(CircuitRecord, policer) == 64, "a packet reads one cache line of a circuit");
+
+// A station behind a switch. If two have the same word, one's move is noticed only by its next ARP.
+PERCH_FIB_INLINE u64 sender_word(u64 mac, u32 its_switch) { return mac + its_switch * 0x9e3779b97f4a7c15; }
 
 // Its elements follow it.
 struct alignas(16) List {

@@ -52,6 +52,7 @@ Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> 
   for (const Neighbour& neighbour : update.neighbours) {
     if (neighbour.state != Neighbour::State::unresolved && !has_room()) return no_room();
     adjacencies_.set_neighbour(neighbour, generation_, record_->stations);
+    if (is_installed()) adjacencies_.choose_usual_senders(neighbour.circuit);
   }
   for (const Pe& pe : update.pes) {
     if (pe.known_for > Duration{} && !has_room()) return no_room();
@@ -155,6 +156,11 @@ void Table::install(TableRecord& place, Table* before) {
   for (const Family family : kFamilies) publish(place.routes[raw(family)], aside_.routes[raw(family)]);
   publish(place.allows_transit, aside_.allows_transit);
   record_ = &place;
+  choose_usual_senders();
+}
+
+void Table::choose_usual_senders() {
+  for (const Vni vni : circuits_.with_several_switches()) adjacencies_.choose_usual_senders(vni);
 }
 
 void Table::uninstall() {
@@ -165,6 +171,7 @@ void Table::uninstall() {
 void Table::refresh() {
   adjacencies_.refresh();
   set_gateways(circuits_.gateways());
+  if (is_installed()) choose_usual_senders();
 }
 
 void Table::set_gateways(const std::vector<Ipv4Address>& gateways) {

@@ -43,6 +43,8 @@ class Table {
  private:
   enum class Sweeping : uint8_t { ipv4, ipv6, pes, neighbours, group_ids, nothing };
 
+  [[nodiscard]] bool is_installed() const { return record_ != &aside_; }
+  void choose_usual_senders();
   void set_pe(Time now, const Pe& pe);
   void set_group(const Group& group);
   [[nodiscard]] bool set_route(const Route& route);

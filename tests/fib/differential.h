@@ -188,6 +188,17 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     return in != nullptr && in->has_switch(port.via);
   }
 
+  [[nodiscard]] bool has_sender_moved(const test::Sent& frame) const {
+    const forwarding::Interface& in = *links_.interfaces()->find(frame.port.vni);
+    bool is_known = false;
+    for (const forwarding::Neighbour& each : links_.neighbours().on(in)) {
+      if (!each.resolved || each.mac != frame.ethernet().source) continue;
+      if (each.via == frame.port.via) return false;
+      is_known = true;
+    }
+    return is_known && in.has_several_switches;
+  }
+
   // As does the I/O node. False if it drops the frame.
   static bool take_outer_mark(uint8_t outer_class, Buffer& frame) {
     const auto ethernet = wire::parse_ethernet(frame);
@@ -213,6 +224,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
       decide_batch(fib_.memory(), {&received, 1}, {&packet, 1});
     }
 
+    if (packet.has_sender_moved != 0)
+      fib_.memory().at<CircuitRecord>(packet.in).moves = {};  // so all are told
     test::Sent marked = frame;
     verdict_.reset();
     if (is_admitted(frame.port) && take_outer_mark(outer_class, marked.bytes))
@@ -235,6 +248,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                  ? "the gate punted, but " + sandbox
                  : "";
     }
+    if (packet.verdict == Verdict::send && (packet.has_sender_moved != 0) != has_sender_moved(frame))
+      return "the two differ on whether the sender has moved";
     if (packet.verdict == Verdict::drop) {
       const std::string reason(kDropNames[raw(packet.drop) - kFirstDrop]);
       ++outcomes[reason];

@@ -104,7 +104,8 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
   static Buffer sent_frame(const test::Sent& received, const fib::Packet& packet) {
     Buffer inner(sent_frame_bytes(packet));
     write_sent_frame({received.bytes}, packet, inner);
-    const uint8_t flow = io::outer_flow_port(Vni{packet.out_vni}, inner);
+    const auto hash = io::outer_flow_hash(Vni{packet.out_vni}, inner);
+    const uint8_t flow = hash ? Datagram::flow_port_for(*hash) : 0;
     const Endpoint from{kGate.address,
                         static_cast<uint16_t>(flow == 0 ? kGate.port : kFirstFlowPort + flow - 1)};
     return vxlan_frame({{}, kGateMac, kRouterMac}, from, {{packet.switch_address}, packet.switch_port},

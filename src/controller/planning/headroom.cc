@@ -15,7 +15,8 @@ int64_t load_after_worst_loss(const Node& node) {
 }
 
 int64_t table_capacity(const Node& node) {
-  return static_cast<int64_t>(std::min(node.table_capacity_bytes, uint64_t{1} << 48));  // so that sums cannot overflow
+  return static_cast<int64_t>(
+      std::min(node.table_capacity_bytes, uint64_t{1} << 48));  // so that sums cannot overflow
 }
 
 int64_t lack_of(const Shortage& shortage) { return shortage.needed - shortage.capacity; }
@@ -34,8 +35,7 @@ int64_t excess_after_worst_loss(const Node& node) {
 }
 
 bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary) {
-  if (node.table_capacity_bytes != 0 &&
-      node.usage.tables + customer.table_bytes() > table_capacity(node))
+  if (node.table_capacity_bytes != 0 && node.usage.tables + customer.table_bytes() > table_capacity(node))
     return true;
   if (node.capacity_pps == 0) return false;
   const int64_t load = primary != nullptr ? load_after_loss(node, *primary) : load_after_worst_loss(node);

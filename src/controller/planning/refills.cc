@@ -62,8 +62,7 @@ std::vector<const Node*> hosts_short_of(Seat seat, const Process& holder, uint32
     const double of_group = share_in(host.group);
     const double of_site = share_in(std::nullopt);
     // A group that a drain has left far short takes from the others.
-    const bool is_group_short =
-        of_group * kGroupShare < of_site;
+    const bool is_group_short = of_group * kGroupShare < of_site;
     const bool is_within_group = host.group == source->group && !is_group_short;
     const auto share = static_cast<int64_t>(is_within_group ? of_group : of_site);
     if ((is_within_group || is_group_short || host.group == group) && seats(source) >= share &&

@@ -25,7 +25,7 @@ struct Usage {
   int64_t load = 0;
   int64_t customers = 0;  // that make up `load`
   int64_t shadows = 0;
-  int64_t borders = 0;   // that have a seat here
+  int64_t borders = 0;                       // that have a seat here
   int64_t sessions = 0;                      // of owners and shadows alike, as both work on every keepalive
   int64_t tables = 0;                        // bytes, at gates and standbys alike
   std::map<std::string, int64_t> load_with;  // a host's load, by the node that is its gate or its shadow
@@ -107,10 +107,10 @@ struct Node {
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
   absl::flat_hash_map<uint32_t, uint32_t>
-      switches;                      // of the customers whose gate it is: how many have each address
-  int64_t capacity_pps = 0;          // by its latest hello to this leader; zero if it is not known
-  uint32_t group = 0;                // see groups.h
-  Wave wave = Wave::none;            // a hint, like `favoured`
+      switches;              // of the customers whose gate it is: how many have each address
+  int64_t capacity_pps = 0;  // by its latest hello to this leader; zero if it is not known
+  uint32_t group = 0;        // see groups.h
+  Wave wave = Wave::none;    // a hint, like `favoured`
 
   proto::HostMemory memory;              // by its latest hello to this leader
   std::optional<uint64_t> memory_share;  // see memory_shares.h
