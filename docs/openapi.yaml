@@ -731,6 +731,8 @@ components:
         refilling: *flag
         stopping: *flag
         build: *text
+        fast_path: {enum: [xdp, tc, udp]}
+        fast_path_reason: *text
         oldest_format: *count
         newest_format: *count
         owners: *count

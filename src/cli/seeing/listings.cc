@@ -83,6 +83,11 @@ void nodes(const Arguments& arguments) {
     const std::string oldest = text_at(node, "oldest_format");
     return node.contains("newest_format") ? oldest + "-" + text_at(node, "newest_format") : oldest;
   };
+  const auto fast_path = [](const Json& node) {
+    const std::string hook = text_at(node, "fast_path");
+    return node.contains("fast_path_reason") ? fmt::format("{} ({})", hook, text_at(node, "fast_path_reason"))
+                                             : hook;
+  };
   print_list(arguments, "nodes",
              {name_column(),
               {"ROLE", role},
@@ -100,7 +105,8 @@ void nodes(const Arguments& arguments) {
               bytes_column("TABLES", "table_bytes"),
               {"BUILD", "build"},
               {"FORMATS", formats},
-              {"DRAIN", "drain/state"}});
+              {"DRAIN", "drain/state"},
+              {"FAST-PATH", fast_path}});
 }
 
 void get_customers(const Arguments& arguments) {

@@ -235,6 +235,8 @@ Json node_view(const LeaderState& leader, const Node& node) {
     view.update({{"table_bytes", node.table_bytes}, {"table_capacity_bytes", node.table_capacity_bytes}});
   view["group"] = node.group;
   if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
+  if (!node.fast_path.empty()) view["fast_path"] = node.fast_path;
+  if (!node.fast_path_reason.empty()) view["fast_path_reason"] = node.fast_path_reason;
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));

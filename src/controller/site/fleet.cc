@@ -273,6 +273,15 @@ std::string build_in(const proto::Hello& hello) {
       0, std::min(name.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz.+-"), kLongestName));
 }
 
+// A node's words end up on operators' terminals.
+static std::string printable(std::string_view words) {
+  constexpr size_t kLongest = 160;
+  std::string text(words.substr(0, kLongest));
+  std::ranges::replace_if(
+      text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
 Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {
   const Process process = ownership::from_proto(hello.process());
   Node& node = add(process.node);
@@ -308,6 +317,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   node.machine = hello.machine();
   node.capacity_pps = static_cast<int64_t>(std::min<uint64_t>(hello.capacity_pps(), UINT32_MAX));
   node.build = build_in(hello);
+  node.fast_path = printable(hello.fast_path());
+  node.fast_path_reason = printable(hello.fast_path_reason());
   if (!node.is_solo()) node.memory = hello.memory();
   divide_memory(*this);
   assign_groups(*this);

@@ -67,6 +67,8 @@ struct Node {
   bool favoured = false;         // by the drains that are under way; a hint that a new leader does without
   bool leaving = false;          // by its present process's own word, so never stored
   uint64_t machine = 0;          // by its latest hello to this leader; zero if it is not known
+  std::string fast_path;
+  std::string fast_path_reason;
   std::string build;             // by its latest hello to this leader
   std::optional<Format> writes;  // by its latest report
   Time heard_at{};               // or when we began to listen
