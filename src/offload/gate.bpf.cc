@@ -58,13 +58,11 @@ struct XdpHook {
   PERCH_INLINED bool trim_tail(int less) const {
     return helper<BPF_FUNC_xdp_adjust_tail>(context, -less) == 0;
   }
-  PERCH_INLINED void finish(const UdpHeaders& /*headers*/) const {}
 };
 
 // A socket buffer that comes from this machine, or from its hypervisor, may have offloads still to be done.
 struct TcHook {
   __sk_buff* context;
-  bool is_checksum_left_to_device = false;
 
   PERCH_INLINED uint32_t bytes() const { return context->len; }
 
@@ -73,7 +71,7 @@ struct TcHook {
     const uint32_t wanted = bytes() < kLongestUsualHeaders ? bytes() : kLongestUsualHeaders;
     if (helper<BPF_FUNC_skb_pull_data>(context, wanted) != 0) return Verdict::punt;
     if (context->gso_size != 0 && !is_tcp()) return Verdict::punt;  // a run of datagrams
-    note_checksum_offload();
+    reinterpret_cast<Decision&>(p).is_checksum_left_to_device = is_checksum_left_to_device();
     const auto verdict = static_cast<Verdict>(perch_admit_tc(context, words_of(p)));
     if (verdict != Verdict::undecided || context->gso_size == 0) return verdict;
     return note_segments(p) ? verdict : Verdict::punt;
@@ -85,9 +83,6 @@ struct TcHook {
   PERCH_INLINED bool trim_tail(int less) const {
     return helper<BPF_FUNC_skb_change_tail>(context, bytes() - less, 0L) == 0;
   }
-  PERCH_INLINED void finish(const UdpHeaders& headers) const {
-    if (is_checksum_left_to_device) headers.udp_checksum() = headers.pseudo_header_sum();
-  }
 
  private:
   static constexpr uint8_t kTcp = 6;
@@ -97,17 +92,17 @@ struct TcHook {
     return ip != nullptr && (ip[0] >> 4 == 4 ? shared(ip[9]) : ip[6]) == kTcp;
   }
 
-  // The device will add to what the field holds, so a zero would not stay "no checksum". The kernel tells
-  // only indirectly: it leaves such a field alone when asked to update it.
-  PERCH_INLINED void note_checksum_offload() {
+  // The kernel tells only indirectly: it leaves such a field alone when asked to update it.
+  PERCH_INLINED bool is_checksum_left_to_device() const {
     uint8_t* frame = bytes_at<UdpHeaders::kBytes>(context, 0);
-    if (frame == nullptr) return;
+    if (frame == nullptr) return false;
     const uint16_t checksum = UdpHeaders(frame).udp_checksum();
-    if (checksum != UdpHeaders(frame).pseudo_header_sum()) return;
+    if (checksum != UdpHeaders(frame).pseudo_header_sum()) return false;
     helper<BPF_FUNC_l4_csum_replace>(context, UdpHeaders::kUdpChecksumAt, 0L, 1L, sizeof checksum);
-    if ((frame = bytes_at<UdpHeaders::kBytes>(context, 0)) == nullptr) return;
-    is_checksum_left_to_device = UdpHeaders(frame).udp_checksum() == checksum;
+    if ((frame = bytes_at<UdpHeaders::kBytes>(context, 0)) == nullptr) return false;
+    const bool is_unchanged = UdpHeaders(frame).udp_checksum() == checksum;
     UdpHeaders(frame).udp_checksum() = checksum;
+    return is_unchanged;
   }
 
   // For one long TCP packet, which the device will split.
@@ -170,7 +165,8 @@ PERCH_INLINED bool rewrite(const Hook& hook, const Uplink& own, const Decision& 
   headers.write({own.mac, swap32(own.address), swap16(port)},
                 {decision.next_hop_mac, swap32(p.switch_address), swap16(p.switch_port)}, bytes,
                 fib::outer_traffic_class(p));
-  hook.finish(headers);
+  // The device will add to what the field holds, so a zero would not stay "no checksum".
+  if (decision.is_checksum_left_to_device != 0) headers.udp_checksum() = headers.pseudo_header_sum();
   return true;
 }
 

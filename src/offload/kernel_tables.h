@@ -57,6 +57,8 @@ class Tables {
 struct Decision {
   Packet packet;
   uint64_t next_hop_mac;
+  // The device has yet to fill in the outer UDP checksum, at a place that a program cannot move.
+  uint64_t is_checksum_left_to_device;
 };
 
 // A Decision, as global functions take it. The kernel must understand a parameter's type, and knows no C++.
@@ -108,12 +110,14 @@ PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) {
   const Uplink* own = element_of<Uplink>(&uplink);
   const bool is_gso = p.more_segments != 0;
   if (own == nullptr || p.is_bundled != 0 || (is_gso && p.is_to_backbone != 0)) return false;
+  auto& decision = reinterpret_cast<Decision&>(p);
+  if (decision.is_checksum_left_to_device != 0 && p.is_from_backbone != p.is_to_backbone) return false;
   const NextHop* hop = &own->next_hops[Uplink::first_slot(p.switch_address)];
   for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
     if (tried++ == Uplink::kSlotsTried) return false;
   }
   const uint64_t mtu_and_mac = shared(hop->mtu_and_mac);
-  reinterpret_cast<Decision&>(p).next_hop_mac = mtu_and_mac;
+  decision.next_hop_mac = mtu_and_mac;
   const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + fib::link_header_bytes(p);
   return headers + (is_gso ? p.segment_bytes : p.packet_bytes) <= mtu_and_mac >> 48;
 }

@@ -4,6 +4,7 @@
 #include <linux/if_ether.h>
 #include <linux/pkt_cls.h>
 #include <linux/rtnetlink.h>
+#include <linux/xfrm.h>
 #include <net/if_arp.h>
 
 #include "runtime/system.h"
@@ -73,14 +74,14 @@ IpAddress as_address(Bytes value) {
 
 }  // namespace
 
-Result<Netlink> Netlink::open() { return open(0); }
+Result<Netlink> Netlink::open() { return open(NETLINK_ROUTE, 0); }
 Result<Netlink> Netlink::subscribe() {
-  return open(RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE);
+  return open(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE);
 }
 
 // The kernel answers before a request returns, so nothing needs to block.
-Result<Netlink> Netlink::open(unsigned groups) {
-  mnl_socket* socket = mnl_socket_open2(NETLINK_ROUTE, SOCK_CLOEXEC | SOCK_NONBLOCK);
+Result<Netlink> Netlink::open(int bus, unsigned groups) {
+  mnl_socket* socket = mnl_socket_open2(bus, SOCK_CLOEXEC | SOCK_NONBLOCK);
   if (socket == nullptr) return runtime::system_failure("cannot open a netlink socket");
   Netlink netlink;
   netlink.socket_ = {socket, mnl_socket_close};
@@ -97,6 +98,16 @@ void Netlink::ask(const nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr
   const auto bytes = static_cast<int>(mnl_socket_recvfrom(socket_.get(), received_.data(), received_.size()));
   const auto* answer = reinterpret_cast<const nlmsghdr*>(received_.data());
   if (mnl_nlmsg_ok(answer, bytes) && answer->nlmsg_type != NLMSG_ERROR) read(*answer);
+}
+
+bool Netlink::has_outbound_ipsec_policy() {
+  Result<Netlink> ipsec = open(NETLINK_XFRM, 0);
+  uint32_t policies = 0;
+  if (!ipsec) return false;
+  ipsec->ask(Request(XFRM_MSG_GETSPDINFO, uint32_t{0}).message(), [&](const nlmsghdr& answer) {
+    policies = as<xfrmu_spdinfo>(value_of(attributes_of<uint32_t>(answer), XFRMA_SPD_INFO)).outcnt;
+  });
+  return policies != 0;
 }
 
 std::optional<Device> Netlink::device(int index) {

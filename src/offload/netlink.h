@@ -39,6 +39,8 @@ class Netlink {
   // One that hears of changes, and is asked nothing.
   static Result<Netlink> subscribe();
 
+  static bool has_outbound_ipsec_policy();
+
   std::optional<Device> device(int index);
   std::optional<Device> device_with(Ipv4Address address);
   // Nothing if there is none, or it leads into a tunnel.
@@ -55,7 +57,7 @@ class Netlink {
   Changes take_changes();  // never blocks
 
  private:
-  static Result<Netlink> open(unsigned groups);
+  static Result<Netlink> open(int bus, unsigned groups);
   void ask(const nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr&)> read);
   std::optional<Route> route(Ipv4Address from, Ipv4Address to, unsigned flags);
 

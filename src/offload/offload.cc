@@ -17,6 +17,8 @@ Result<> check_suits(Hook hook, const Device& device) {
   // Local senders hand over whole runs of datagrams, which a program cannot split, and single ones would
   // overtake those. What comes from other machines arrives on another device.
   if (device.is_loopback || device.kind == "dummy") return fail("{} is a loopback device", device.name);
+  // What a program sends would leave in the clear.
+  if (Netlink::has_outbound_ipsec_policy()) return fail("the machine has an IPsec policy");
   // XDP on a veth turns its peer's GSO off, and what it sends is lost unless the peer polls for it.
   if (hook == Hook::xdp && !device.kind.empty() && device.kind != "bond")
     return fail("{} is a {}", device.name, device.kind);

@@ -223,6 +223,9 @@ TEST_F(OnAVeth, TheChoiceSuitsTheDeviceAndSaysWhy) {
   const Offload on_loopback = *Offload::start(settings_for({{0x7f010203}, 4789}), {});
   EXPECT_EQ(on_loopback.hook(), Hook::udp);
   EXPECT_EQ(on_loopback.reason(), "lo is a loopback device");
+  run("ip xfrm policy add dst 198.18.9.0/24 dir out tmpl proto esp");
+  EXPECT_EQ(Offload::start(settings_for({kGate.address, 4790}), {})->reason(),
+            "the machine has an IPsec policy");
 }
 
 TEST_F(OnAVeth, WithoutPrivilegesItIsUserSpaceUnlessMoreIsInsistedOn) {
