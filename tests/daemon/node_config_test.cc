@@ -39,6 +39,8 @@ TEST(NodeConfig, ErrorsGiveFileLineAndKey) {
        "node.yaml:7: oldest_format: is above newest_format"},
       {kHost + "port:\n", Role::host, "node.yaml:7: port: needs a single value"},
       {kHost + "port: 4789\n", Role::io, "node.yaml:7: port: is also vxlan_port"},
+      {kHost + "fast_path: dpdk\n", Role::io, "node.yaml:7: fast_path: must be auto, xdp, tc or udp"},
+      {kHost + "fast_path_mb: 100\n", Role::io, "node.yaml:7: fast_path_mb: must be a power of two"},
       {kHost + "log_level: loud\n", Role::io,
        "node.yaml:7: log_level: must be debug, info, warning, error or off"},
       {kHost + "  - {name: c, address: 0.0.0.0}\n", Role::host,

@@ -176,6 +176,33 @@ TEST_F(Checker, ReportsAPacketThatWasOvertaken) {
   EXPECT_EQ(faults(), "reordered=1");
 }
 
+TEST(CheckerOfPlainVxlan, ReportsAPacketOnlyIfOneOfItsOwnFlowOvertookIt) {
+  const auto flow_of = [](const Frame& frame) {
+    const auto packet = *wire::parse_ip(*wire::parse_ethernet(frame.bytes));
+    return std::pair(packet.source, packet.destination);
+  };
+  for (const bool by_its_own : {false, true}) {
+    Rig rig("[{group: a, routes: 0, sessions: 5}]", "{pps: 2000, framing: plain}");
+    rig.begin();
+    std::optional<Frame> held;
+    size_t times = 0;
+    rig.doctor = [&](const Frame& frame) {
+      const bool is_data = frame.is_data() && frame.port.vni != kCoreVni;
+      if (!is_data || times == 20 || (held && flow_of(*held) != flow_of(frame))) return rig.deliver(frame);
+      if (!held) {
+        held = frame;
+        return;
+      }
+      rig.deliver(by_its_own ? frame : *held);
+      rig.deliver(by_its_own ? *held : frame);
+      held.reset();
+      ++times;
+    };
+    rig.run_for(2s);
+    EXPECT_EQ(faults_in(rig.finish()), by_its_own ? "reordered=20" : "");
+  }
+}
+
 TEST_F(Checker, ReportsAPacketAtTheWrongCustomer) {
   tamper_with_one(data_on(circuit(0, 0)), [&](Frame frame) {
     frame.port.vni = circuit(1, 0);
