@@ -39,9 +39,9 @@ target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)
 add_executable(tunnel_bench tunnel_bench.cc ../tests/forwarding/edge.cc)
 target_link_libraries(tunnel_bench PRIVATE sandbox_net GTest::gtest benchmark::benchmark_main)
 
-add_executable(gate_load gate/load.cc)
+add_executable(gate_load gate_rig/load.cc)
 target_link_libraries(gate_load PRIVATE ebpf)
-perch_embed_bpf(gate_load gate/load.bpf.cc ebpf)
+perch_embed_bpf(gate_load gate_rig/load.bpf.cc ebpf)
 
 # The programs that scripts/bench runs.
 add_custom_target(bench_tools)

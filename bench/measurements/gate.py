@@ -9,8 +9,8 @@ import resource
 import subprocess
 from contextlib import ExitStack
 
-from gate import routers, site, traffic  # type: ignore[import]
-from gate.wire import Wire  # type: ignore[import]
+from gate_rig import routers, site, traffic  # type: ignore[import]
+from gate_rig.wire import Wire  # type: ignore[import]
 from harness import BIN, BUILD, Invalid, Run, at_least, at_most  # type: ignore[import]
 
 KEYS = {
@@ -100,7 +100,7 @@ def between_hosts(run: Run, cores: list[int], name: str, fast_path: str | None) 
             figures[f"{name}_tcp_gbit_s"] = hosts.tcp_gbit_s(cores[2], cores[3])
             wire.place_softirqs(cores[1:2], cores[:1])
             figures[f"{name}_wire_tcp_gbit_s"] = traffic.Hosts(wire, offloads=False).tcp_gbit_s(cores[2], cores[3])
-        return figures
+    return figures
 
 
 def flows(run: Run, cores: list[int]) -> Figures:

@@ -86,9 +86,9 @@ def test_both_families_stay_in_the_kernel_and_moves_lose_nothing(vpn):
         eventually(lambda: vpn.is_forwarded_in_kernel(address))
 
 
+@pytest.mark.parametrize("started_vpn", ["tc"], indirect=True)
 def test_tcp_passes_with_the_senders_offloads(vpn):
-    if vpn.hook == "xdp":
-        pytest.skip("XDP is not told of a checksum that a sender on this machine has left unfinished")
+    """XDP is not told of a checksum that a sender on the same machine has left unfinished."""
     data = bytes(range(251)) * 8000
     with vpn.east.machine.socket(socket.AF_INET, socket.SOCK_STREAM) as listener:
         listener.setsockopt(socket.SOL_SOCKET, 33, 4 * len(data))  # SO_RCVBUFFORCE

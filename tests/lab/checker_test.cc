@@ -182,13 +182,13 @@ TEST(CheckerOfPlainVxlan, ReportsAPacketOnlyIfOneOfItsOwnFlowOvertookIt) {
     return std::pair(packet.source, packet.destination);
   };
   for (const bool by_its_own : {false, true}) {
-    Rig rig("[{group: a, routes: 0, sessions: 5}]", "{pps: 2000, framing: plain}");
+    Rig rig("[{group: a, routes: 1, sessions: 5}]", "{pps: 4000, framing: plain}");
     rig.begin();
     std::optional<Frame> held;
     size_t times = 0;
     rig.doctor = [&](const Frame& frame) {
       const bool is_data = frame.is_data() && frame.port.vni != kCoreVni;
-      if (!is_data || times == 20 || (held && flow_of(*held) != flow_of(frame))) return rig.deliver(frame);
+      if (!is_data || times == 1 || (held && flow_of(*held) != flow_of(frame))) return rig.deliver(frame);
       if (!held) {
         held = frame;
         return;
@@ -199,7 +199,8 @@ TEST(CheckerOfPlainVxlan, ReportsAPacketOnlyIfOneOfItsOwnFlowOvertookIt) {
       ++times;
     };
     rig.run_for(2s);
-    EXPECT_EQ(faults_in(rig.finish()), by_its_own ? "reordered=20" : "");
+    EXPECT_EQ(faults_in(rig.finish()), by_its_own ? "reordered=1" : "");
+    EXPECT_EQ(times, 1U);
   }
 }
 

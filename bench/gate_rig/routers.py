@@ -1,7 +1,6 @@
 """The routers under test. Each takes the router's end of a Wire, until the stack is closed."""
 
 import json
-import os
 import socket
 import subprocess
 import time
@@ -31,7 +30,7 @@ def start_linux(stack: ExitStack, wire: Wire, customers: Iterable[int], full_tab
 
 
 def start_ovs(stack: ExitStack, wire: Wire, core: int) -> list[int]:
-    """Its user-space datapath on AF_XDP, with one flow for each customer and no routes. Returns the thread that spins."""
+    """Its user-space datapath on AF_XDP, with a flow for each customer and no routes. Returns its busy thread."""
     folder = stack.enter_context(TemporaryDirectory())
     where = f"OVS_RUNDIR={folder}"
     wire.gate.run(f"ip addr flush dev {wire.gate_device}; ovsdb-tool create {folder}/db")
@@ -99,7 +98,7 @@ class Perch:
         command = f"{self._programs}/perch --config {self._folder}/site/admin.yaml {arguments} 2>&1"
         return self._inside.run(command, stdin, check)
 
-    def _wait_for(self, question: str, is_done: Callable[[Any], bool]) -> None:
+    def _wait_for(self, question: str, is_done: Callable[[Any], object]) -> None:
         for _ in range(300):
             with suppress(ValueError, KeyError):
                 if is_done(json.loads(self._perch(f"{question} --json", check=False))):

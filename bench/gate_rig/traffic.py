@@ -49,7 +49,8 @@ class Load:
 
             _, before, after = sample(0), sample(1), sample(2)
         right, wrong, replaced, seconds, softirq_s, threads_s = (end - start for start, end in zip(before, after))
-        return Rate(right / seconds, right / (softirq_s + threads_s), right / softirq_s, wrong, replaced / max(right, 1))
+        lost_share = replaced / right if right else 1
+        return Rate(right / seconds, right / (softirq_s + threads_s), right / softirq_s, wrong, lost_share)
 
 
 class Hosts:
