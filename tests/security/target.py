@@ -39,6 +39,13 @@ class Target:
         for tenant in (self.victim, self.mallory):
             eventually(lambda: tenant.west.reaches(tenant.east.address["ipv4"]))
 
+    def forward_at_hosts(self):
+        """From now on each packet makes the owner send the gate a record."""
+        if "forwarding" not in self.backbone.site_config:
+            self.backbone.site_config["forwarding"] = "host"
+            self.backbone.apply()
+            self.await_service()
+
     def key_of(self, node):
         return self.world.folder / "site" / node / "node.pem"
 

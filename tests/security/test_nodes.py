@@ -28,6 +28,7 @@ class Owner:
     """The link from a customer's owner to its gate, as seen on the wire."""
 
     def __init__(self, target, tenant):
+        target.forward_at_hosts()
         self.target, self.tenant, self.name, self.gate = target, tenant, tenant["owner"], tenant["gate"]
         self.address, self.gate_address = (target.site.addresses[name] for name in (self.name, self.gate))
         self.id, self.epoch, self.mac = tenant["id"], tenant["epoch"], tenant.identity["mac"]
