@@ -3,10 +3,21 @@ import os
 import statistics
 import time
 from contextlib import closing
+from typing import Any
 
-from harness import Invalid, Run, at_most, passage, reflection
+from harness import Invalid, Run, at_most, passage  # type: ignore[import]
+from measurements import border  # type: ignore[import]
 
 KEYS = {"internet_25_vs_1": at_most(5)}
+
+
+def seconds_until(site: Any, names: list[str], routes: int, started: float) -> float:
+    for name in names:
+        while any(peer["accepted"] != routes for peer in site.peers(name).values()):
+            if time.monotonic() - started > passage.PATIENCE_S:
+                raise Invalid(f"{name} did not come to have {routes} routes")
+            time.sleep(0.02)
+    return time.monotonic() - started
 
 
 def fill(run: Run, count: int) -> dict[str, float]:
@@ -15,25 +26,22 @@ def fill(run: Run, count: int) -> dict[str, float]:
         machine = world.machine("peers")
         names = [f"customer-{number}" for number in range(count)]
         customers = [{"name": name, "internet": "full", "expected_routes": 2 * passage.ROUTES} for name in names]
-        site = reflection.start_site(world, machine, customers, hosts=22, io_nodes=4)
-        arguments = f"feed {' '.join(reflection.BORDERS)}"
+        site = border.start_site(world, machine, customers, hosts=22, io_nodes=4)
+        arguments = f"feed {' '.join(border.BORDERS)}"
         with closing(passage.Peers(machine, arguments, os.sched_getaffinity(0), "reflector_peers")) as peers:
             started = time.monotonic()
             peers.next_stage()
-            for name in names:
-                while any(peer["accepted"] != passage.ROUTES for peer in site.peers(name).values()):
-                    if time.monotonic() - started > passage.PATIENCE_S:
-                        raise Invalid(f"{name} did not get the table")
-                    time.sleep(0.02)
-            seconds = time.monotonic() - started
+            seconds = seconds_until(site, names, passage.ROUTES, started)
             if any(peer["resets"] for name in names for peer in site.peers(name).values()):
                 raise Invalid("a session was reset")
             cpu = {name: passage.cpu_seconds(process.pid()) for name, process in site.processes.items()}
-            return {f"internet_{count}_s": seconds,
-                    f"internet_{count}_border_host_cpu_s": cpu[site.customer("border:a")["owner"]],
-                    f"internet_{count}_median_host_cpu_s": statistics.median(cpu[name] for name in site.names("host")),
-                    f"internet_{count}_busiest_host_cpu_s": max(cpu[name] for name in site.names("host")),
-                    f"internet_{count}_busiest_gate_cpu_s": max(cpu[name] for name in site.names("io"))}
+        # The gateway's sessions have just closed.
+        return {f"internet_{count}_s": seconds,
+                f"internet_{count}_withdrawn_s": seconds_until(site, names, 0, time.monotonic()),
+                f"internet_{count}_border_host_cpu_s": cpu[site.customer("border:a")["owner"]],
+                f"internet_{count}_median_host_cpu_s": statistics.median(cpu[name] for name in site.names("host")),
+                f"internet_{count}_busiest_host_cpu_s": max(cpu[name] for name in site.names("host")),
+                f"internet_{count}_busiest_gate_cpu_s": max(cpu[name] for name in site.names("io"))}
 
 
 def measure(run: Run) -> dict[str, float]:

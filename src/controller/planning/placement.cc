@@ -36,6 +36,10 @@ constexpr int kShadowHosts = 8;
 constexpr int64_t kSmallBytes = 1 << 20;
 constexpr double kShadowSlack = 4;
 
+// A border sends the Internet's table just when the customers that take it are busiest, and for a site's 25
+// it needs as much CPU as two of them.
+constexpr int64_t kTablesLikeABorder = 2;
+
 constexpr double kExcessiveShare = 1.15;
 constexpr int64_t kHarmlessLoad = 50'000;
 
@@ -422,7 +426,9 @@ class Search {
     if (vacancy_.seat == Seat::gate) return cost;
     if (means.failover_load > 0)
       cost += growth(load_after_loss(node, *owner_, means.own_load), load_, means.failover_load);
-    cost += growth(fill(node, node.usage.memory), fill(node, footprint_), means.fill);
+    const bool takes_internet = customer_.config().internet == config::Internet::full;
+    const int64_t feeding = takes_internet ? kTablesLikeABorder * node.usage.borders * footprint_ : 0;
+    cost += growth(fill(node, node.usage.memory + feeding), fill(node, footprint_), means.fill);
     // A small copy has a lane of its own, and waits for no large one.
     if (footprint_ >= kSmallBytes) cost += growth(node.usage.arriving, footprint_, means.arriving);
     cost += growth(node.usage.sessions, customer_.sessions(), means.sessions);
