@@ -2,6 +2,8 @@
 
 // Reads route target membership NLRI (RFC 4684, 4).
 
+#include <optional>
+
 #include "base/time.h"
 #include "bgp/attribute.h"
 #include "config/identifiers.h"

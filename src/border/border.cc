@@ -240,6 +240,7 @@ void Border::fields(Loader& archive) {
   for (const auto& [address, entry] : peers_)
     archive.require(entry.peer.address() == address && rib_.has_peer(address));
   for (const Ipv4Address address : outside_) archive.require(peers_.contains(address));
+  archive.require(rib_.peer_count() == peers_.size());
   if (!archive.ok()) return peers_.clear();
   for_each_peer([](Peer& /*peer*/) {});
   has_outside_changed_ = false;

@@ -1,5 +1,7 @@
 #include "border/rd_table.h"
 
+#include <map>
+
 #include "border/path_codec.h"
 
 namespace perch::border {

@@ -47,6 +47,7 @@ class Rib {
   // It must export nothing and want nothing. Its routes are flushed.
   void remove_peer(Ipv4Address peer);
 
+  [[nodiscard]] size_t peer_count() const { return peers_.size(); }
   [[nodiscard]] bool has_peer(Ipv4Address peer) const { return peers_.contains(peer); }
 
   // These are counted: a target is wanted until it has been removed as often as it was added.

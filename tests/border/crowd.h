@@ -14,6 +14,7 @@ namespace perch::border {
 class Crowd : bgp::SegmentSink, tcp::SegmentSink {
  public:
   static constexpr Ipv4Address kReflector{0x64400003};
+  static constexpr Ipv4Address kOtherSite{0x64400004};
   static constexpr bgp::AfiSafiSet kVpnFamilies{bgp::AfiSafi::vpnv4, bgp::AfiSafi::vpnv6};
 
   class Router final : public bgp::SessionListener {
@@ -129,7 +130,8 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     config::Site site{.asn = 64500,
                       .core = {.vni = Vni{1}, .subnet = Prefix::parse("100.64.0.0/16").value()}};
     site.borders = {.addresses = {{0x64400001}, {0x64400002}},
-                    .peers = {{.address = kReflector, .vpns = config::Vpns::all}},
+                    .peers = {{.address = kReflector, .vpns = config::Vpns::all},
+                              {.address = kOtherSite, .role = config::PeerRole::site}},
                     .memory_mb = memory_mb,
                     .client_password = "site"};
     return std::make_shared<const config::Packed>(

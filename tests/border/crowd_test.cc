@@ -30,6 +30,17 @@ TEST(Crowd, AmongFiveThousandClientsARouteAndAMoveCostWhatTheyDoAmongTwo) {
   EXPECT_EQ(cost_among(5000), cost_among(2));
 }
 
+TEST(Crowd, AReflectorsCopyOfAPeerSitesRouteIsDiscarded) {
+  Crowd crowd;
+  for (const Ipv4Address address : {Crowd::kReflector, Crowd::client(1)}) crowd.add(address);
+  crowd.run_for(1s);
+  crowd.import(Crowd::client(1), target(1));
+  crowd.announce(Crowd::kReflector, 1, {.targets = {target(1)}, .cluster = Crowd::kOtherSite}, 1, 10);
+  crowd.announce(Crowd::kReflector, 2, {.targets = {target(1)}, .cluster = Ipv4Address{7}}, 1, 3);
+  crowd.run_for(1s);
+  EXPECT_EQ(crowd.at(Crowd::client(1)).prefixes, 3);
+}
+
 // Each route has a path of 1 kB.
 void flood(Crowd& crowd, Ipv4Address from, Target target, uint32_t routes) {
   for (uint32_t number = 1; number <= routes; ++number)

@@ -12,6 +12,7 @@ struct PathShape {
   uint32_t local_pref = 100;
   std::vector<config::Community> communities;
   uint32_t label = 16;
+  std::optional<Ipv4Address> cluster;
 };
 
 inline Path path_of(const PathShape& shape) {
@@ -28,6 +29,7 @@ inline Path path_of(const PathShape& shape) {
     Writer value = bgp::add_attribute(out, Type::communities, 4 * shape.communities.size());
     for (const config::Community community : shape.communities) value.u32(raw(community));
   }
+  if (shape.cluster) bgp::add_attribute(out, Type::cluster_list, 4).u32(shape.cluster->value);
   Writer value = bgp::add_attribute(out, Type::extended_communities, 8 * shape.targets.size());
   for (const Target each : shape.targets) value.u64(raw(each));
   return path;

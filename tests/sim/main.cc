@@ -49,6 +49,8 @@ int main(int argc, char** argv) {
   app.add_option("--ordeal", chosen, "Give every seed this one")->check(CLI::IsMember(by_name));
   app.add_option("--forwarding", chosen_variant().forwarding, "Who forwards at every site")
       ->check(CLI::IsMember({"gate", "host"}));
+  app.add_option("--backbone", chosen_variant().backbone, "With whom the sandboxes peer")
+      ->check(CLI::IsMember({"direct", "borders"}));
   app.add_flag("--plain", chosen_variant().is_plain, "Switches send plain VXLAN, which kernels forward");
   std::string file;
   Hardware hardware;

@@ -30,6 +30,13 @@ def test_faults_that_never_end_and_drains_under_hardship(ordeal):
     assert done.stdout.startswith(f"{ordeal}: 10, ") and done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.parametrize("arguments", ["--first 601 --seeds 100", "--ordeal restart --first 2000 --seeds 25",
+                                       "--ordeal two_blackouts --seeds 10"])
+def test_sites_with_borders_keep_the_same_promises(arguments):
+    done = simulate("--backbone", "borders", *arguments.split())
+    assert done.stdout.endswith(f"{arguments.split()[-1]} passed, 0 failed\n"), done.stdout + done.stderr
+
+
 def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
     done = simulate("--ordeal", "earthquake", "--seeds", "25")
     assert (done.returncode, done.stdout) == (2, "") and "chaos" in done.stderr

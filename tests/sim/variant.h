@@ -8,10 +8,12 @@ namespace perch::sim {
 struct Variant {
   std::string forwarding;
   bool is_plain = false;  // VXLAN, which the I/O nodes' kernels forward
+  std::string backbone;
 
   [[nodiscard]] lab::Scenario applied_to(lab::Scenario scenario) const {
     if (!forwarding.empty()) scenario.fleet.forwarding = forwarding;
     if (is_plain) scenario.load.framing = lab::LoadFraming::plain;
+    if (backbone == "borders") scenario.fleet.backbone = lab::Backbone::borders;
     return scenario;
   }
 };
