@@ -24,10 +24,15 @@ constexpr uint64_t kPeerBytes = 500;
 // lone VPN can have four fifths, and however many flood, a smaller one finds room.
 constexpr uint64_t kShareOfFreeMemory = 4;
 
-bool needs_sweep(const RdTable& routes) {
-  return std::ranges::any_of(routes.sources(), [](const Source& source) {
-    return source.routes != 0 && source.kind.action != Action::keep;
-  });
+// Of the sources that need it, the smallest. So a lost Internet gateway's default route goes before its
+// table.
+const Source* next_to_sweep(const RdTable& routes) {
+  const Source* next = nullptr;
+  for (const Source& source : routes.sources()) {
+    if (source.routes == 0 || source.kind.action == Action::keep) continue;
+    if (next == nullptr || source.routes < next->routes) next = &source;
+  }
+  return next;
 }
 
 }  // namespace
@@ -258,7 +263,7 @@ void Rib::edit_sources(Ipv4Address peer, Family family, absl::FunctionRef<void(S
       if (source.routes != 0 && source.kind.peer == peer && source.kind.action != Action::flush)
         edit(source.kind);
     }
-    if (needs_sweep(routes)) sweeps_.insert(key);
+    if (next_to_sweep(routes) != nullptr) sweeps_.insert(key);
   }
 }
 
@@ -303,13 +308,17 @@ void Rib::sweep(Cost allowance) {
     const TableKey key = next_in_turn(sweeps_, last_swept_);
     Table& table = tables_.at(key);
     sweep_table(key, table);
-    if (!needs_sweep(table.routes)) sweeps_.erase(key);
+    if (next_to_sweep(table.routes) == nullptr) sweeps_.erase(key);
     settle(key, table);
   }
 }
 
-// The cursor goes round the table until no source is left that needs it.
+// The cursor goes round the records of one source after another, until none is left that needs it.
 void Rib::sweep_table(TableKey key, Table& table) {
+  const Source* source = next_to_sweep(table.routes);
+  if (source == nullptr) return;
+  if (table.sweep_cursor < source->first_record || table.sweep_cursor > source->last_record)
+    table.sweep_cursor = source->first_record;
   std::optional<Record> found;
   size_t visited = 0;
   const bool has_ended = table.routes.visit(table.sweep_cursor, [&](const Record& record) {

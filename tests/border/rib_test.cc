@@ -359,6 +359,21 @@ TEST_F(OneClient, ATableCostsNothingForTheClientsThatImportOnlyTheDefaultRouteOf
   EXPECT_LT(cost_with(500, 2), 1.2 * alone);
 }
 
+TEST_F(OneClient, ALostGatewaysDefaultRouteIsWithdrawnBeforeItsTable) {
+  rib.add_peer({3}, true);
+  rib.add_interest({3}, target(2));
+  rib.start_export({3}, {kBothFamilies});
+  announce(20'000, 20'000);
+  const Prefix default_route;
+  rib.announce(kClient, kTable, path_of({{target(2)}}), {&default_route, 1});
+  pull(rib, {3}, view);
+  ASSERT_EQ(view.size(), 1);
+  rib.flush(kClient, Family::ipv4);
+  rib.sweep(100 * kMicrosecond);
+  pull(rib, {3}, view);
+  EXPECT_EQ(view.size(), 0);
+}
+
 TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
   const auto cost_of_a_table = [&](uint64_t rd) {
     const Cost before = rib.spent();
