@@ -76,6 +76,18 @@ class Publisher::Slice {
     });
   }
 
+  // Returns where to go on. The prefixes lie all over the table, so their cache misses are made to overlap.
+  uint64_t add_changes(uint64_t cursor) {
+    constexpr uint64_t kAhead = 8;
+    const routing::FibLog& log = source_.log;
+    for (; cursor < log.end() && has_room(); ++cursor) {
+      const FibKey& later = log[std::min(cursor + kAhead, log.end() - 1)];
+      if (later.kind == FibKey::Kind::route) routes_.prefetch({later.address, later.length});
+      add(log[cursor]);
+    }
+    return cursor;
+  }
+
   fib::Update finish() && { return std::move(update_); }
 
  private:
@@ -127,7 +139,7 @@ fib::Update Publisher::take(const FibSource& source, size_t bytes) {
     unsent_.shrink_to_fit();
     walk_ = slice.add_routes(*walk_);
   }
-  while (!walk_ && cursor_ < source.log.end() && slice.has_room()) slice.add(source.log[cursor_++]);
+  if (!walk_) cursor_ = slice.add_changes(cursor_);
   fib::Update update = std::move(slice).finish();
 
   // Transit is allowed again only behind the last of the revised routes.

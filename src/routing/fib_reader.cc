@@ -15,6 +15,8 @@ uint64_t id_of(const Paths& paths, HopsRef hops) {
 
 }  // namespace
 
+void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(prefix); }
+
 FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }
 
 std::optional<Prefix> FibReader::visit(const Prefix& from, Visitor visitor) const {

@@ -23,6 +23,7 @@ class FibReader {
   FibReader(const Table& table, std::span<const ExtendedCommunity> targets)
       : table_(*table.state_), targets_(targets) {}
 
+  void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;
 
   // In order, until the visitor returns false. Returns the prefix that it refused.

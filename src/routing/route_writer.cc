@@ -7,6 +7,23 @@ namespace {
 
 constexpr Cost kListedPathCost = 60;  // to copy, hash and compare it with the others
 
+// As a rule they do when a second reflector sends the same route. Whether a packet from the backbone may go
+// back to it depends on the route's targets.
+bool forward_alike(const Paths& paths, Entry a, Entry b) {
+  if (!std::ranges::equal(paths.hops(a.hops()), paths.hops(b.hops()))) return false;
+  if (!paths.leads_to_backbone(a)) return true;
+  std::optional<AttributesId> first;
+  bool have_same_attributes = true;
+  for (const Entry entry : {a, b}) {
+    paths.for_each_path(entry, [&](PathId path) {
+      if (!first) first = paths[path].received;
+      have_same_attributes &= paths[path].received == first;
+    });
+  }
+  return have_same_attributes && paths.offers_own(a) == paths.offers_own(b) &&
+         std::ranges::equal(paths.hops(paths.own_hops(a)), paths.hops(paths.own_hops(b)));
+}
+
 }  // namespace
 
 void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
@@ -35,8 +52,8 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
   step_.before = paths.offer_of(from);
   step_.after = paths.offer_of(*to);
   step_.is_news = !paths.same_offer(step_.before, step_.after);
-  // What a packet from the backbone does with a route of another PE depends on more than its next hops.
-  step_.changes_fib = from.hops().bits() != (*to).hops().bits() || paths.leads_to_backbone(from);
+  step_.changes_fib =
+      table_.fib_log != nullptr && table_.fib_log->is_enabled() && !forward_alike(paths, from, *to);
   step_.from = paths.hold(from);
   step_.to = std::move(to);
 }
@@ -64,7 +81,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
-  if (step_.changes_fib && table_.fib_log != nullptr) table_.fib_log->add_route(prefix);
+  if (step_.changes_fib) table_.fib_log->add_route(prefix);
 }
 
 void RouteWriter::count(Entry entry, Family family, int sign) {
