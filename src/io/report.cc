@@ -40,6 +40,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_is_stuck_on_owner(customer.crashes.has_stuck_host());
   report.set_hangs_a_host(customer.crashes.hangs_a_host());
   report.set_table(TableReceiver::state_of(customer));
+  report.set_has_last_routes(customer.table.is_overlaid);
   customer.counter_transfer.report_state(report);
   return report;
 }

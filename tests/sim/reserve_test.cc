@@ -1,6 +1,6 @@
-// A customer loses its owner and its shadow together, and its routers are slow to come back.
+// A customer loses its owner and its shadow together, and its routers are slow to come back. Its last routes
+// are in a reserve if hosts forward, and otherwise at its gate.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 #include "wire/ip_frame.h"
 #include "wire/vxlan.h"
@@ -10,7 +10,9 @@ namespace {
 
 class LostHosts : public SeatsTest {
  protected:
-  LostHosts() : SeatsTest({.name = "c"}, {.io_nodes = 3, .hosts = 5}) {}
+  explicit LostHosts(std::string forwarding = "host")
+      : SeatsTest({.name = "c"}, {.io_nodes = 3, .hosts = 5}, {.pps = 1000, .size_bytes = 128},
+                  std::move(forwarding)) {}
 
   void SetUp() override {
     start_customers();
@@ -39,6 +41,10 @@ class LostHosts : public SeatsTest {
   // Whether most of a second's packets leave the site, that long after the crash.
   bool forwards_after_losing_both_hosts(Duration wait = 2s) {
     kill_both_hosts();
+    return forwards_after(wait);
+  }
+
+  bool forwards_after(Duration wait) {
     timeline.run_for(wait);
     int packets = 0;
     for (Machine* gate : site.io_nodes()) {
@@ -125,16 +131,71 @@ TEST_F(LostHosts, LeaveNoRoutesOfOlderConfig) {
   EXPECT_FALSE(forwards_after_losing_both_hosts());
 }
 
-TEST_F(LostHosts, LeaveTheLastRoutesForwardingUntilTheReplacementStarts) {
-  const KnownBug bug("T16", "forwards_after_losing_both_hosts");
+TEST_F(LostHosts, AndTheirReserveLeaveNothingToForwardBy) {
+  restarted_with_them = other_hosts();
+  EXPECT_FALSE(forwards_after_losing_both_hosts());
+}
+
+class LostHostsOfAGatesTable : public LostHosts {
+ protected:
+  LostHostsOfAGatesTable() : LostHosts("gate") {}
+
+  // In place of the filter on the fabric, which makes the owner's link look lossy.
+  void block_sessions_at_the_switches() {
+    underlay.set_filter([](Ipv4Address /*from*/, const Datagram& datagram) {
+      bool has_segment = false;
+      if (datagram.peer.port == kFabricPort) return false;
+      std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
+        const auto packet = wire::parse_ip(wire::parse_ethernet(frame).value());
+        has_segment |= packet && packet->protocol == wire::Protocol::tcp;
+      });
+      return has_segment;
+    });
+  }
+};
+
+TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesForwardingUntilTheReplacementStarts) {
   lose_power = true;
   EXPECT_TRUE(forwards_after_losing_both_hosts(500ms));
 }
 
-TEST_F(LostHosts, AndTheirReserveLeaveTheLastRoutesForwarding) {
-  const KnownBug bug("T14", "forwards_after_losing_both_hosts");
+TEST_F(LostHostsOfAGatesTable, AndAllOthersLeaveTheLastRoutesForwarding) {
   restarted_with_them = other_hosts();
   EXPECT_TRUE(forwards_after_losing_both_hosts());
+}
+
+TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesForwardingWhenTheReplacementsAreLostToo) {
+  kill_both_hosts();
+  block_sessions_at_the_switches();
+  timeline.run_for(6s);
+  EXPECT_TRUE(forwards_after_losing_both_hosts(6s));
+}
+
+TEST_F(LostHostsOfAGatesTable, KeepTheGateFromBeingDrainedUntilTheRoutesAreBack) {
+  const Json nodes{holder_of("gate").name(), holder_of("standby").name()};
+  const std::string next_gate = spare(site.io_nodes()).name();
+  kill_both_hosts();
+  block_sessions_at_the_switches();
+  timeline.run_for(1s);
+  call("POST", "drain", {{"nodes", nodes}});
+  EXPECT_TRUE(forwards_after(2s));
+  underlay.set_filter({});
+  EXPECT_TRUE(becomes(customer, "/gate", next_gate));
+}
+
+TEST_F(LostHostsOfAGatesTable, LeaveNoRoutesBeyondTheirDeadline) {
+  kill_both_hosts();
+  block_sessions_at_the_switches();
+  EXPECT_TRUE(forwards_after(30s));
+  EXPECT_FALSE(forwards_after(87s));
+}
+
+TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesWithTheStandbyToo) {
+  kill_both_hosts();
+  block_sessions_at_the_switches();
+  timeline.run_for(6s);
+  holder_of("gate").power_off();
+  EXPECT_TRUE(forwards_after(500ms));
 }
 
 }  // namespace

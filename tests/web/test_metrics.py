@@ -87,10 +87,10 @@ def test_a_drain_shows_as_handovers_and_resets_no_session(fleet, query):
     eventually(lambda: query('sum(perch_takeovers_total{how="handed_over"})')[0] >= owners > 0)
     eventually(lambda: query("sum(perch_handover_pause_seconds_count)")[0] >= owners)
     assert query("sum(perch_bgp_session_resets_total)") == [0]
-    # The sandboxes took their own counters with them. The host's stay, and nothing is counted twice.
-    by_hosts = query("sum(perch_packets_forwarded_total)")[0]
-    assert query('perch_packets_forwarded_total{node="host-0"}')[0] > 0 and query("sum(resets(perch_packets_forwarded_total[10m]))") == [0]
-    assert by_hosts <= sum(site("GET", f"/v1/customers/branch-{i}/show/circuits")["forwarded_packets"] for i in range(4))
+    # No node's counter falls as the sandboxes move, and nothing is counted twice.
+    by_nodes = query("sum(perch_packets_forwarded_total)")[0]
+    assert by_nodes > 0 and query("sum(resets(perch_packets_forwarded_total[10m]))") == [0]
+    assert by_nodes <= sum(site("GET", f"/v1/customers/branch-{i}/show/circuits")["forwarded_packets"] for i in range(4))
 
 
 def test_a_crash_shows_as_failovers(fleet, query):

@@ -599,16 +599,16 @@ class Review {
   MoveOutcome outcome_;
 };
 
-// While a replacement learns the routes again, only the present gate and standby have them all. A gate that
-// is losing packets, or that stops whatever we do, cannot wait for that.
-bool would_lose_last_routes(const Customer& customer, const Move& move, const Fleet& fleet) {
-  const Process& gate = customer.running()->gate;
-  const proto::GateReport* report = customer.gate_report(gate);
-  if (!customer.recovering() || !report || report->table() != proto::GateReport::TABLE_IN_USE) return false;
-  static constexpr std::array<std::string_view, 4> kCanWait{"drain", "racks", "load", "idle_gate"};
-  const Node* node = fleet.running(gate);
-  return std::ranges::count(kCanWait, move.cause) != 0 && node &&
-         node->mark() != DrainMark::allow_unprotected && !node->paths.lost_switch_of(customer.config());
+// A replacement can publish only the routes that it has learned again. So until it has recovered, a gate that
+// forwards by the last ones stays, if it can and is of any use.
+bool would_lose_last_routes(const Customer& customer, const Process& next_gate, const Fleet& fleet) {
+  const auto has_them = [&](const Process& io_node) {
+    const proto::GateReport* report = customer.gate_report(io_node);
+    return report != nullptr && report->has_last_routes();
+  };
+  const Node* gate = fleet.running(customer.running()->gate);
+  return gate != nullptr && has_them(gate->process()) && !has_them(next_gate) && gate->up && !gate->leaving &&
+         gate->mark() != DrainMark::allow_unprotected && !gate->paths.lost_switch_of(customer.config());
 }
 
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
@@ -616,9 +616,8 @@ const Process* ready_target(const Cell& cell, const Customer& customer, Seat sea
   if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
     return nullptr;
   if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
-  const bool is_ready =
-      seat == Seat::gate ? !would_lose_last_routes(customer, *move, cell.fleet) : customer.in_step(move->to);
-  return is_ready ? &move->to : nullptr;
+  if (seat == Seat::gate && would_lose_last_routes(customer, move->to, cell.fleet)) return nullptr;
+  return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 
 // A shadow that is replaced is released, and a copy that it was sending would begin again.

@@ -29,6 +29,7 @@ struct ReceivedTable {
 
   // When the table last did not fit.
   struct Overflow {
+    Incarnation owner{};
     size_t routes = 0;      // that the owner had offered, or that it had grown to
     size_t room_bytes = 0;  // that the other customers left
   };

@@ -79,7 +79,7 @@ void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const 
   // No later owner may overlay routes whose time is up.
   if (now >= customer.gate.routes_deadline()) drop_table(customer);
   stream.offered_routes = offer.prefixes;
-  if (may_fit(customer, offer)) {
+  if (may_fit(customer, stream)) {
     customer.table.progress_at = now;
   } else {
     stream.state = Stream::State::refused;
@@ -87,12 +87,26 @@ void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const 
   customer.table.stream = std::move(stream);
 }
 
-// A table that did not fit is tried again only once it is a good deal smaller, or the room larger. Each try
-// takes memory and time from the other customers.
-bool TableReceiver::may_fit(const Customer& customer, const fib::Offer& offer) const {
+// Each try takes memory and time from the other customers. So a table that did not fit is tried again only
+// once it is a good deal smaller or the room larger, or if the host that offered it may have lied.
+bool TableReceiver::may_fit(const Customer& customer, const Stream& offered) const {
   const std::optional<ReceivedTable::Overflow>& overflow = customer.table.overflow;
-  return customer.vrf && (!overflow || offer.prefixes < overflow->routes - overflow->routes / 8 ||
+  return customer.vrf && (!overflow || offered.owner.incarnation != overflow->owner ||
+                          offered.offered_routes < overflow->routes - overflow->routes / 8 ||
                           room_for(customer) > overflow->room_bytes + overflow->room_bytes / 8);
+}
+
+// A table that does not fit beside the one that it is to replace may well fit without it.
+void TableReceiver::refuse(Customer& customer, const Error& cause) {
+  ReceivedTable& table = customer.table;
+  const Stream& stream = *table.stream;
+  spdlog::warn("event=table_refused customer={} epoch={} cause=\"{}\"", raw(customer.id), raw(stream.epoch),
+               cause.message);
+  const bool had_two = customer.vrf->has_table() && !table.is_complete() && !table.is_overlaid;
+  if (!had_two)
+    table.overflow = {stream.owner.incarnation,
+                      std::max<size_t>(stream.offered_routes, customer.vrf->routes()), room_for(customer)};
+  drop_table(customer);
 }
 
 size_t TableReceiver::room_for(const Customer& customer) const {
@@ -104,9 +118,10 @@ void TableReceiver::on_chunk(Time now, Customer& customer, fib::Chunk chunk) {
   owe_ack(customer);
   const uint64_t sequence = chunk.sequence;
   if (sequence <= stream.applied || sequence > stream.applied + fib::kWindowChunks) return;
-  const bool is_quick = sequence == stream.applied + 1 && chunk.update.size() <= kSmallChunkBytes;
+  const bool is_quick = sequence == stream.applied + 1 && chunk.update.size() <= kSmallChunkBytes &&
+                        spent_at_once_ < kSliceCost;
   stream.waiting.try_emplace(sequence, std::move(chunk));
-  if (is_quick) apply_next(now, customer);
+  if (is_quick) spent_at_once_ += apply_next(now, customer);
   enqueue(customer);
 }
 
@@ -122,6 +137,7 @@ void TableReceiver::owe_ack(Customer& customer) {
 }
 
 bool TableReceiver::poll(Time now) {
+  spent_at_once_ = 0;
   for (Cost spent = 0; spent < kSliceCost && !queue_.empty(); queue_.pop_front()) {
     Customer& customer = *queue_.front();
     customer.table.is_queued = false;
@@ -146,7 +162,7 @@ bool TableReceiver::poll(Time now) {
 Cost TableReceiver::apply_next(Time now, Customer& customer) {
   ReceivedTable& table = customer.table;
   Stream& stream = *table.stream;
-  const auto before = state_of(customer);
+  const std::pair before(state_of(customer), table.is_overlaid);
   const fib::Chunk chunk = std::move(stream.waiting.extract(++stream.applied).mapped());
   const std::optional<fib::Update> update = fib::decode(chunk.update);
   const bool is_sound =
@@ -167,14 +183,12 @@ Cost TableReceiver::apply_next(Time now, Customer& customer) {
     enter(customer, chunk.state);
     if (table.is_complete()) table.overflow.reset();
   } else {
-    spdlog::warn("event=table_refused customer={} epoch={} cause=\"{}\"", raw(customer.id), raw(stream.epoch),
-                 applied.error().message);
-    table.overflow = {std::max<size_t>(stream.offered_routes, customer.vrf->routes()), room_for(customer)};
-    drop_table(customer);
+    refuse(customer, applied.error());
   }
-  if (!applied || state_of(customer) != before) agenda_.wake(customer.id);
-  const Cost cost = kChunkCost + kEntryCost * (update->routes.size() + update->groups.size() +
-                                               update->neighbours.size() + update->pes.size());
+  if (!applied || std::pair(state_of(customer), table.is_overlaid) != before) agenda_.wake(customer.id);
+  const Cost cost =
+      kChunkCost + kEntryCost * (update->routes.size() + update->groups.size() + update->neighbours.size() +
+                                 update->pes.size() + update->released_groups.size());
   network_.note_work(cost);
   return cost;
 }

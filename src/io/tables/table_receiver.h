@@ -44,7 +44,8 @@ class TableReceiver {
  private:
   void on_offer(Time now, Customer& customer, ReceivedTable::Stream stream, const fib::Offer& offer);
   void on_chunk(Time now, Customer& customer, fib::Chunk chunk);
-  [[nodiscard]] bool may_fit(const Customer& customer, const fib::Offer& offer) const;
+  [[nodiscard]] bool may_fit(const Customer& customer, const ReceivedTable::Stream& offered) const;
+  void refuse(Customer& customer, const Error& cause);
   [[nodiscard]] size_t room_for(const Customer& customer) const;
   void enqueue(Customer& customer);
   void owe_ack(Customer& customer);
@@ -59,6 +60,7 @@ class TableReceiver {
   node::Agenda& agenda_;
   std::deque<Customer*> queue_;
   std::vector<Customer*> unacknowledged_;
+  Cost spent_at_once_ = 0;            // on small chunks, in this round
   std::array<uint64_t, 3> starts_{};  // resumed, replaced and overlaid
 };
 
