@@ -1,6 +1,6 @@
 # With owner and shadow lost together, nothing forwards until the leader has named a replacement
 
-Bug T16. Open. Effect: routing.
+Bug T16. Fixed. Effect: routing.
 
 **Found by** the audit.
 
@@ -14,8 +14,9 @@ or to say whose fault their crash was.
 Until they wake, such hosts cannot be told from dead ones, so a shorter wait costs sessions that are now kept. A reserve could stand in meanwhile
 only as a third host of the term, which every rule of ownership would have to allow for. That was not built, and the gap would return with the loss of three hosts.
 
-**Test.** Expected to fail: `tests/sim/reserve_test.cc`: `LostHosts.LeaveTheLastRoutesForwardingUntilTheReplacementStarts`.
+**Fix.** Data packets need no host any more. The gate forwards by [its own table](table-stream.md), under a lease from its standby and the leader, while the leader waits.
+With no leader or no standby that lease lapses, since the gate could be cut off. [A limit](bug-hosts-lost-without-a-table.md) also remains where hosts forward.
 
-**Cost.** None known.
+**Test.** `tests/sim/reserve_test.cc`: `LostHostsOfAGatesTable.LeaveTheLastRoutesForwardingUntilTheReplacementStarts`.
 
-**Until it is fixed.** Keep owner and shadow in different racks.
+**Cost.** That of the table.
