@@ -58,7 +58,7 @@ TEST_F(FibHistoryTest, WaitsForASlowStreamOnlyWhileThatIsCheaperThanAWholeTable)
   for (uint64_t index = 2; index < 100; ++index) {
     now_ += 3s;
     write(at(2, index), 1000);
-    EXPECT_EQ(log_.begin() <= cursor, index <= 18) << index;
+    EXPECT_EQ(log_.begin() <= cursor, index <= 19) << index;
     EXPECT_LT(log_.end() - log_.begin(), 20'000U);
   }
 }

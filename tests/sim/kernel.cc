@@ -37,8 +37,8 @@ Kernel::~Kernel() {
   close(file_);
 }
 
-std::shared_ptr<fib::Fib> Kernel::make_fib() {
-  return std::make_shared<fib::Fib>(MutableBytes(process_view_, kBlockBytes), kLane + 1);
+std::shared_ptr<fib::Fib> Kernel::make_fib(size_t max_bytes) {
+  return std::make_shared<fib::Fib>(MutableBytes(process_view_, std::min(max_bytes, kBlockBytes)), kLane + 1);
 }
 
 void Kernel::hide_further_writes() { process_view_ = map(file_, MAP_PRIVATE | MAP_FIXED, process_view_); }

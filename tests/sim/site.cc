@@ -85,9 +85,9 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
   for (int i = 0; i < shape.io_nodes; ++i) {
     io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), kIoProfile,
                              member(
-                                 [](const node::Settings& settings, Machine& machine) {
-                                   return io::make_io_node(settings, machine,
-                                                           machine.load_kernel().make_fib());
+                                 [this](const node::Settings& settings, Machine& machine) {
+                                   return io::make_io_node(
+                                       settings, machine, machine.load_kernel().make_fib(shape_.table_bytes));
                                  },
                                  security::NodeRole::io)));
   }

@@ -21,7 +21,7 @@ double whole_tables(const Machine& node) { return metric(node, "table_streams_to
 
 class TableStream : public SeatedSiteTest {
  protected:
-  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = 0)
+  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = SIZE_MAX)
       : SeatedSiteTest(churning(routes), {.io_nodes = 3, .hosts = 4, .table_bytes = table_bytes}) {}
 
   static lab::Scenario churning(uint32_t routes) {
@@ -144,7 +144,7 @@ TEST_F(TableStream, ReplacesATableThatIsAheadOfThePromotedShadow) {
 
 class LargeTableStream : public TableStream {
  protected:
-  explicit LargeTableStream(size_t table_bytes = 0) : TableStream(40'000, table_bytes) {}
+  explicit LargeTableStream(size_t table_bytes = SIZE_MAX) : TableStream(40'000, table_bytes) {}
 };
 
 TEST_F(LargeTableStream, LoadsTheNextGateBeforeItTakesOver) {
