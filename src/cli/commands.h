@@ -16,6 +16,10 @@ struct PatchArguments {
   uint64_t allowed_resets = 0;
   std::string log = "perch-patch.log";
   bool resume = false;
+  std::string unit = "node";
+  bool allow_short = false;
+
+  [[nodiscard]] bool by_rack() const { return unit == "rack"; }
 };
 
 // The command line. Each command reads only what it has options for.

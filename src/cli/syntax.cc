@@ -220,6 +220,13 @@ class Syntax : public CommandLine {
                     "Hosts or I/O nodes at a time, at most; controllers go one by one")
         ->check(CLI::PositiveNumber.description(""))
         ->capture_default_str();
+    auto* by = patching.add_option("--by", options.unit, "Take every role of a whole rack at a time")
+                   ->check(CLI::IsMember({"rack"}))
+                   ->excludes("--at-once");
+    // Patches a full site in few waves. Off, as a rack that is lost meanwhile then costs packets or sessions.
+    // Give it if that risk is worth the hours; see journal/patching-by-rack.md.
+    patching.add_flag("--allow-short", options.allow_short, "Even if the rest has no room to lose a rack")
+        ->needs(by);
     patching
         .add_option("--sites-at-once", options.sites_at_once,
                     "Sites at a time; trouble in one stops them all")
@@ -230,7 +237,7 @@ class Syntax : public CommandLine {
         ->check(CLI::IsMember({"host", "io", "controller"}));
     patching.add_option("--skip", options.skipped, "Nodes to leave out")->delimiter(',')->type_name("NODE");
     patching.add_option("--allow-resets", options.allowed_resets,
-                        "Session resets to put down to the customers, in each site");
+                        "Session resets to put up with in each site, beside those that routers chose");
     patching.add_option("--log", options.log, "Where it keeps its place")
         ->type_name("FILE")
         ->capture_default_str();

@@ -12,7 +12,7 @@ class Site:
     folder, _prefix = "site", ""
 
     def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site",
-                 fast_path=os.environ.get("PERCH_FAST_PATH", "auto")):
+                 fast_path=os.environ.get("PERCH_FAST_PATH", "auto"), racks=None):
         """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
         self.world, self.folder = world, folder
         self._prefix = "" if folder == "site" else f"{folder}-"  # keeps a second site's data and logs apart
@@ -23,7 +23,8 @@ class Site:
         self.addresses = {name: self.machines[name].address if name in self.machines else world.new_local_address()
                           for name in names}
         self.processes = {}
-        nodes = " ".join(f"--{name.split('-')[0]} {name}={address}" for name, address in self.addresses.items())
+        rack = {name: f"@rack-{int(name.split('-')[1]) % racks}" if racks else "" for name in names}
+        nodes = " ".join(f"--{name.split('-')[0]} {name}={address}{rack[name]}" for name, address in self.addresses.items())
         world.run(f"perch init {folder} --site test {nodes}")
         for name in self.names("controller"):
             world.run(f"echo 'data_dir: /run/{self._prefix}{name}' >>{folder}/{name}/node.yaml")

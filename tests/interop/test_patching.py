@@ -126,6 +126,13 @@ def test_it_stops_when_a_session_is_reset(backbone, machines):
     assert eventually(lambda: machines.names() == ["host-0"])
 
 
+def test_a_router_that_resets_its_own_session_does_not_stop_it(backbone, machines):
+    reset = "test {node} != host-0 || birdc -s /run/near0.ctl restart all"
+    status, output = patch(backbone.site, "--only host", f"{reset}; {Machines.COMMAND}")
+    assert status == 0 and "sessions reset by their own routers: 1 (near)" in output, output
+    assert "other session resets: none" in output
+
+
 @pytest.mark.parametrize("lost, skipped, complaint", [
     ("host-2", "host-2", "is not protected"),
     ("io-0 io-1", "io-0,io-1", "is not being served"),

@@ -1,4 +1,5 @@
-// perch patch. In each site, the hosts, the I/O nodes and then the controllers, a few at a time.
+// perch patch. In each site, the hosts, the I/O nodes and then the controllers, a few at a time; or all
+// three roles, a rack at a time.
 //
 // All that keeps it safe is asked of the site just before it is relied on: that a drain is done, and that
 // every other controller votes. The log only saves it from doing a node twice. docs/patching.md has the rest.
@@ -13,7 +14,7 @@
 #include "cli/commands.h"
 #include "cli/operating/draining.h"
 #include "cli/operating/patch_log.h"
-#include "cli/operating/patch_survey.h"
+#include "cli/operating/patch_waves.h"
 #include "cli/operating/promises.h"
 #include "cli/operating/shell.h"
 #include "cli/operating/site_claim.h"
@@ -30,18 +31,6 @@ bool is_up(const Json& node) { return node.at("state") == "up"; }
 
 bool is_ready_for_command(const Json& node) {
   return is_up(node) && (node.at("role") == "controller" || text_at(node, "drain/state") == "done");
-}
-
-// Controllers are patched last, and older ones cannot tell a patch's drains from others.
-Json as_patch(const Json& request, const std::function<Json(const Json&)>& send) {
-  Json marked = request;
-  marked["for_patch"] = true;
-  try {
-    return send(marked);
-  } catch (const Failure& failure) {
-    if (failure.code != "invalid") throw;
-    return send(request);
-  }
 }
 
 // Over all the sites, and shared by their threads.
@@ -70,7 +59,7 @@ std::string where_we_run() {
 
 class SitePatch {
  public:
-  SitePatch(const Arguments& arguments, Site& site, PatchLog& log, Tally& tally)
+  SitePatch(const Arguments& arguments, Site& site, PatchLog& log, Tally& tally, PatchReport& report)
       : arguments_(arguments),
         options_(arguments.patch),
         site_(site),
@@ -78,7 +67,8 @@ class SitePatch {
         log_(log),
         tally_(tally),
         claim_(client_, log.id(), where_we_run()),
-        promises_(client_, options_.allowed_resets) {}
+        report_(report),
+        promises_(client_, options_.allowed_resets, report) {}
 
   SitePatch(const SitePatch&) = delete;
 
@@ -95,20 +85,60 @@ class SitePatch {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
     }
     wait_for_earlier_commands();
-    for (const char* role : {"host", "io", "controller"}) {
-      if (const Names away = waiting(role, true); !away.empty()) patch(role, away);
-    }
-    for (const char* role : {"host", "io", "controller"}) {
-      for (Names left; !(left = waiting(role, false)).empty();) {
-        if (tally_.stopped) return;
-        patch(role, next_batch(role, left));
-      }
-    }
+    const uint64_t moves_before = count_moves();
+    report_.site = site_.name();
+    options_.by_rack() ? patch_by_rack() : patch_by_role();
+    const auto is_done = [&](const Json& node) { return entry(node.at("name")).stage == Stage::done; };
+    if (!std::ranges::all_of(site_.nodes, is_done)) return;  // another site has stopped
     refill();
+    report_.moves = count_moves() - moves_before;
     claim_.finish();
   }
 
  private:
+  uint64_t count_moves() { return client_.get("/v1/moves").value("moves", uint64_t{0}); }
+
+  void patch_by_role() {
+    for (const char* role : {"host", "io", "controller"}) patch(waiting(role, true));
+    for (const char* role : {"host", "io", "controller"}) {
+      for (Names left; !tally_.stopped && !(left = waiting(role, false)).empty();) {
+        const Names batch = next_batch(role, left);
+        left.erase(left.begin(), left.begin() + std::ssize(batch));
+        left.resize(std::min(left.size(), batch.size()));
+        patch(batch, left);
+      }
+    }
+  }
+
+  void patch_by_rack() {
+    std::vector<Names> waves = rack_waves(site_);
+    for (Names& wave : waves) {
+      std::erase_if(wave, [&](const std::string& node) { return entry(node).stage == Stage::done; });
+      for (const std::string& node : wave) promises_.tolerate_failure_of(node);
+    }
+    for (Names& wave : waves) {
+      const auto away = std::ranges::stable_partition(wave, [&](const auto& node) { return !is_away(node); });
+      patch(Names(away.begin(), away.end()));
+      wave.erase(away.begin(), away.end());
+    }
+    std::erase(waves, Names());
+    wait_until_all_is_well();
+    for (const Names& wave : waves) require_room_without(wave);
+    for (size_t i = 0; i < waves.size() && !tally_.stopped; ++i) {
+      wait_until_all_is_well();
+      require_room_without(waves[i]);
+      if (const Names nodes = drainable(site_, waves[i]); !nodes.empty()) wait_until_drainable(nodes);
+      patch(waves[i], i + 1 < waves.size() ? waves[i + 1] : Names());
+    }
+  }
+
+  void require_room_without(const Names& wave) {
+    if (options_.allow_short) return;
+    if (const std::string text = shortages(site_, wave); !text.empty())
+      give_up(Cause::failed,
+              "the site has no room to lose a rack meanwhile{}\nPatch by node, or give --allow-short.", text);
+  }
+
   [[nodiscard]] PatchLog::Entry entry(const std::string& node) const { return log_.find(site_.name(), node); }
   [[nodiscard]] bool is_away(const std::string& node) const {
     return entry(node).stage != Stage::untouched && entry(node).stage != Stage::done;
@@ -189,27 +219,32 @@ class SitePatch {
     wait_until_all_is_well();
     names.resize(std::min(names.size(), most_at_once(role)));
     if (role == "controller") return names;
-    Json drains;
-    const auto can_be_drained = [&] {
-      drains = as_patch({{"nodes", names}},
-                        [&](const Json& body) { return begin_drains(client_, body, /*dry_run=*/true); });
-      return count_in(drains, "blocked") == 0;
-    };
-    while (!can_be_drained()) {
-      if (names.size() > 1) {
-        names.pop_back();
-        continue;
-      }
-      const Duration give_up_at = tally_.stopwatch.elapsed() + kBlockedForGood;
-      wait_until("a place for the customers of " + names[0],
-                 [&] { return can_be_drained() || tally_.stopwatch.elapsed() >= give_up_at; });
-      if (count_in(drains, "blocked") == 0) break;
-      give_up(Cause::failed, "{} cannot be drained{}", names[0], blockers(drains));
-    }
+    while (names.size() > 1 && count_in(rehearse(names), "blocked") != 0) names.pop_back();
+    if (names.size() == 1) wait_until_drainable(names);
     return names;
   }
 
-  void patch(const std::string& role, const Names& nodes) {
+  Json rehearse(const Names& nodes) {
+    return begin_drains(client_, {{"nodes", nodes}, {"for_patch", true}}, /*dry_run=*/true);
+  }
+
+  void wait_until_drainable(const Names& nodes) {
+    Json drains;
+    const Duration give_up_at = tally_.stopwatch.elapsed() + kBlockedForGood;
+    wait_until("a place for the customers of " + listed(nodes), [&] {
+      drains = rehearse(nodes);
+      return count_in(drains, "blocked") == 0 || (tally_.stopwatch.elapsed() >= give_up_at && !is_held_up());
+    });
+    if (count_in(drains, "blocked") != 0)
+      give_up(Cause::failed, "{} cannot be drained{}", listed(nodes), blockers(drains));
+  }
+
+  // By the failure of a node that it has not touched, which may also block a drain for as long as it lasts.
+  bool is_held_up() { return options_.by_rack() && !promises_.check(); }
+
+  // The leader prepares the drain of `next` meanwhile.
+  void patch(const Names& nodes, const Names& next = {}) {
+    if (nodes.empty()) return;
     claim_.renew();
     Names to_run;
     for (const std::string& node : nodes) {
@@ -227,7 +262,9 @@ class SitePatch {
           wait_until(node + " to be up, so that its command can be run",
                      [&] { return is_up(client_.get(node_path(node))); });
         }
-        role == "controller" ? wait_for_other_controllers(to_run) : drain(to_run);
+        const Names to_drain = drainable(site_, to_run);
+        if (!to_drain.empty()) drain(to_drain, drainable(site_, next));
+        if (to_drain != to_run) wait_for_other_controllers(to_run);
         claim_.announce_commands(to_run);
         before.clear();
         for (const std::string& node : to_run) before.push_back(client_.get(node_path(node)));
@@ -236,8 +273,11 @@ class SitePatch {
     }
     for (const std::string& node : nodes) wait_for_return(node);
     claim_.renew();
+    // The leader knows whose each drain is by now, and ends only the patch's.
+    if (const Names drained = drainable(site_, nodes); !drained.empty())
+      client_.post("/v1/undrain", Json{{"nodes", drained}, {"for_patch", true}}.dump());
+    ++report_.waves;
     for (const std::string& node : nodes) {
-      if (role != "controller") undrain(node);
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
       if (!arguments_.json) fmt::print("{} {} is patched\n", site_.name(), node);
@@ -247,33 +287,29 @@ class SitePatch {
 
   // ---- The steps
 
-  void drain(const Names& nodes) {
-    Json request{{"nodes", nodes}};
+  void drain(const Names& nodes, const Names& next) {
+    Json request{{"nodes", nodes}, {"for_patch", true}};
+    if (!next.empty()) request["next"] = next;
     for (const Json& node : site_.nodes) {
-      if (node.at("role") == "host" && entry(node.at("name")).stage == Stage::done)
+      if (node.at("role") != "controller" && entry(node.at("name")).stage == Stage::done)
         request["toward"].push_back(node.at("name"));
     }
-    Json drains =
-        as_patch(request, [&](const Json& body) { return begin_drains(client_, body, /*dry_run=*/false); });
+    Json drains = begin_drains(client_, request, /*dry_run=*/false);
     wait_until_drained(nodes, drains);
     wait_until_all_is_well();
     // A drained host is used again by a customer that has no other.
     wait_until_drained(nodes, drains, /*again=*/true);
   }
 
-  // The leader knows whose the drain is by now. Only one that is too old for that is spared the question.
-  void undrain(const std::string& node) {
-    as_patch({{"nodes", Names{node}}}, [&](const Json& body) {
-      if (!body.contains("for_patch") && entry(node).was_drained) return Json();
-      return client_.post("/v1/undrain", body.dump());
-    });
-  }
-
   void wait_until_drained(const Names& nodes, Json& drains, bool again = false) {
     Progress progress(arguments_.timeout_s, tally_.stopwatch);
-    wait_for_drains(client_, progress, nodes, drains, [&] {
+    const auto on_news = [&] {
       if (!again || count_in(drains, "done") != drains.size()) watch(progress, "draining " + listed(nodes));
-    });
+    };
+    while (wait_for_drains(client_, progress, nodes, drains, on_news) &&
+           count_in(drains, "done") != drains.size() && is_held_up()) {
+      wait_until_all_is_well();
+    }
     if (count_in(drains, "done") != drains.size())
       give_up(Cause::failed, "the drain of {} did not finish{}", listed(nodes), blockers(drains));
     // Whether a lost session stops the patch is for the promises to say, by --allow-resets.
@@ -373,8 +409,13 @@ class SitePatch {
   void wait_until(const std::string& what, const std::function<bool()>& done) {
     Progress progress(arguments_.timeout_s, tally_.stopwatch);
     const bool in_time = progress.wait([&] {
-      if (done()) return true;
-      watch(progress, "waiting for " + what);
+      try {
+        if (done()) return true;
+        watch(progress, "waiting for " + what);
+      } catch (const Failure& failure) {
+        // With one controller in the wave and another in a lost rack, there is no leader until one is back.
+        if (!options_.by_rack() || failure.cause != Cause::refused) throw;
+      }
       return false;
     });
     if (!in_time) give_up(Cause::failed, "waited {} s in vain for {}", arguments_.timeout_s, what);
@@ -392,22 +433,24 @@ class SitePatch {
 
   const Arguments& arguments_;
   const PatchArguments& options_;
-  const Site& site_;
+  Site& site_;
   Client& client_;
   PatchLog& log_;
   Tally& tally_;
   SiteClaim claim_;
+  PatchReport& report_;
   Promises promises_;
   bool has_earlier_command_ = false;
 };
 
 // A line for each site that has stopped.
-std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally) {
+std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
+                        std::vector<PatchReport>& reports) {
   std::atomic<size_t> next = 0;
   const auto work = [&]() -> std::string {
     for (size_t i = 0; !tally.stopped && (i = next++) < sites.size();) {
       try {
-        SitePatch(arguments, sites[i], log, tally).run();
+        SitePatch(arguments, sites[i], log, tally, reports[i]).run();
       } catch (const Failure& failure) {
         tally.stopped = true;
         return fmt::format("{}: {}\n", sites[i].name(), failure.message);
@@ -442,7 +485,8 @@ void patch(const Arguments& arguments) {
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
   }
   tally.done_before = tally.done;
-  if (const std::string troubles = patch_sites(arguments, sites, log, tally); !troubles.empty()) {
+  std::vector<PatchReport> reports(sites.size());
+  if (const std::string troubles = patch_sites(arguments, sites, log, tally, reports); !troubles.empty()) {
     if (log.empty()) log.remove();
     give_up(Cause::failed, "{}Stopped with {} of {} nodes patched. {}", troubles, tally.done.load(),
             tally.total,
@@ -455,8 +499,16 @@ void patch(const Arguments& arguments) {
   } else {
     log.remove();
   }
-  if (arguments.json)
-    return print_json({{"patched", tally.done.load()}, {"took_s", to_seconds(tally.stopwatch.elapsed())}});
+  Json report_list = Json::array();
+  for (const PatchReport& report : reports) {
+    report_list.push_back(report_json(report));
+    if (!arguments.json) fmt::print("{}", report_text(report));
+  }
+  if (arguments.json) {
+    return print_json({{"patched", tally.done.load()},
+                       {"took_s", to_seconds(tally.stopwatch.elapsed())},
+                       {"sites", report_list}});
+  }
   fmt::print("all {} nodes are patched ({})\n", tally.done.load(),
              format_duration(to_seconds(tally.stopwatch.elapsed())));
 }

@@ -1,5 +1,6 @@
 #include "cli/operating/patch_survey.h"
 
+#include "cli/operating/patch_waves.h"
 #include "cli/operating/promises.h"
 #include "cli/output.h"
 #include "cli/sites/fleet.h"
@@ -37,9 +38,8 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
   std::map<std::pair<std::string, std::string>, int> turns;
   for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
   std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
-    const bool is_left_over = node.value("drain", Json::object()).value("for_patch", false);
-    return std::tuple(is_controller(node), text_at(node, "role"), !is_left_over, node.value("leader", false),
-                      node.at("turn").get<int>(), text_at(node, "rack"));
+    return std::tuple(is_controller(node), text_at(node, "role"), !is_left_drained(node),
+                      node.value("leader", false), node.at("turn").get<int>(), text_at(node, "rack"));
   });
   return site;
 }
@@ -64,15 +64,26 @@ std::vector<Site> survey(const Arguments& arguments) {
   return sites;
 }
 
-void list_steps(const Arguments& arguments, const std::vector<Site>& sites) {
+void list_steps(const Arguments& arguments, std::vector<Site>& sites) {
   Json steps = Json::array();
-  for (const Site& site : sites) {
+  for (Site& site : sites) {
+    std::map<std::string, size_t> wave_of;
+    if (arguments.patch.by_rack()) {
+      for (size_t number = 1; const Names& wave : rack_waves(site)) {
+        for (const std::string& name : wave) wave_of[name] = number;
+        if (const std::string text = shortages(site, wave); !text.empty())
+          fmt::print(stderr, "{} has no room to lose a rack in wave {}{}\n", site.name(), number, text);
+        ++number;
+      }
+    }
+    std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) { return wave_of[node.at("name")]; });
     for (const Json& node : site.nodes) {
       steps.push_back({{"site", site.name()},
                        {"node", node.at("name")},
                        {"role", node.at("role")},
                        {"rack", node.value("rack", "")},
                        {"state", node.at("state")}});
+      if (arguments.patch.by_rack()) steps.back()["wave"] = wave_of[node.at("name")];
     }
   }
   if (arguments.json) return print_json({{"steps", steps}});

@@ -10,12 +10,17 @@ using Names = std::vector<std::string>;
 
 inline bool has(const Names& names, const std::string& name) { return std::ranges::count(names, name) != 0; }
 
+inline bool is_left_drained(const Json& node) {
+  return node.value("drain", Json::object()).value("for_patch", false);
+}
+
 struct Site {
   Client client;
   std::vector<Json> nodes;  // to be patched, in that order
   Names skipped;            // as they were given
   Names excused;
   Names left_out;  // those, and the nodes of other roles
+  bool has_named_unrated = false;
 
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };
@@ -23,6 +28,6 @@ struct Site {
 // Throws a Failure unless every site answers.
 std::vector<Site> survey(const Arguments& arguments);
 
-void list_steps(const Arguments& arguments, const std::vector<Site>& sites);
+void list_steps(const Arguments& arguments, std::vector<Site>& sites);
 
 }  // namespace perch::cli

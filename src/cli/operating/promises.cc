@@ -9,6 +9,11 @@ namespace {
 constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kUnheard = 2s;
 constexpr Duration kUnprotected = 5s;
+constexpr Duration kForEver = Duration::max();
+
+std::string describe(const std::string& name) {
+  return config::is_border_name(name) ? name : "customer " + name;
+}
 
 }  // namespace
 
@@ -28,6 +33,7 @@ bool Promises::check() {
     if (now - doubted_since_.emplace(doubt, now).first->second >= patience)
       give_up(Cause::failed, "{}", doubt);
   }
+  if (doubts.empty()) is_recovering_ = false;
   return doubts.empty();
 }
 
@@ -41,8 +47,14 @@ void Promises::check_nodes(Doubts& doubts) {
   for (const Json& node : answer.at("nodes")) {
     const std::string name = node.at("name");
     if (excused_.contains(name) || is_solo(name)) continue;
+    const bool is_tolerated = tolerated_.contains(name);
     if (node.at("state") != "up") {
-      doubts[fmt::format("{} is down, and not for patching", name)] = kUnheard;
+      doubts[fmt::format("{} is down, and not for patching", name)] = is_tolerated ? kForEver : kUnheard;
+      is_recovering_ |= is_tolerated;
+    } else if (is_tolerated) {
+      const std::string before =
+          std::exchange(incarnations_[name], node.at("incarnation").get<std::string>());
+      is_recovering_ |= !before.empty() && before != incarnations_[name];
     } else if (incarnations_.emplace(name, node.at("incarnation")).first->second !=
                node.at("incarnation").get<std::string>()) {
       give_up(Cause::failed, "{} has restarted, and not for patching", name);
@@ -51,23 +63,49 @@ void Promises::check_nodes(Doubts& doubts) {
 }
 
 void Promises::check_customers(Doubts& doubts) {
-  for (const Json& customer : sandboxes_in(client_.get("/v1/customers"))) {
+  const Json answer = client_.get("/v1/customers");
+  report_.customers = answer.at("customers").size();
+  for (const Json& customer : sandboxes_in(answer)) {
     const std::string name = customer.at("name");
-    const std::string subject = config::is_border_name(name) ? name : "customer " + name;
+    const std::string subject = describe(name);
     const uint64_t id = customer.at("id");
     const uint64_t resets = customer.at("resets");
     if (customer.at("state") != "serving") {
       doubts[subject + " is not being served"] = kUnheard;
       continue;
     }
-    if (customer.at("protected_as_site_allows") != true) doubts[subject + " is not protected"] = kUnprotected;
-    uint64_t& known = resets_.emplace(id, resets).first->second;
-    if (resets <= known) continue;
-    if (resets - known > resets_left_)
-      give_up(Cause::failed, "a session of {} was reset; see `perch show peers {}`", subject, name);
-    resets_left_ -= resets - known;
-    known = resets;
+    if (customer.at("protected_as_site_allows") != true)
+      doubts[subject + " is not protected"] = is_recovering_ ? kForEver : kUnprotected;
+    const double pause_s = customer.value("pause_s", 0.0);
+    Seen& seen = seen_.try_emplace(id, Seen{resets, pause_s, Clock::now()}).first->second;
+    if (std::exchange(seen.pause_s, pause_s) != pause_s && pause_s > report_.longest_pause_s) {
+      report_.longest_pause_s = pause_s;
+      report_.longest_paused = name;
+    }
+    if (resets <= seen.resets) continue;
+    if (were_chosen_by_routers(name, seen.first_at)) {
+      report_.resets_by_routers[name] += resets - seen.resets;
+    } else {
+      put_up_with_resets(name, resets - seen.resets);
+    }
+    seen.resets = resets;
   }
+}
+
+void Promises::put_up_with_resets(const std::string& customer, uint64_t resets) {
+  if (resets > resets_left_)
+    give_up(Cause::failed, "a session of {} was reset; see `perch show peers {}`", describe(customer),
+            customer);
+  resets_left_ -= resets;
+  report_.other_resets[customer] += resets;
+}
+
+bool Promises::were_chosen_by_routers(const std::string& customer, Clock::time_point since) {
+  const Json peers = client_.get(customer_path(customer) + "/show/peers").at("peers");
+  return std::ranges::none_of(peers, [&](const Json& peer) {
+    return peer.contains("unexplained_reset_s") &&
+           peer.at("unexplained_reset_s") <= to_seconds(Clock::now() - since);
+  });
 }
 
 }  // namespace perch::cli

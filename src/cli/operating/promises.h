@@ -5,7 +5,7 @@
 #include <chrono>
 #include <set>
 
-#include "cli/sites/client.h"
+#include "cli/operating/patch_report.h"
 
 namespace perch::cli {
 
@@ -14,11 +14,16 @@ inline bool is_solo(std::string_view node) { return node.find('+') != std::strin
 
 class Promises {
  public:
-  Promises(Client& client, uint64_t allowed_resets) : client_(client), resets_left_(allowed_resets) {}
+  Promises(Client& client, uint64_t allowed_resets, PatchReport& report)
+      : client_(client), report_(report), resets_left_(allowed_resets) {}
 
   // These nodes may be down, and come back as other processes.
   void excuse(const std::string& node) { excused_.insert(node); }
   void expect(const std::string& node);
+
+  // Until expect(), its failure and the repairs that follow only keep all from being well. That is for nodes
+  // that the patch has not touched, and so cannot have broken.
+  void tolerate_failure_of(const std::string& node) { tolerated_.insert(node); }
 
   // Throws a Failure at a broken promise. Otherwise says whether all is well: a customer is unprotected for a
   // moment in a handover, and unheard of for a moment under a new leader, and neither is a time to take the
@@ -32,14 +37,25 @@ class Promises {
   using Clock = std::chrono::steady_clock;
   using Doubts = std::map<std::string, Duration>;  // and how long each may last
 
+  struct Seen {
+    uint64_t resets = 0;
+    double pause_s = 0;
+    Clock::time_point first_at;
+  };
+
+  void put_up_with_resets(const std::string& customer, uint64_t resets);
+  bool were_chosen_by_routers(const std::string& customer, Clock::time_point since);
   void check_customers(Doubts& doubts);
   void check_nodes(Doubts& doubts);
 
   Client& client_;
+  PatchReport& report_;
   uint64_t resets_left_;
+  std::set<std::string> tolerated_;
+  bool is_recovering_ = false;  // from the failure of one of those
   std::set<std::string> excused_;
   std::map<std::string, std::string> incarnations_;
-  std::map<uint64_t, uint64_t> resets_;  // by the id of each customer that has been seen served
+  std::map<uint64_t, Seen> seen_;  // by the id of each customer that has been seen served
   std::map<std::string, Clock::time_point> doubted_since_;
   std::optional<Clock::time_point> checked_at_;
 };

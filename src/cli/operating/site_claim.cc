@@ -9,21 +9,12 @@ constexpr Duration kRenewalInterval = 3s;
 
 SiteClaim::SiteClaim(Client& client, const std::string& id, const std::string& note)
     : client_(client), path_("/v1/patch/" + id) {
-  try {
-    client_.post(path_, Json{{"note", note}}.dump());
-  } catch (const Failure& failure) {
-    if (failure.code != "not_found") throw;
-    // Controllers are patched last, and by this very command.
-    fmt::print(stderr, "{}: the controllers are too old to keep a second patch out; see to that yourself\n",
-               client_.site().name);
-    path_.clear();
-  }
+  client_.post(path_, Json{{"note", note}}.dump());
 }
 
 SiteClaim::~SiteClaim() {
   try {
-    if (path_.empty() || (is_kept_ && !is_finished_)) return;
-    // Older controllers know no force, and need none.
+    if (is_kept_ && !is_finished_) return;
     if (client_.remove(path_).at("deleted") == false && is_finished_)
       client_.remove(path_, {{"force", "true"}});
   } catch (const Failure& failure) {
@@ -32,16 +23,12 @@ SiteClaim::~SiteClaim() {
 }
 
 void SiteClaim::renew() {
-  if (!path_.empty()) client_.ask(path_ + "/renew", Json::object());
+  client_.ask(path_ + "/renew", Json::object());
   renewed_at_ = std::chrono::steady_clock::now();
 }
 
 void SiteClaim::announce_commands(const std::vector<std::string>& nodes) {
-  try {
-    if (!path_.empty()) client_.post(path_ + "/commands", Json{{"nodes", nodes}}.dump());
-  } catch (const Failure& failure) {
-    if (failure.code != "not_found") throw;  // which is what older controllers say
-  }
+  client_.post(path_ + "/commands", Json{{"nodes", nodes}}.dump());
 }
 
 void SiteClaim::renew_now_and_then() {

@@ -1,0 +1,27 @@
+#pragma once
+
+// What the customers of one site noticed of a run of `perch patch`.
+
+#include <map>
+
+#include "cli/sites/client.h"
+
+namespace perch::cli {
+
+struct PatchReport {
+  using Resets = std::map<std::string, uint64_t>;  // by customer
+
+  std::string site;
+  size_t waves = 0;
+  size_t customers = 0;
+  uint64_t moves = 0;
+  double longest_pause_s = 0;  // of any handover
+  std::string longest_paused;
+  Resets resets_by_routers;
+  Resets other_resets;
+};
+
+Json report_json(const PatchReport& report);
+std::string report_text(const PatchReport& report);
+
+}  // namespace perch::cli
