@@ -14,11 +14,16 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 FABRIC_PORT = 7400
-HEADER = struct.Struct("!B16sQBQQQQ")
-Header = namedtuple("Header", "version tag sequence kind sender receiver stamp echo")
+HEADER = struct.Struct("!B16sQBQQQQIQ")
+Header = namedtuple("Header", "version tag sequence kind sender receiver stamp echo lease_generation lease_until")
+VERSION = 5
 WATCHING, ANSWERING, GONE, HELLO, HELLO_BACK = range(5)
 FRAME, RELAYED, SIGNAL, HEAD, SPLICE, REFUSAL = 0, 3, 4, 5, 6, 7
 EVERY_PROTOCOL = socket.htons(3)
+
+
+def bare_header(kind):
+    return HEADER.pack(VERSION, b"", 0, kind, 0, 0, 0, 0, 0, 0)
 
 
 def header_of(datagram):
@@ -97,7 +102,7 @@ class FabricPeer:
 
     def meet(self):
         """Whether the victim answers our certificate with its own."""
-        self.send(HEADER.pack(1, b"", 0, HELLO, 0, 0, 0, 0) + self._certificate)
+        self.send(bare_header(HELLO) + self._certificate)
         try:
             theirs = x509.load_der_x509_certificate(self._udp.recv(2000)[HEADER.size:])
         except TimeoutError:
@@ -111,7 +116,7 @@ class FabricPeer:
                                                 socket.inet_aton(destination), header.receiver)
         key = hashlib.sha256(b"\0\0\0\1" + self._secret + purpose).digest()[:16]
         covered = HEADER.pack(*header)[17:] + records
-        return b"\1" + AESGCM(key).encrypt(struct.pack("!HHQ", source_port, port, header.sequence), b"", covered) + covered
+        return bytes([VERSION]) + AESGCM(key).encrypt(struct.pack("!HHQ", source_port, port, header.sequence), b"", covered) + covered
 
 
 def tls_context(pem=None, side=ssl.PROTOCOL_TLS_CLIENT):

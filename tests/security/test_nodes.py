@@ -14,7 +14,7 @@ from contextlib import closing
 import pytest
 from backbone import CORE_VNI
 from hosts import Ping
-from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, FabricPeer, Tap, dribble,
+from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, VERSION, FabricPeer, Tap, dribble,
                       echo_request, ethernet, field, header_of, hello, labelled, message, record, reply_to, tls_context,
                       udp_packet, udp_socket)
 from target import shared_target, target  # noqa: F401
@@ -182,7 +182,7 @@ def test_a_bystander_cannot_speak_at_the_owners_epoch(target, claims, reason):
 def test_a_host_cannot_act_as_a_gate(target, what):
     owner, (name, address) = Owner(target, target.victim), target.rogue()
     header, listener = owner.next_header(sender=random.getrandbits(64)), owner.gate
-    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]) + bytes(8))
+    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]) + bytes(10))
     if what == "tells the owner what to do":
         header, listener = header._replace(receiver=owner.next_header().sender), owner.name
     rogue = FabricPeer(target.world, address, target.key_of(name), target.site.addresses[listener])
@@ -298,7 +298,7 @@ def test_noise_and_slow_connections_cost_no_packet(target):
 
 
 def random_header(kind, noise):
-    return 1, noise.randbytes(16), noise.getrandbits(64), kind, *(noise.getrandbits(64) for _ in range(4))
+    return VERSION, noise.randbytes(16), noise.getrandbits(64), kind, *map(noise.getrandbits, (64, 64, 64, 64, 32, 64))
 
 
 # ---- Renewal

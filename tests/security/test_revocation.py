@@ -8,7 +8,7 @@ import subprocess
 import threading
 
 import pytest
-from intruder import FABRIC_PORT, HEADER, HELLO, hello, reply_to, tls_context
+from intruder import FABRIC_PORT, HELLO, bare_header, hello, reply_to, tls_context
 from perch_program import BIN, Perch
 from target import shared_target, target  # noqa: F401
 from test_nodes import Owner
@@ -50,7 +50,7 @@ def test_a_revoked_key_loses_its_connections_and_seals_and_gets_no_new_ones(targ
         speaker.send(speaker.sealed(owner.next_header(sender=sender), owner.frame()))
     certificate = target.key_of(name).read_text().partition("END PRIVATE KEY-----\n")[2]
     with target.dropped(owner.gate, "bad_certificate"):
-        speaker.send(HEADER.pack(1, b"", 0, HELLO, 0, 0, 0, 0) + ssl.PEM_cert_to_DER_cert(certificate))
+        speaker.send(bare_header(HELLO) + ssl.PEM_cert_to_DER_cert(certificate))
 
 
 def test_a_controller_goes_on_with_a_new_key_and_its_old_one_is_kept_out_of_etcd(target):
