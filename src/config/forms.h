@@ -56,7 +56,7 @@ inline constexpr std::array kWords<Family>{"ipv4", "ipv6"};
 template <>
 inline constexpr std::array kWords<Framing>{"plain", "bundled"};
 template <>
-inline constexpr std::array kWords<Forwarding>{"host", "gate"};
+inline constexpr std::array kWords<Forwarding>{"gate", "host"};
 template <>
 inline constexpr std::array kWords<Urpf>{"off", "loose", "strict"};
 template <>

@@ -34,7 +34,7 @@ struct Collector {
 
 // Who forwards customers' packets: the gate, by a copy of the sandbox's table, or the sandbox on its host.
 // The first is the default, also for a site that was stored before there was a choice.
-enum class Forwarding : uint8_t { host, gate };
+enum class Forwarding : uint8_t { gate, host };
 
 struct Site {
   std::string name;
