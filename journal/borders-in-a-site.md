@@ -35,6 +35,20 @@ Keeping them apart ranks below racks in placement: one border with both copies i
 
 One full site has about as many routes as BIRD can reflect, so by default a reflector gets only the customers with `vpn.external`. A small site that is joined to others through its reflectors would lose its VPNs by that default when it changes over. Hence `vpns: all` on the peer, and both kinds of session at once meanwhile.
 
+## At full size
+
+`site_behind_bird`, run once, on a machine that was shared with a load of 75: 2,500 customers, of which six announce 840,000 routes each, behind two BIRDs that each peer with both borders.
+
+| | |
+| --- | --- |
+| until both BIRDs have every route from both borders | 57 s |
+| one BIRD, given the same routes by two clients, half from each | 19 s |
+| `perch patch` of 8 hosts and 3 I/O nodes | 40 s, with no reset and no update at either BIRD |
+
+Each BIRD takes in twice the paths of the yardstick, so 2 of that ratio of 3.0 is the price of the second border.
+
+Borders cost memory: four more copies of every route. `nearly-full` fills its hosts to 97% without them, so with them its drain is blocked, for want of 63 MB for a border's shadow.
+
 ## In the lab
 
 The first attempt asked the borders how often their clients had been reset, and guessed a sandbox's silence from its ARP. Now that the sessions cross the lab's gateways, it sees both on the wire, as it does for every other session.

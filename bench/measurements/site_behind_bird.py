@@ -1,4 +1,4 @@
-"""A site of 2,500 customers sends two BIRDs 5 million routes through its borders, and is then patched whole.
+"""A site of 2,500 customers sends two BIRDs 5 million routes through its borders, and is then patched under traffic.
 
 The yardstick is one BIRD that has the same routes from two clients over a bare veth pair, half from each.
 """
@@ -8,17 +8,20 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from types import SimpleNamespace
 from typing import Any
 
 from harness import Invalid, Run, at_most, passage  # which puts tests/interop on the path
 
 import speaker as bgp
 from borders import BehindBorders
-from routers import Bird
+from routers import Bird, Route
 from test_patching import Machines, patch
+from witness import EAST, WEST, Traffic
 from world import eventually
 
-KEYS = {"site_behind_bird": at_most(4), "behind_bird_resets": at_most(0), "behind_bird_updates": at_most(0)}
+KEYS = {"site_behind_bird": at_most(4), "behind_bird_resets": at_most(0), "behind_bird_updates": at_most(0),
+        "behind_bird_loss_percent": at_most(0)}
 CUSTOMERS, FEEDERS, ROUTES_EACH = 2500, 6, 840_000
 PREFIXES_IN_AN_UPDATE = 6
 PATIENCE_S = 600
@@ -62,7 +65,8 @@ def paths_at(bird: Any) -> int:
 def seconds_to_feed(feeds: Iterable[tuple[Any, bytes]], is_done: Callable[[], bool]) -> float:
     began = time.monotonic()
     with ThreadPoolExecutor(FEEDERS) as pool:
-        list(pool.map(lambda feed: feed[0].send(feed[1]), feeds))
+        for sending in [pool.submit(feeder.send, updates) for feeder, updates in feeds]:
+            sending.result()
     eventually(is_done, PATIENCE_S)
     return time.monotonic() - began
 
@@ -83,26 +87,33 @@ def bird_alone_s(run: Run, routes: int) -> float:
 
 
 def fill(net: Any, customers: int, routes: int) -> None:
-    """Each customer is a VPN of its own. Those without a feeder have one route and no router."""
-    for number in range(customers):
+    """Those without a feeder have one route. The last two are one VPN, and carry the traffic."""
+    for number in range(customers - 2):
         vpn = dict.fromkeys(["import_targets", "export_targets"], [f"64500:{number + 1}"])
         if number < FEEDERS:
             customer = net.add_customer(f"full-{number}", vpn=vpn, identity={}, expected_routes=routes)
             customer.add_router(65001 + number, daemon=Feeder, passive=True, hold_s=90)
         else:
             net.add_customer(f"small-{number}", vpn=vpn, identity={}, static_routes=[{"prefix": "10.0.0.0/8"}])
+    for number, address in enumerate((WEST, EAST)):
+        vpn = dict.fromkeys(["import_targets", "export_targets"], ["64500:0"])
+        link = net.add_customer(f"office-{number}", vpn=vpn, identity={}).add_router(65100 + number)
+        link.router.run(f"ip address add {address}/32 dev lo")
+        link.router.serve(65100 + number, [link.session], link.theirs, [Route(f"{address}/32")])
     net.apply()
     net.configure_reflector()
 
 
 def patch_whole(net: Any) -> dict[str, float]:
     before, began = net.seen_by_reflectors(), time.monotonic()
-    with closing(Machines(net.site)):
+    offices = SimpleNamespace(name="offices", links=net.links[FEEDERS:])
+    with closing(Machines(net.site)), closing(Traffic([offices])) as traffic:
         status, output = patch(net.site, "--only host,io")
+        lost_share = traffic.lost_share(offices.name)
     if status != 0:
         raise Invalid(output)
     pairs = list(zip(before, net.seen_by_reflectors()))
-    return {"behind_bird_patch_s": time.monotonic() - began,
+    return {"behind_bird_patch_s": time.monotonic() - began, "behind_bird_loss_percent": 100 * lost_share,
             "behind_bird_resets": sum(len(old[0] - new[0]) for old, new in pairs),
             "behind_bird_updates": sum(abs(sum(new[1]) - sum(old[1])) for old, new in pairs)}
 
@@ -114,9 +125,9 @@ def measure(run: Run) -> dict[str, float]:
         net = BehindBorders(world, hosts=4 if run.brief else 8, io_nodes=3)
         fill(net, customers, routes)
         feeds = [(link.router, unicast_table(number, routes, link.theirs["ipv4"]))
-                 for number, link in enumerate(net.links)]
+                 for number, link in enumerate(net.links[:FEEDERS])]
         eventually(lambda: all(paths_at(bird) == 2 * small for bird in net.reflectors), PATIENCE_S)
-        for link in net.links:
+        for link in net.links[:FEEDERS]:
             eventually(lambda: link.router.join(link))
         seconds = seconds_to_feed(
             feeds, lambda: all(paths_at(bird) == 2 * (small + FEEDERS * routes) for bird in net.reflectors))
