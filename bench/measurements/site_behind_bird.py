@@ -11,14 +11,15 @@ from contextlib import closing
 from types import SimpleNamespace
 from typing import Any
 
-from harness import Invalid, Run, at_most, passage  # which puts tests/interop on the path
+# `passage` puts tests/interop on the path.
+from harness import Invalid, Run, at_most, passage  # type: ignore[import]
 
-import speaker as bgp
-from borders import BehindBorders
-from routers import Bird, Route
-from test_patching import Machines, patch
-from witness import EAST, WEST, Traffic
-from world import eventually
+import speaker as bgp  # type: ignore[import]
+from borders import BehindBorders  # type: ignore[import]
+from routers import Bird, Route  # type: ignore[import]
+from test_patching import Machines, patch  # type: ignore[import]
+from witness import EAST, WEST, Traffic  # type: ignore[import]
+from world import eventually  # type: ignore[import]
 
 KEYS = {"site_behind_bird": at_most(4), "behind_bird_resets": at_most(0), "behind_bird_updates": at_most(0),
         "behind_bird_loss_percent": at_most(0)}
@@ -27,7 +28,7 @@ PREFIXES_IN_AN_UPDATE = 6
 PATIENCE_S = 600
 
 
-class Feeder(bgp.Speaker):
+class Feeder(bgp.Speaker):  # type: ignore[misc]
     """Calls its peer itself, and discards what it is sent."""
 
     def _on_update(self, body: bytes) -> None:

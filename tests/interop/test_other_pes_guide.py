@@ -22,7 +22,8 @@ def start_old_pe(world, core):
         protocol bgp {{ local 10.255.0.9 as 64500; neighbor 10.255.0.1 as 64500; connect retry time 1;
             connect delay time 1; error wait time 1, 1;
             vpn4 mpls {{ import all; next hop keep; export filter {{
-                bgp_path.prepend(65009); bgp_ext_community.add((rt, 64500, 9)); accept; }}; }}; }}""")
+                if net.ip = {OFFICE.split("/")[0]} then bgp_path.prepend(65009);
+                bgp_ext_community.add((rt, 64500, 9)); accept; }}; }}; }}""")
     return pe
 
 
