@@ -660,9 +660,8 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     customers.insert(held_.begin(), held_.end());
     (*report.mutable_counters())["stand_ins"] = interruptions_.stand_ins();
     (*report.mutable_counters())["recalls"] = dispatcher_.recalls();
-    for (size_t i = 0; i < kDropNames.size(); ++i) {
-      (*report.mutable_counters())[fmt::format("dropped_{}", kDropNames[i])] = drops_.counts()[i];
-    }
+    for (const auto& [reason, count] : drops_by_reason(fib_, drops_))
+      (*report.mutable_counters())[fmt::format("dropped_{}", reason)] = count;
   }
   for (const CustomerId id : customers) {
     Customer& customer = find_or_add(id);

@@ -77,14 +77,19 @@ void collect_counts(Customer& customer) {
   customer.packets -= std::exchange(customer.decided_in_user_space, 0);
 }
 
-void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics) {
-  metrics.add({"fib_bytes", "Of the forwarding tables at this I/O node."}, fib.used_bytes());
-  metrics.add(node::kPacketsForwarded, fib.totals().traffic.sent_packets);
+std::map<std::string_view, uint64_t> drops_by_reason(const fib::Fib& fib, const Drops& drops) {
   std::map<std::string_view, uint64_t> by_reason;
   for (size_t i = 0; i < kDropNames.size(); ++i) by_reason[kDropNames[i]] += drops.counts()[i];
   for (size_t i = 0; i < fib::kDropSlots; ++i) by_reason[fib::kDropNames[i]] += fib.totals().drops[i];
   by_reason.erase("");
-  for (const auto& [reason, count] : by_reason) metrics.add(node::kPacketsDropped, count, "reason", reason);
+  return by_reason;
+}
+
+void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics) {
+  metrics.add({"fib_bytes", "Of the forwarding tables at this I/O node."}, fib.used_bytes());
+  metrics.add(node::kPacketsForwarded, fib.totals().traffic.sent_packets);
+  for (const auto& [reason, count] : drops_by_reason(fib, drops))
+    metrics.add(node::kPacketsDropped, count, "reason", reason);
 }
 
 }  // namespace perch::io

@@ -49,4 +49,7 @@ void collect_counts(Customer& customer);
 // With the node's other `drops`, as some reasons are the same.
 void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics);
 
+// The node's own and its tables' together.
+std::map<std::string_view, uint64_t> drops_by_reason(const fib::Fib& fib, const Drops& drops);
+
 }  // namespace perch::io
