@@ -42,6 +42,7 @@ def start_ovs(stack: ExitStack, wire: Wire, core: int) -> list[int]:
     wire.gate.run(f"""export {where}
         ovs-vsctl -t 20 add-br phy -- set bridge phy datapath_type=netdev other_config:hwaddr={site.GATE_MAC} \
           -- add-port phy {wire.gate_device} -- set interface {wire.gate_device} type=afxdp options:xdp-mode=native \
+          -- set interface phy mtu_request=1600 -- set interface {wire.gate_device} mtu_request=1600 \
           -- add-br pe -- set bridge pe datapath_type=netdev \
           -- add-port pe vx -- set interface vx type=vxlan options:remote_ip={site.SWITCH} options:key=flow
         ip addr add {site.GATE}/24 dev phy; ip link set phy up; sleep 0.5

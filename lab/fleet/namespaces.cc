@@ -69,7 +69,7 @@ Result<runtime::Descriptor> make_network_for(Ipv4Address address, const Workspac
     return fail("cannot make a network namespace for {}", address);
   }
   const std::string shape = kind == VethKind::plain ? "mtu 65535"
-                                                    : fmt::format("mtu 9000 numrxqueues {0} numtxqueues {0}",
+                                                    : fmt::format("mtu 9500 numrxqueues {0} numtxqueues {0}",
                                                                   ::sysconf(_SC_NPROCESSORS_CONF));
   const std::string ours = fmt::format(
       "link add {device} address {our_mac} {shape} type veth "
