@@ -116,7 +116,7 @@ active [2] proctype gates() {
        :: p > gate[me].table && accepts(me, p) || p != 0 && epoch_of(p) < epoch_of(gate[me].table) && WEAKEN == 4 ->
             gate[me].table = p;
             gate[me].changes = changes_at(p)
-       /* GateFsm::lets_segment_out */
+       /* GateFsm::lets_segment_out. The owner waits for the gate's word on its table: Outbox::set_gates_table. */
        :: me == active_gate && epoch_of(p) == owner && p > mark && (!self.is_usable || self.table >= p || WEAKEN == 1) -> mark = p
        :: skip
        fi;

@@ -37,6 +37,17 @@ def test_sites_with_borders_keep_the_same_promises(arguments):
     assert done.stdout.endswith(f"{arguments.split()[-1]} passed, 0 failed\n"), done.stdout + done.stderr
 
 
+@pytest.mark.parametrize("ordeal", ["paused_gate", "long_stall", "chaos"])
+def test_kernels_that_forward_while_their_process_does_not_run(ordeal):
+    done = simulate("--ordeal", ordeal, "--forwarding", "gate", "--plain", "--seeds", "25")
+    assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
+
+
+def test_sites_whose_hosts_forward():
+    done = simulate("--forwarding", "host", "--seeds", "100")
+    assert done.stdout.endswith("100 passed, 0 failed\n"), done.stdout + done.stderr
+
+
 def test_an_unknown_ordeal_is_an_error_that_names_the_known_ones():
     done = simulate("--ordeal", "earthquake", "--seeds", "25")
     assert (done.returncode, done.stdout) == (2, "") and "chaos" in done.stderr
