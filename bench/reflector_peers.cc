@@ -6,7 +6,8 @@
 //     The two that send sign their sessions with PASSWORD.
 //
 //   reflector_peers feed REFLECTOR...
-//     100.64.0.3 sends each of them one full table, with the target 64500:1.
+//     100.64.0.3 sends each of them one full table, with the target 64500:1, and then a default route with
+//     64500:8.
 //
 // It prints a line of JSON after each stage, and waits for a line before the next.
 
@@ -204,7 +205,10 @@ void reflect(Ipv4Address reflector, std::string_view password) {
 }
 
 void feed(std::span<char*> reflectors) {
-  const Buffer table = announcements(sample(kFullTable), 1, kSink);
+  Buffer table = announcements(sample(kFullTable), 1, kSink);
+  Buffer attributes;
+  bgp::encode_attributes(attributes, as_exported({}, 8), true);
+  bgp::UpdateWriter(table, AfiSafi::vpnv4, IpAddress::from(kSink), tag_of(1)).announce(attributes, Buffer{0});
   std::deque<Pe> sessions;
   for (const char* address : reflectors)
     sessions.emplace_back(kSink, Ipv4Address::parse(address).value(), "");

@@ -37,14 +37,26 @@ with no label. That needs neighbour discovery on the core, and gives up the rule
 It is not built. A customer with `internet: gateway` does the job with the circuits that exist. Its traffic passes one gate, so a site needs several, and
 flows are shared among them.
 
-## What is not done
+## Leaving a lost gateway
 
-A lost gateway is left by its withdrawals. With BFD and a small table that takes under 1.5 s. A full table takes as long as its withdrawal does, as
-there is no failover by next hop.
+The goal is 2 s. Withdrawing a gateway's table took 2.1 and 2.6 s with one full-table customer, and 15 s with 25.
+
+| | |
+| --- | --- |
+| Mark its next hop as lost in the import rules | That walks the whole table, which is the very cost of the withdrawals. |
+| Have the publisher define its next-hop groups again | After a move the publisher no longer knows the gate's groups, so it could neither redirect them nor undo that. |
+| A new signal from the borders | Covers only a gateway that is their own peer. |
+| **Take the loss of its default route as the signal** | Chosen. A border sweeps its smallest groups of routes first, so that route leads. |
+
+The gateway is then marked as leaving, in the entry that the sandbox and its gate already have for each known PE. Its packets follow the
+default route instead. That costs packets to the Internet one more lookup. A gateway with no default route is left only by its withdrawals.
+In virtual time, with BFD and a small table, flows have moved within 1.5 s. It has not been timed with full tables; `internet_25_gateway_left_s` is for that.
+
+The mark was at first lost in a move, because a copy counts its routes again and so added each PE afresh.
 
 ## A table for 25 customers
 
-`scripts/bench --only internet`, on 22 hosts of a heavily shared machine. Each customer takes 900,000 routes from each border, and so does its shadow.
+`scripts/bench --only internet`, on 22 hosts of a heavily shared machine, with `forwarding: host`. Each customer takes 900,000 routes from each border, and so does its shadow.
 
 | | 1 customer, s | 25, s | ratio | CPU of border A's host, s | of the busiest host |
 | --- | --- | --- | --- | --- | --- |

@@ -2,6 +2,7 @@
 import os
 import statistics
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any
 
@@ -20,6 +21,12 @@ def seconds_until(site: Any, names: list[str], routes: int, started: float) -> f
     return time.monotonic() - started
 
 
+def time_without_default(site: Any, name: str) -> float:
+    """A customer leaves a gateway as soon as its default route has gone."""
+    passage.eventually(lambda: "0.0.0.0/0" not in site.perch(f"show routes {name} 0.0.0.1"))
+    return time.monotonic()
+
+
 def fill(run: Run, count: int) -> dict[str, float]:
     """The seconds until each customer has accepted every route from both borders, and the CPU that bounds them."""
     with passage.world_for(run, f"internet-{count}") as world:
@@ -31,13 +38,16 @@ def fill(run: Run, count: int) -> dict[str, float]:
         with closing(passage.Peers(machine, arguments, os.sched_getaffinity(0), "reflector_peers")) as peers:
             started = time.monotonic()
             peers.next_stage()
-            seconds = seconds_until(site, names, passage.ROUTES, started)
+            seconds = seconds_until(site, names, passage.ROUTES + 1, started)
             if any(peer["resets"] for name in names for peer in site.peers(name).values()):
                 raise Invalid("a session was reset")
             cpu = {name: passage.cpu_seconds(process.pid()) for name, process in site.processes.items()}
-        # The gateway's sessions have just closed.
+        lost = time.monotonic()  # the gateway's sessions have just closed
+        with ThreadPoolExecutor(count) as pool:
+            left = max(pool.map(lambda name: time_without_default(site, name), names))
         return {f"internet_{count}_s": seconds,
-                f"internet_{count}_withdrawn_s": seconds_until(site, names, 0, time.monotonic()),
+                f"internet_{count}_gateway_left_s": left - lost,
+                f"internet_{count}_withdrawn_s": seconds_until(site, names, 0, lost),
                 f"internet_{count}_border_host_cpu_s": cpu[site.customer("border:a")["owner"]],
                 f"internet_{count}_median_host_cpu_s": statistics.median(cpu[name] for name in site.names("host")),
                 f"internet_{count}_busiest_host_cpu_s": max(cpu[name] for name in site.names("host")),

@@ -40,6 +40,8 @@ std::vector<config::ExtendedCommunity> imported_targets(const config::Router& ro
   std::vector<config::ExtendedCommunity> targets = router.customer.vpn.import_targets;
   const auto internet = config::internet_import_target(router);
   if (internet && std::ranges::count(targets, *internet) == 0) targets.push_back(*internet);
+  if (internet && router.customer.internet == config::Internet::full)
+    targets.push_back(router.site.borders->internet_targets->defaults);
   return targets;
 }
 

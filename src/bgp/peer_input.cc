@@ -51,7 +51,8 @@ bool take_sandbox_mark(Update& update) {
 
 bool is_from_internet(const config::Router& router, const routing::Attributes& attributes) {
   const auto target = config::internet_import_target(router);
-  return target && router.customer.internet != config::Internet::gateway && attributes.has(*target);
+  return target && router.customer.internet != config::Internet::gateway &&
+         (attributes.has(*target) || attributes.has(router.site.borders->internet_targets->defaults));
 }
 
 routing::Unusable why_unusable(const Update& update, const VpnTag& tag, bool has_valid_next_hop) {

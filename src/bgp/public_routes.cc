@@ -96,7 +96,7 @@ void PublicRoutes::write(const config::Router& config, const routing::Batch& bat
         announced);
   }
   if (!default_route.empty())
-    writer.announce(retarget(config, batch.attributes, {targets.table, targets.defaults}), default_route);
+    writer.announce(retarget(config, batch.attributes, {targets.defaults}), default_route);
 }
 
 }  // namespace perch::bgp

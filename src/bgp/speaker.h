@@ -14,6 +14,7 @@
 
 #include "base/archive.h"
 #include "bgp/envelope.h"
+#include "bgp/internet_gateways.h"
 #include "bgp/monitor.h"
 #include "bgp/session_states.h"
 #include "bgp/told_peers.h"
@@ -133,7 +134,7 @@ class Speaker {
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
-            size_when_host_filled_, silent_pes_, restarted_pes_, monitor_);
+            size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -180,6 +181,7 @@ class Speaker {
   Recovery recovery_;
   std::vector<SilentPe> silent_pes_;
   std::vector<RestartedPe> restarted_pes_;
+  InternetGateways internet_gateways_;
   Random random_;
   Duration beat_offset_{};
   Revision revision_{};  // in effect

@@ -24,7 +24,8 @@ bool is_public(const Customer& customer, const auto& inner) {
                              [&](const Prefix& own) { return own.contains(inner); });
 }
 
-// The target that the customer imports on account of its `internet`, if any.
+// The target that the customer imports on account of its `internet`, if any. With `full` it imports
+// `defaults` too.
 inline std::optional<ExtendedCommunity> internet_import_target(const Router& router) {
   if (!router.site.borders || !router.site.borders->internet_targets) return std::nullopt;
   const InternetTargets& targets = *router.site.borders->internet_targets;

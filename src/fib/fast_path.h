@@ -243,12 +243,26 @@ PERCH_FIB_INLINE Hop route_from_backbone(const Memory& memory, Packet& p, Hop be
 // Maps 32 bits of a hash onto [0, n).
 PERCH_FIB_INLINE u32 pick(u64 hash, u32 n) { return (hash & 0xffffffff) * n >> 32; }
 
+// See Pe::is_leaving.
+template <class Memory>
+PERCH_FIB_INLINE void avoid_leaving_gateway(const Memory& memory, Packet& p) {
+  const TableRecord& table = memory.template at<VrfRecord>(p.vrf).table;
+  const Ref pe = find(memory, table.pes, ipv4_key(memory.template at<Adjacency>(p.hop.ref()).pe));
+  if (pe == 0 || once(memory.template at<PeRecord>(pe).is_leaving) == 0) return;
+  const Ref default_route = longest_match(memory, routes_of(memory, p), p.destination, 0).value;
+  if (default_route == 0) return;
+  const Hop others{once(memory.template at<GroupRecord>(default_route).best)};
+  const Hop other = path_of(memory, others, pick(p.hash >> 32, others.number()));
+  if ((other.word & Hop::kInternet) != 0) p.hop = other;
+}
+
 template <class Memory>
 PERCH_FIB_INLINE void choose_hop(const Memory& memory, Packet& p) {
   if (p.route.value == 0) return;
   Hop hops{once(memory.template at<GroupRecord>(p.route.value).best)};
   if (p.is_from_backbone != 0 && hops.kind() == Hop::backbone) hops = route_from_backbone(memory, p, hops);
   p.hop = path_of(memory, hops, pick(p.hash >> 32, hops.number()));
+  if ((p.hop.word & Hop::kInternet) != 0) avoid_leaving_gateway(memory, p);
 }
 
 // --- Step 5: filters, policers and the way out.

@@ -219,7 +219,8 @@ struct Adjacency {
 
 struct PeRecord {
   Nanos known_until;
-  u32 has_routes;
+  u16 has_routes;
+  u16 is_leaving;
   u32 generation;
 };
 

@@ -81,6 +81,8 @@ struct Pe {
   Ipv4Address address;
   Duration known_for{};     // from when the gate applies this; max() is for good, and zero removes the entry
   bool has_routes = false;  // so its packets may go on to a third PE
+  bool is_leaving =
+      false;  // as an Internet gateway: its packets follow the default route, if that leads to one
 
   bool operator==(const Pe&) const = default;
 };

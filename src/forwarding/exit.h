@@ -52,13 +52,21 @@ inline bool lead_to_backbone(std::span<const routing::NextHop> next_hops) {
   return !next_hops.empty() && next_hops.front().kind == routing::NextHop::Kind::backbone;
 }
 
+inline const routing::NextHop& next_hop_of_flow(std::span<const routing::NextHop> next_hops, uint64_t hash) {
+  return next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+}
+
+inline bool is_leaving_gateway(const routing::NextHop& next, const routing::Table& table) {
+  return next.is_internet && table.known_pes().is_leaving(next.address.v4());
+}
+
 // `hash` is of the packet's flow. Returns why there is no way.
 inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neighbours& neighbours,
                                        std::span<const routing::NextHop> next_hops,
                                        const IpAddress& destination, uint64_t hash, Exit& exit) {
   using Kind = routing::NextHop::Kind;
   if (next_hops.empty()) return Drop::no_route;
-  const routing::NextHop& next = next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
+  const routing::NextHop& next = next_hop_of_flow(next_hops, hash);
   exit.next_hop = &next;
   if (next.kind == Kind::discard) return Drop::blackhole;
   if (next.kind == Kind::backbone) {

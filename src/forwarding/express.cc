@@ -50,7 +50,8 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   const Interface& in = *shortcut.in;
   return (in.urpf == config::Urpf::off || passes_urpf(in, table.lookup(packet.source))) &&
          allows(in.acl_in) && allows(shortcut.exit.interface->acl_out) &&
-         shortcut.exit.takes_packets_from(packet.source, interfaces);
+         shortcut.exit.takes_packets_from(packet.source, interfaces) &&
+         !is_leaving_gateway(*shortcut.exit.next_hop, table);
 }
 
 MacAddress sender_of(const Shortcut& shortcut) {

@@ -42,6 +42,15 @@ bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
          end <= UINT16_MAX && mtu >= 68;  // RFC 791, 3.2
 }
 
+// See bgp/internet_gateways.h.
+std::span<const routing::NextHop> avoid_leaving_gateway(const routing::Table& table,
+                                                        std::span<const routing::NextHop> next_hops,
+                                                        Family family, uint64_t hash) {
+  if (next_hops.empty() || !is_leaving_gateway(next_hop_of_flow(next_hops, hash), table)) return next_hops;
+  const auto others = table.default_route(family);
+  return !others.empty() && next_hop_of_flow(others, hash).is_internet ? others : next_hops;
+}
+
 }  // namespace
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
@@ -140,8 +149,10 @@ Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit)
         table.lookup_from_backbone(packet.destination, tunnel_source_, interfaces_.config().route_targets())
             .next_hops;
   }
-  return choose_exit(interfaces_, forwarder_.links_.neighbours(), next_hops, packet.destination,
-                     flow_hash(packet, interfaces_.flow_salt()), exit);
+  const uint64_t hash = flow_hash(packet, interfaces_.flow_salt());
+  return choose_exit(interfaces_, forwarder_.links_.neighbours(),
+                     avoid_leaving_gateway(table, next_hops, packet.family(), hash), packet.destination, hash,
+                     exit);
 }
 
 // RFC 1122, 2.3.2.2: the first packets to a neighbour are kept while we ask for it.

@@ -21,7 +21,7 @@ Cost KnownPes::add(Ipv4Address address) {
   const bool grows = is_new && slots_for(size_ + 1) > slots_.size();
   if (grows) rehash(1);
   if (is_new) ++size_;
-  slots_[slot_of(address)] = {address, kNever};
+  slots_[slot_of(address)] = {address, is_leaving(address), kNever};
   return grows ? slots_.size() * kCostToRehashASlot : 0;
 }
 
@@ -29,6 +29,14 @@ void KnownPes::withdraw(Ipv4Address address) {
   Slot& slot = slots_[slot_of(address)];
   PERCH_CHECK(slot.is_used());
   slot.expiry = now_ + kGraceAfterWithdrawal;
+  slot.is_leaving = false;
+}
+
+bool KnownPes::set_leaving(Ipv4Address address, bool is_leaving) {
+  Slot& slot = slots_[slot_of(address)];
+  if (slot.expiry != kNever || slot.is_leaving == is_leaving) return false;
+  slot.is_leaving = is_leaving;
+  return true;
 }
 
 void KnownPes::rehash(uint32_t more) {

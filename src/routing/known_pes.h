@@ -19,6 +19,8 @@ class KnownPes {
 
   [[nodiscard]] bool contains(Time now, Ipv4Address address) const { return now < expiry_of(address); }
   [[nodiscard]] Time expiry_of(Ipv4Address address) const { return slots_[slot_of(address)].expiry; }
+  // An Internet gateway that has withdrawn its default route; see bgp/internet_gateways.h.
+  [[nodiscard]] bool is_leaving(Ipv4Address address) const { return slots_[slot_of(address)].is_leaving; }
   void for_each(auto visit) const {
     for (const Slot& slot : slots_) {
       if (slot.is_used()) visit(slot.address);
@@ -32,6 +34,8 @@ class KnownPes {
   Cost add(Ipv4Address address);
   // The PE's last imported route has gone.
   void withdraw(Ipv4Address address);
+  // Only a PE that has imported routes can be. Returns whether that is a change.
+  bool set_leaving(Ipv4Address address, bool is_leaving);
 
   [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(slots_); }
 
@@ -45,6 +49,7 @@ class KnownPes {
  private:
   struct Slot {
     Ipv4Address address;
+    bool is_leaving = false;
     Time expiry{};  // kNever while the PE has an imported route
 
     [[nodiscard]] bool is_used() const { return expiry != Time{}; }

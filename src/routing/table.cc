@@ -421,6 +421,20 @@ const RemotePes& Table::remote_pes() const { return state_->remote_pes; }
 
 const KnownPes& Table::known_pes() const { return state_->known_pes; }
 
+void Table::set_leaving(Ipv4Address gateway, bool is_leaving) {
+  if (state_->known_pes.set_leaving(gateway, is_leaving) && state_->fib_log != nullptr)
+    state_->fib_log->add_pe(gateway);
+}
+
+std::span<const NextHop> Table::default_route(Family family) const {
+  std::span<const NextHop> next_hops;
+  state_->entries.visit_matches(IpAddress{family}, [&](uint8_t length, uint64_t value) {
+    if (length == 0) next_hops = state_->paths.hops(Entry(value).hops());
+    return true;
+  });
+  return next_hops;
+}
+
 void Table::set_time(Time now) { state_->known_pes.set_time(now); }
 
 uint64_t Table::prefixes() const { return state_->entries.size(); }

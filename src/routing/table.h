@@ -187,6 +187,8 @@ class Table {
 
   [[nodiscard]] const RemotePes& remote_pes() const;
   [[nodiscard]] const KnownPes& known_pes() const;
+  void set_leaving(Ipv4Address gateway, bool is_leaving);  // see KnownPes
+  [[nodiscard]] std::span<const NextHop> default_route(Family family) const;
   [[nodiscard]] uint64_t prefixes() const;
   [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
 

@@ -196,6 +196,21 @@ TEST_F(Internet, WithBfdALostGatewayIsLeftWithinTwoSeconds) {
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[0])});
 }
 
+TEST_F(Internet, AGatewayIsLeftWithItsDefaultRouteThoughItsTableIsStillThere) {
+  const std::vector<config::StaticRoute> all = gateways[0]->config().customer.static_routes;
+  gateways[0]->configure(now,
+                         [](config::Customer& customer) { customer.static_routes.resize(kTableRoutes); });
+  run_for(100ms);
+  give_shadow(stranger);
+  stranger->hand_over(now);
+  EXPECT_EQ(routes_at(stranger), 2 * kTableRoutes + 2);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+
+  gateways[0]->configure(now, [&](config::Customer& customer) { customer.static_routes = all; });
+  run_for(100ms);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129").size(), 2);
+}
+
 TEST_F(Internet, TheChecksSurviveAMove) {
   give_shadow(west);
   west->hand_over(now);

@@ -108,10 +108,13 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     } else {
       via.next_hop = {routing::NextHop::Kind::backbone, IpAddress::from(any_.pe()), kCore,
                       config::Label{200U + any_.byte()}, any_.one_in(3)};
-      via.next_hop.is_internet = any_.one_in(5);
       if (any_.one_in(2)) attributes.add(kTarget);
     }
     table_.announce(peers_[peer], via, attributes, {&prefix, 1});
+    if (!via.next_hop.is_internet) return;
+    if (const Prefix everything{{prefix.family()}}; any_.one_in(3))
+      table_.announce(peers_[peer], via, attributes, {&everything, 1});
+    table_.set_leaving(via.next_hop.address.v4(), any_.one_in(2));
   }
 
   void hear_neighbour() {
