@@ -93,5 +93,6 @@ A ping through the user-space gate takes 87, 105 and 101 µs, against 51, 51 and
 ## Wrong guesses
 
 - **That the route lookup would be the cost.** On a circuit with several switches, finding the switch and checking that the sender had not moved took 43% of the samples in `decide_batch`, more than all route lookups.
-  Prefetching the roots of those two tries did not help. A circuit's first cache line now names its two usual senders.
+  Prefetching the roots of those two tries did not help. A circuit's first cache line now names its two usual senders. With a filter of the sandbox's own addresses, which came meanwhile,
+  that took the function from 24% of an I/O node's samples to 14%, in one run each.
 - **That the fuzzer had covered the refusals.** At its low rate every one was punted, so six reasons were never compared. Its test now requires every outcome to have occurred.

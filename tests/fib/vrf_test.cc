@@ -1,7 +1,10 @@
 // What the writer's calls do to packets. tests/forwarding compares each packet's outcome with a sandbox's.
 
 #include <atomic>
+#include <map>
 #include <thread>
+
+#include <gtest/gtest.h>
 
 #include "base/random.h"
 #include "gate.h"
