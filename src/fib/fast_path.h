@@ -169,6 +169,8 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   const u8* ethernet = frame.template peek<kEthernetBytes>(0);
   if (p.in == 0 || in.vni != p.vni || ethernet == nullptr) return Verdict::punt;
   p.vrf = in.vrf;
+  fetch_early<192>(memory, p.vrf);
+  fetch_early<1>(memory, in.traffic + p.lane * kLaneStride);
   const VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
   p.own_mac = once(vrf.mac);
   p.source_mac = get_mac(ethernet + 6);

@@ -58,6 +58,16 @@ PERCH_FIB_INLINE bool starts_with(Key key, const Path& path) {
   return agree(key, path.key, mask_of(path.length));
 }
 
+// Starts the cache misses for those bytes all at once. BPF has no instruction for that, but a load will do.
+// User space overlaps the misses of many packets instead; see batch.h.
+template <u32 kBytes, class Memory>
+PERCH_FIB_INLINE void fetch_early([[maybe_unused]] const Memory& memory, [[maybe_unused]] Ref ref) {
+#ifdef __bpf__
+  const auto& bytes = memory.template at<u8[kBytes]>(ref);
+  for (u32 at = 0; at < kBytes; at += 64) once(bytes[at]);
+#endif
+}
+
 template <class Memory>
 PERCH_FIB_INLINE u64 word_with(const Memory& memory, Ref branch, u32 bit) {
   return memory.template at<u64>(branch + __builtin_offsetof(Branch, bits) + bit / 64 * sizeof(u64));
@@ -119,6 +129,7 @@ struct Walk {
       branch = once(path.next);
       depth = path.length / 8;
     }
+    fetch_early<256>(memory, branch);
     const u32 byte = byte_of(key, depth);
     if (max_length - 8 * depth <= 8 || !has_bit(memory, branch, byte)) {
       last = branch | depth;
