@@ -92,7 +92,7 @@ class Perch:
         with self._wire.switch.entered():
             connection = self._stack.enter_context(socket.create_connection((site.own_address(0, 1), 179)))
         router = feeder.Feeder(connection, steady, churned)
-        self._wait_for("get customer c0", lambda answer: answer["routes"] >= len(steady) and answer["protected"])
+        self._wait_for("get customer c0", lambda answer: answer["routes"] >= len(steady) and answer["shadow_in_step"])
         return router
 
     def _perch(self, arguments: str, stdin: str = "", check: bool = True) -> str:

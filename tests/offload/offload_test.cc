@@ -98,8 +98,9 @@ class OnAVeth : public testing::Test {
   }
 
   static void run(const std::string& script) {
+    // NOLINTNEXTLINE(bugprone-command-processor): the scripts are the tests' own
     ASSERT_EQ(system(fmt::format("(set -e; {}) >/dev/null", script).c_str()), 0) << script;
-  }  // NOLINT(bugprone-command-processor)
+  }
   void run_at_switch(const std::string& script) {
     run(fmt::format("nsenter --net=/proc/self/fd/{} sh -ec '{}'", switches_.get(), script));
   }
