@@ -8,7 +8,7 @@ Bug G351. Fixed. Effect: routing.
 
 **Cause.** A sandbox [leaves an RD](colliding-rds.md) when it sees a stranger's route under it. The config for BIRD sends each sandbox the routes of its own RD. FRR and GoBGP cannot match an RD, so their configs went by target alone, and the sandbox never saw the route that had beaten its own.
 
-**Fix.** They can match a large community. So the printed configs add one that holds the RD to the routes of each client whose RD is not made of its address, and send that client whatever has the same. BIRD adds it too, for other sites' reflectors. Sandboxes remove it.
+**Fix.** They can match a large community. So the printed configs add one that holds the RD to the routes of each client whose RD is not made of its address, and send that client whatever has the same. OpenBGPD's does the same, and BIRD's adds it for other sites' reflectors. Sandboxes remove it.
 
 **Cost.** Twelve bytes on each such path at the reflectors. Other vendors' PEs see the community, and do not add it: an RD that one of them has too is still found only behind BIRD.
 

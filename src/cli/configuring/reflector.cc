@@ -299,6 +299,10 @@ std::string for_openbgpd(const Reflector& reflector) {
   for (const Sandbox& client : reflector.clients) {
     neighbours += fmt::format("  neighbor {}  # {}\n", client.address, client.name);
     filters += openbgpd_input_filter(client);
+    if (!client.rd_note.empty()) {
+      filters += fmt::format("match from {0} set large-community {1}\nallow to {0} large-community {1}\n",
+                             client.address, client.rd_note);
+    }
     for (const std::string& target : client.imported.plain)
       filters += fmt::format("allow to {} ext-community rt {}\n", client.address, target);
     if (!client.imported.padded.empty())
