@@ -33,7 +33,7 @@ twice, once for each reflector. Entries are now compared, once for all the prefi
 
 | option | |
 | --- | --- |
-| A TLS stream for each pair | Reliable for nothing. But each change costs a write and an ACK beside the fabric's datagrams. Segments wait for the table, so one lost packet would stop the keepalives of all customers of the pair for TCP's 200 ms, doubling; sessions now survive a link that loses a quarter. A full table would need a second stream. |
+| A TLS stream for each pair | Reliable for nothing. But each change costs a write and an ACK beside the fabric's datagrams. Segments wait for the table, so one lost packet would stop the keepalives of all customers of the pair for TCP's 200 ms, doubling. A full table would need a second stream. |
 | **Records of the fabric** | They are sealed, and ride in bundles that flow anyway. The price is 100 lines for a window and retransmission. |
 
 Each customer has its own sequence, so a loss holds up no other. The window is 32 chunks for a customer and 64 for a link, and a customer with nothing on its way may always send.
@@ -62,14 +62,17 @@ has recovered, unless it is stopping or has lost a switch. A drain of that node 
 
 | | `forwarding: host` | `gate` |
 | --- | --- | --- |
-| `drain-150`, bytes a route, with the I/O nodes' | about 250 | 187 |
+| `drain-150`, bytes a route, with the I/O nodes' | about 250, in earlier runs | 187, in a run that was cut short after its drain |
 | 1.4 million routes (17% IPv6), bytes a route before any reserve is made | 144 | 175 |
 | the same, first convergence with everything on four busy cores | 19.5 s | 23.3 and 25.2 s |
 | the same, a move of its gate | no table | 1.3 s of loading, and no packet lost |
 
 In that convergence the publisher took about 1.5 s of the owner's CPU, two thirds of it in cache misses as it looked keys up. That was before it prefetched, and before it compared entries; neither gain has been measured by itself.
-A gate took about 0.8 µs a route. So a whole table of that size does not arrive within the second that the old one may forward, and the sandbox forwards for the rest.
+A gate took about 0.8 µs a route. So on a machine as busy as that, a whole table of that size does not arrive within the second that the old one may forward, and the sandbox forwards for the rest.
+Nothing has been measured on one-core machines yet.
 
 ## Tests
 
 `tests/sim/table_stream_test.cc`, `LostHostsOfAGatesTable` in `tests/sim/reserve_test.cc`, `tests/host/fib_history_test.cc`, and the fuzzer `tests/fib/stream_fuzz.cc`.
+Seven mechanisms were switched off to see the tests fail, and two did not. Under churn a standby's table is at the mark anyway, and one packet to a route that the old table lacked
+was taken for the sandbox's having taken over. Both tests were made stricter.

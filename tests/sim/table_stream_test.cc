@@ -21,13 +21,14 @@ double whole_tables(const Machine& node) { return metric(node, "table_streams_to
 
 class TableStream : public SeatedSiteTest {
  protected:
-  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = SIZE_MAX)
-      : SeatedSiteTest(churning(routes), {.io_nodes = 3, .hosts = 4, .table_bytes = table_bytes}) {}
+  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = SIZE_MAX, uint32_t churn_per_s = 100)
+      : SeatedSiteTest(churning(routes, churn_per_s),
+                       {.io_nodes = 3, .hosts = 4, .table_bytes = table_bytes}) {}
 
-  static lab::Scenario churning(uint32_t routes) {
+  static lab::Scenario churning(uint32_t routes, uint32_t churn_per_s) {
     lab::Scenario scenario = one_customer({.name = "c", .routes = {routes, routes}, .ipv6 = 0.2});
     scenario.fleet.forwarding = "gate";
-    scenario.load.churn_per_s = 100;
+    scenario.load.churn_per_s = churn_per_s;
     return scenario;
   }
 
@@ -89,8 +90,16 @@ TEST_F(TableStream, NeedsNoWholeTableForAMoveOfHosts) {
   EXPECT_EQ(forwarded_by_hosts(), 0);
 }
 
-TEST_F(TableStream, LetsTheStandbyForwardFromItsFirstPacket) {
+// Keepalives take the high-water mark beyond the table's last change.
+class QuietTableStream : public TableStream {
+ protected:
+  QuietTableStream() : TableStream(5000, SIZE_MAX, /*churn_per_s=*/0) {}
+};
+
+TEST_F(QuietTableStream, LetsTheStandbyForwardFromItsFirstPacket) {
   Machine& standby = holder_of("standby");
+  underlay.set_delay(holder_of("owner").address(), standby.address(), 5ms);
+  timeline.run_for(4s);
   holder_of("gate").power_off();
   ASSERT_TRUE(becomes(customer, "/gate", standby.name()));
   timeline.run_for(1s);
@@ -142,6 +151,32 @@ TEST_F(TableStream, ReplacesATableThatIsAheadOfThePromotedShadow) {
   EXPECT_EQ(total.session_resets + total.packets_misdelivered + total.wrong_routes, 0U);
 }
 
+TEST_F(TableStream, EndsAndBeginsAgainWithTheSitesConfig) {
+  Json config = lab::site_config(plan, outside.addresses(), 0);
+  for (const char* forwarding : {"host", "gate"}) {
+    config["forwarding"] = forwarding;
+    ASSERT_FALSE(insist("apply", {{"site", config}}).contains("error"));
+    ASSERT_TRUE(becomes(customer, "/forwarding", forwarding));
+    const double before = forwarded_by_hosts();
+    timeline.run_for(1s);
+    EXPECT_EQ(forwarded_by_hosts() > before, config["forwarding"] == "host");
+  }
+  expect_that_nobody_noticed();
+}
+
+TEST_F(TableStream, SendsNothingForAnIdleCustomer) {
+  outside.shard().stop_load(timeline.now());
+  timeline.run_for(2s);
+  int messages = 0;
+  lose([&](Ipv4Address /*to*/, const fib::Message& /*message*/) {
+    ++messages;
+    return false;
+  });
+  timeline.run_for(15s);
+  EXPECT_EQ(messages, 0);
+  underlay.set_filter({});
+}
+
 class LargeTableStream : public TableStream {
  protected:
   explicit LargeTableStream(size_t table_bytes = SIZE_MAX) : TableStream(40'000, table_bytes) {}
@@ -157,12 +192,14 @@ TEST_F(LargeTableStream, LoadsTheNextGateBeforeItTakesOver) {
 
 TEST_F(LargeTableStream, LeavesPacketsToTheSandboxWhileAWholeTableTakesOverASecond) {
   Machine& owner = holder_of("owner");
-  Machine& shadow = holder_of("shadow");
-  underlay.cut(owner.address(), shadow.address());
+  const Ipv4Address gate = holder_of("gate").address();
+  underlay.cut(owner.address(), holder_of("shadow").address());
+  // A leader would take the customer off the lossy link.
+  for (Machine* controller : site.controllers()) controller->kill();
   timeline.run_for(100ms);
   // One window of chunks in 700 ms.
   Time pass_at = timeline.now() + 700ms;
-  lose([&, gate = holder_of("gate").address()](Ipv4Address to, const fib::Message& message) {
+  lose([&](Ipv4Address to, const fib::Message& message) {
     const auto* chunk = std::get_if<fib::Chunk>(&message.body);
     if (to != gate || chunk == nullptr || chunk->sequence % fib::kWindowChunks != 1) return false;
     if (timeline.now() < pass_at) return true;
@@ -173,9 +210,12 @@ TEST_F(LargeTableStream, LeavesPacketsToTheSandboxWhileAWholeTableTakesOverASeco
   timeline.run_for(900ms);
   EXPECT_EQ(forwarded_by_hosts(), 0);
   EXPECT_TRUE(timeline.run_until(
-      3s, [&] { return forwarded_by_hosts() > 0; }, 50ms));
+      3s, [&] { return forwarded_by_hosts() > 200; }, 50ms));
   underlay.set_filter({});
-  EXPECT_TRUE(becomes(customer, "/forwarding", "gate"));
+  timeline.run_for(200ms);
+  const double meanwhile = forwarded_by_hosts();
+  timeline.run_for(1s);
+  EXPECT_EQ(forwarded_by_hosts(), meanwhile);
   EXPECT_EQ(finish().total().session_resets, 0U);
 }
 
