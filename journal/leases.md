@@ -59,7 +59,7 @@ If the lease ended whenever a gate left its term, data would wait, between the g
 - The simulator asks each I/O node's kernel, at every step, whether it would forward. No seed failed: 2,100 with user space forwarding, 3,100 with kernels, 400 of the rarer ordeals, and 2,000 under `forwarding: host`.
 - With a rule removed from the code, that check failed 16 of 50 seeds of `paused_gate` (no wait for the lease), 18 of 100 of `chaos` (segments overtake the table) and 5 of 100 of `blackout` (no deadline).
   Random seeds did not notice a missing wait for the leader's lease (0 of 200), nor a missing fence, since a gate that relays also takes its table out of use;
-  `tests/ownership/lease_test.cc` has both.
+  `tests/ownership/lease_test.cc` has both, and `tests/sim/lease_test.cc` stages the partition that needs the first.
 - `cut-in-a-handover.yaml`, on four cores of a shared machine: none of 2.5 million packets lost, and a longest stall of 9.9 ms, probed every 6.1.
 - At full size in the simulator, `crash-80.yaml` lost none of 24.7 million packets. `crash-80-no-copy.yaml` lost 1 of 38.4 million, and stalled for 4.7 ms at most. A smaller copy of it lost none in three seeds
   without churn, and about 200 in each with 20,000 changes a second. So what is lost goes to routes that changed while no host could hear of it.

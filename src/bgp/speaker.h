@@ -29,6 +29,7 @@ struct Summary {
   uint64_t memory_bytes = 0;   // without the routing table's
   uint64_t monitor_bytes = 0;  // the part of that which is for the collector
   bool recovering = false;     // from a restart after an outage until no peer can hold routes from before it
+  bool relearning = false;     // the first part of that, until the peers have sent their tables
 };
 
 // Which peers to describe. If there are more, the answer's `next` is the cursor of the first of them.

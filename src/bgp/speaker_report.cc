@@ -64,7 +64,8 @@ Summary Speaker::summary() const {
 
           .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) + monitor_bytes,
           .monitor_bytes = monitor_bytes,
-          .recovering = recovery_.active()};
+          .recovering = recovery_.active(),
+          .relearning = recovery_.active() && !recovery_.whole_for(/*reflector=*/false)};
 }
 
 nlohmann::json Speaker::describe_peers(Time now, const PeerSelection& selection) const {

@@ -23,7 +23,7 @@ Time Replica::publish(Time now, bool hears_gate) {
   const TableSource source{.entries = sandbox()->fib_source(now),
                            .history = holding_.fib_history(),
                            .head = holding_.journal().head(),
-                           .is_recovering = is_recovering(),
+                           .is_recovering = sandbox()->summary().relearning,
                            .may_change_gate = !is_running() || !hears_gate};
   Cost spent = 0;
   const Time poll_at = publication_->poll(now, source, spent);

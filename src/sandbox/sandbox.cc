@@ -257,7 +257,8 @@ Summary Sandbox::summary() const {
           .packets = state_->forwarder.meters().forwarded,
           .sessions = bgp.sessions,
           .established = bgp.established,
-          .recovering = bgp.recovering};
+          .recovering = bgp.recovering,
+          .relearning = bgp.relearning};
 }
 
 Cost Sandbox::spent() const { return state_->control.spent(); }

@@ -42,6 +42,7 @@ struct Summary {
   uint32_t sessions = 0;
   uint32_t established = 0;
   bool recovering = false;  // from restart() until every peer has been sent End-of-RIB
+  bool relearning = false;  // the first part of that, until the peers have sent theirs
 };
 
 // They only grow while a copy is not following another.
