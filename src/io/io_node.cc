@@ -622,6 +622,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   labels_.let_go(now, customer.id);
   customer.attachment = {};
   customer.remove_vrf();
+  dispatcher_.cancel_review(customer);
   customer.lease->follow_vrf(customer.gate);
   tables_.forget(customer);
   customer.counter_transfer.discard();

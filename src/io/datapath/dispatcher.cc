@@ -164,6 +164,10 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   in_review_.push_back(&customer);
 }
 
+void Dispatcher::cancel_review(Customer& customer) {
+  if (std::exchange(customer.awaits_review, false)) std::erase(in_review_, &customer);
+}
+
 // A frame that the kernel forwards would overtake those that wait here or in the socket. But a gate that is
 // overloaded may never get to their end without the kernel.
 void Dispatcher::finish_reviews(Time now) {

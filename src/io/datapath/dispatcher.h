@@ -54,6 +54,7 @@ class Dispatcher final : private TableForwarder::Listener {
 
   // The customer's table or lease may have come or gone. Its next frame would show that too.
   void review(Customer& customer);
+  void cancel_review(Customer& customer);
 
   // For a frame that this node has made up, and that no circuit has received.
   void send_prompt(Time now, Customer& customer, const wire::Frame& frame);
