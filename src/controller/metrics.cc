@@ -3,6 +3,7 @@
 #include "controller/api/session_problems.h"
 #include "controller/api/views.h"
 #include "controller/site/outages.h"
+#include "controller/site/well_customers.h"
 
 namespace perch::controller {
 namespace {
@@ -31,8 +32,10 @@ void measure_customers(const Leader& leader, Metrics& metrics) {
   size_t behind = leader.catalog.vacated().deletions_not_in_effect().size();
   size_t quarantined = 0;
   Time down_since = cell.now();
-  for (const auto& [id, customer] : cell.customers) {
-    if (customer.deleted || customer.is_border()) continue;
+  const auto others = WellCustomers(cell).others();
+  states.count("serving", cell.ids.size() - others.size());
+  for (const auto& [name, id] : others) {
+    const Customer& customer = cell.customers.at(id);
     const std::string_view state = state_of(customer, cell.fleet);
     states.count(state);
     unprotected += state == "serving" && !is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;

@@ -3,16 +3,16 @@
 #include <absl/strings/numbers.h>
 
 #include "controller/api/views.h"
-#include "controller/site/quiet_site.h"
+#include "controller/site/well_customers.h"
 
 namespace perch::controller {
 
 void Placements::look(const Cell& cell) {
   ++looks_;
-  const QuietSite quiet(cell);
+  const WellCustomers well(cell);
   for (const auto& [id, customer] : cell.customers) {
     Entry& entry = entries_[id];
-    const Time rests_since = quiet.vouches_for(customer) ? customer.swept_at : kNever;
+    const Time rests_since = well.contains(customer) ? customer.swept_at : kNever;
     if (rests_since != kNever && rests_since == entry.rests_since) continue;
     entry.rests_since = rests_since;
     if (Whereabouts now = whereabouts_of(cell, customer); now != entry.whereabouts)

@@ -1,7 +1,7 @@
 #include "controller/api/session_problems.h"
 
 #include "config/text.h"
-#include "controller/site/quiet_site.h"
+#include "controller/site/well_customers.h"
 
 namespace perch::controller {
 namespace {
@@ -11,11 +11,10 @@ using Sessions = proto::ReplicaReport::Sessions;
 constexpr Duration kTimeToConnect = 3s;  // for a session that has never been up
 
 // Null unless it is served in full. Whatever else it is, the status says so already.
-const Sessions* sessions_of(const Customer& customer, const Cell& cell, const QuietSite& quiet = {}) {
+const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
   const proto::ReplicaReport* report = customer.owner_report();
-  return report && !report->recovering() && (quiet.vouches_for(customer) || is_served(customer, cell.fleet))
-             ? &report->session_states()
-             : nullptr;
+  return report && !report->recovering() && is_served(customer, cell.fleet) ? &report->session_states()
+                                                                            : nullptr;
 }
 
 bool has_lost_all_routers(const Customer& customer, const Sessions& sessions) {
@@ -44,10 +43,9 @@ struct Group {
 void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
   std::map<std::string, Group> gates;
   std::map<Ipv4Address, Group> switches;
-  const QuietSite quiet(cell);
   for (const auto& [name, id] : cell.ids) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell, quiet);
+    const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
     gates[customer.running()->gate.node].add(customer, *sessions);
     std::set<Ipv4Address> used;
@@ -70,10 +68,9 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
 // One fault for all, with the first as its example, since a shared service can have thousands of customers.
 void add_refused_routes(const Cell& cell, std::vector<SessionFault>& faults) {
   SessionFault fault{"routes_refused"};
-  const QuietSite quiet(cell);
-  for (const auto& [name, id] : cell.ids) {
+  for (const auto& [name, id] : WellCustomers(cell).others()) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell, quiet);
+    const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions || !sessions->has_refused()) continue;
     fault.customers.push_back(name);
     if (!fault.message.empty()) continue;
@@ -107,10 +104,9 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
   std::vector<std::string> without_gateway;
   SessionFault full{"host_full"};
   size_t without_routers = 0;
-  const QuietSite quiet(cell);
-  for (const auto& [name, id] : cell.ids) {
+  for (const auto& [name, id] : WellCustomers(cell).others()) {
     const Customer& customer = cell.customers.at(id);
-    const Sessions* sessions = sessions_of(customer, cell, quiet);
+    const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
     without_routers += has_lost_all_routers(customer, *sessions) ? 1 : 0;
     if (sessions->lacks_gateway()) without_gateway.push_back(name);

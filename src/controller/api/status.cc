@@ -10,8 +10,8 @@
 #include "controller/api/table_problems.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
-#include "controller/site/quiet_site.h"
 #include "controller/site/site_format.h"
+#include "controller/site/well_customers.h"
 
 namespace perch::controller {
 namespace {
@@ -162,22 +162,21 @@ Json quarantine_problem(const Customer& customer) {
           {"command", "perch pardon " + customer.name()}};
 }
 
-void add_customers(const Cell& cell, Json& status) {
-  Count served;
-  size_t with_shadow = 0;
-  size_t in_effect = 0;
+void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
+  const auto others = well.others();
+  Count served{cell.ids.size() - others.size(), cell.ids.size() - others.size()};
+  size_t with_shadow = served.ready;
+  size_t in_effect = served.ready;
   uint64_t routes = 0;
-  const QuietSite quiet(cell);
+  for (const auto& [id, customer] : cell.customers) routes += well.contains(customer) ? customer.routes : 0;
   std::map<Trouble, std::vector<std::string>> troubles;
-  for (const auto& [name, id] : cell.ids) {
+  for (const auto& [name, id] : others) {
     const Customer& customer = cell.customers.at(id);
-    const bool is_well = quiet.vouches_for(customer);
-    const std::string_view state = is_well ? "serving" : state_of(customer, cell.fleet);
+    const std::string_view state = state_of(customer, cell.fleet);
     served.add(state == "serving" || state == "recovering");
-    with_shadow += is_well || is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
-    in_effect += is_well || customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
+    with_shadow += is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
+    in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
     if (const proto::ReplicaReport* report = customer.owner_report()) routes += report->routes();
-    if (is_well) continue;
     if (const auto trouble = trouble_of(customer, state, cell)) troubles[*trouble].push_back(name);
     if (customer.strikes() > 0) status["problems"].push_back(quarantine_problem(customer));
   }
@@ -304,16 +303,15 @@ void add_unnamed_racks(const Cell& cell, Json& status) {
                        list_some(nodes)));
 }
 
-void add_hosts_together(const Cell& cell, Json& status) {
+void add_hosts_together(const Cell& cell, const WellCustomers& well, Json& status) {
   const bool has_hosts_apart = has_one_apart_from_a_host(Role::host, cell.fleet);
   uint64_t machine = 0;
   for (const Node* host : nodes_of(Role::host, cell.fleet)) machine = std::max(machine, host->machine);
   if (machine != 0 && !cell.ids.empty() && cell.fleet.has_all_hosts_on(machine))
     add_lack(status, "hosts on a second machine, so the loss of their one would reset every session");
   std::map<std::string_view, std::vector<std::string>> together;
-  for (const auto& [name, id] : cell.ids) {
+  for (const auto& [name, id] : well.others()) {
     const Customer& customer = cell.customers.at(id);
-    if (customer.rests_protected) continue;
     const Company hosts{.owner = customer.serving(), .shadow = customer.standing_shadow()};
     if (machine_risk(hosts, cell.fleet) > 0) {
       together["on one machine"].push_back(name);
@@ -331,13 +329,12 @@ void add_hosts_together(const Cell& cell, Json& status) {
 
 // A gate and an owner that lose power together must be fenced, and only the power-status hook does that
 // unasked.
-void add_racks(const LeaderState& leader, Json& status) {
+void add_racks(const LeaderState& leader, const WellCustomers& well, Json& status) {
   const Cell& cell = leader.cell;
   if (leader.options.power_status) return;
   std::vector<std::string> customers;
-  for (const auto& [name, id] : cell.ids) {
+  for (const auto& [name, id] : well.others()) {
     const Customer& customer = cell.customers.at(id);
-    if (customer.rests_protected) continue;
     const Process* gate = customer.seated(Seat::gate);
     if (!gate || !customer.moves.empty()) continue;
     if (rack_risk({.owner = customer.serving(), .gate = gate}, cell.fleet) > 0) customers.push_back(name);
@@ -409,7 +406,7 @@ void add_headroom(const Cell& cell, Json& status) {
   if (std::ranges::any_of(cell.fleet.nodes(), [](const auto& entry) { return entry.second.draining(); }))
     return;
   Headroom headroom(cell.fleet, Headroom::Load::present);
-  for (const auto& [id, customer] : cell.customers) headroom.add(customer);
+  headroom.add_all(cell);
   for (const Shortage& shortage : headroom.shortages()) {
     if (shortage.resource == "packets") {
       status["problems"].push_back(customers_problem("no_headroom", shortage.message, shortage.nodes, {}));
@@ -495,15 +492,16 @@ Json status_view(const LeaderState& leader) {
               {"problems", Json::array()}};
   if (cell.site) status["numbering"] = numbering_view(*cell.site);
   if (const auto& patch = leader.patch.holder()) status["patch"] = {{"by", patch->by}, {"note", patch->note}};
-  add_customers(cell, status);
+  const WellCustomers well(cell);
+  add_customers(cell, well, status);
   add_borders(cell, status);
   add_nodes(leader, status);
   add_missing_roles(cell, status);
   add_sessions(cell, status);
   add_tables(cell, status);
   add_deletions(leader, status);
-  add_racks(leader, status);
-  add_hosts_together(cell, status);
+  add_racks(leader, well, status);
+  add_hosts_together(cell, well, status);
   add_unnamed_racks(cell, status);
   add_headroom(cell, status);
   add_paths(leader, status);

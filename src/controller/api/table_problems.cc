@@ -1,5 +1,7 @@
 #include "controller/api/table_problems.h"
 
+#include "controller/site/well_customers.h"
+
 namespace perch::controller {
 
 bool is_forwarded_at_gate(const Customer& customer) {
@@ -10,13 +12,10 @@ bool is_forwarded_at_gate(const Customer& customer) {
 
 std::map<std::string, std::vector<std::string>> find_refused_tables(const Cell& cell) {
   std::map<std::string, std::vector<std::string>> refused;
-  for (const auto& [name, node] : cell.fleet.nodes()) {
-    if (node.record.role != Role::io || !node.up) continue;
-    for (const CustomerId id : node.customers) {
-      const Customer& customer = cell.customers.at(id);
-      const proto::GateReport* report = customer.gate_report(node.process());
-      if (report != nullptr && report->table() == proto::GateReport::TABLE_NO_ROOM)
-        refused[name].push_back(customer.name());
+  for (const auto& [name, id] : WellCustomers(cell).others()) {
+    for (const auto& [node, link] : cell.customers.at(id).links) {
+      if (link.gate && link.gate->table() == proto::GateReport::TABLE_NO_ROOM && cell.fleet.up(link.process))
+        refused[node].push_back(name);
     }
   }
   return refused;

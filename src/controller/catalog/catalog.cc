@@ -512,6 +512,7 @@ void Catalog::remove(Customer& customer) {
   target_users_.remove(customer.config());
   cell_.index_for(customer.name()).erase(customer.name());
   customer.deleted = true;
+  cell_.unsettle(customer);
   cell_.switches.remove_customer(customer.id);
   cell_.ledger.erase(keys::customer(customer.id));
   cell_.ledger.erase(keys::term(customer.id));
@@ -537,6 +538,8 @@ void Catalog::forget(CustomerId id) {
   }
   cell_.bypasses.forget(id);
   cell_.unsettled.erase(id);
+  cell_.unwell.erase(id);
+  cell_.isolated.erase(id);
   cell_.customers.erase(id);
 }
 

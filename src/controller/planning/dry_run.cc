@@ -164,8 +164,7 @@ Forecast dry_run_planner(Cell& cell) {
   }
   for (const ScratchCustomer& customer : customers) customer.add_to(forecast);
   Headroom headroom(cell.fleet, Headroom::Load::peak);
-  for (const auto& [id, customer] : cell.customers)
-    headroom.add(customer);  // those with a copy have no charges
+  headroom.add_all(cell);  // those with a copy have no charges
   for (const ScratchCustomer& customer : customers) headroom.add(customer.copy());
   forecast.shortages = headroom.shortages();
   return forecast;

@@ -58,8 +58,12 @@ Headroom::Headroom(const Fleet& fleet, Load load)
         return entry.second.capacity_pps != 0;
       })) {}
 
-void Headroom::add(const Customer& customer) {
+void Headroom::add_all(const Cell& cell) {
   if (!is_any_rated_) return;
+  for (const auto& [id, customer] : cell.customers) add(customer);
+}
+
+void Headroom::add(const Customer& customer) {
   for (const Charge& charge : customer.charges) {
     const Role role = charge.node->record.role;
     const int64_t load =

@@ -51,6 +51,7 @@ class Headroom {
 
   // By its charges.
   void add(const Customer& customer);
+  void add_all(const Cell& cell);
 
   // For each role and resource, the loss that leaves it shortest, if any does.
   [[nodiscard]] std::vector<Shortage> shortages() const;

@@ -3,6 +3,15 @@
 #include "controller/planning/placement.h"
 
 namespace perch::controller {
+namespace {
+
+void unsettle_reserves_on(const Node& host, Cell& cell) {
+  for (const uint32_t id : host.reserves) {
+    if (Customer* customer = cell.find(CustomerId{id})) cell.unsettle(*customer);
+  }
+}
+
+}  // namespace
 
 std::string_view state_of(const Node& node, const Fleet& fleet) {
   if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
@@ -35,17 +44,13 @@ bool NodeWatch::review(const Node& node, Condition& seen) {
                             .mark = node.mark(),
                             .wave = node.wave,
                             .is_full = node.full,
-                            .is_overfilled = node.usage.memory - node.usage.leaving > capacity(node),
-                            .is_overloaded = node.overloaded,
-                            .is_short_of_cpu = node.short_of_cpu};
+                            .is_overfilled = node.usage.memory - node.usage.leaving > capacity(node)};
   if (condition == seen) return false;
   if (condition.state != seen.state)
     cell_.log({.kind = "node", .message = fmt::format("{} is {}", node.name(), condition.state)});
   seen = condition;
   for (const CustomerId id : node.customers) cell_.unsettle(cell_.customers.at(id));
-  for (const uint32_t id : node.reserves) {
-    if (Customer* customer = cell_.find(CustomerId{id})) cell_.unsettle(*customer);
-  }
+  unsettle_reserves_on(node, cell_);
   return true;
 }
 
@@ -53,6 +58,7 @@ bool NodeWatch::review(const Node& node, Appeal& seen, Time now) {
   const NodePaths& paths = node.paths;
   const Appeal appeal{
       .is_settled = now - node.up_since >= kSettled,
+      .is_busy = node.overloaded || node.short_of_cpu,
       .wants_refill = node.record.refill,
       .is_favoured = node.favoured,
       .customers = node.usage.customers,
@@ -60,6 +66,13 @@ bool NodeWatch::review(const Node& node, Appeal& seen, Time now) {
       .faults = {node.silences.size(), paths.count_lossy_peers(), paths.unproven.addresses().size(),
                  paths.lost.addresses().size(), paths.poor.addresses().size(),
                  paths.unlisted.addresses().size(), paths.narrow.size()}};
+  // A busy node sheds only reserves. To plan all its customers would make a busy site's leader busy too.
+  if (appeal.is_busy && !seen.is_busy) {
+    unsettle_reserves_on(node, cell_);
+    for (const CustomerId id : node.customers) {
+      if (Customer& customer = cell_.customers.at(id); customer.reserve.holder) cell_.unsettle(customer);
+    }
+  }
   return std::exchange(seen, appeal) != appeal;
 }
 

@@ -26,8 +26,6 @@ class NodeWatch {
     Wave wave{};
     bool is_full = false;
     bool is_overfilled = false;
-    bool is_overloaded = false;
-    bool is_short_of_cpu = false;
 
     bool operator==(const Condition&) const = default;
   };
@@ -35,6 +33,7 @@ class NodeWatch {
   // What else decides whether others would come.
   struct Appeal {
     bool is_settled = false;
+    bool is_busy = false;
     bool wants_refill = false;
     bool is_favoured = false;
     int64_t customers = 0;
@@ -53,7 +52,7 @@ class NodeWatch {
   };
 
   [[nodiscard]] bool review(const Node& node, Condition& seen);
-  [[nodiscard]] static bool review(const Node& node, Appeal& seen, Time now);
+  [[nodiscard]] bool review(const Node& node, Appeal& seen, Time now);
 
   Cell& cell_;
   std::map<std::string, std::pair<Condition, Appeal>> seen_;

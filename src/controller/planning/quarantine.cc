@@ -66,7 +66,7 @@ void Quarantine::tick() {
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (node.is_solo()) keep(node);
   }
-  for (const CustomerId id : cell_.unsettled) {
+  for (const CustomerId id : cell_.isolated) {
     const Customer& customer = cell_.customers.at(id);
     if (customer.deleted) continue;
     keep_unknown_solos(customer);

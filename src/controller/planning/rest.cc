@@ -31,12 +31,17 @@ bool is_away_from_preferred_host(const Customer& customer) {
   return !preferred.empty() && !customer.record.left_preferred && customer.serving()->node != preferred;
 }
 
-// A node has yet to let it go, to pass its counters on or to be put right; or has a link that is being
-// judged.
+// A node has yet to let it go, to pass its counters on or to be put right; or has a lossy link to
+// another.
 bool has_loose_end(const Customer& customer, const Fleet& fleet) {
   return std::ranges::any_of(customer.links, [&](const auto& entry) {
     const Link& link = entry.second;
-    if (!customer.in_any_term(link.process) || fleet.running(link.process)->paths.count_lossy_peers() > 0)
+    const auto is_lossy = [&](const auto& other) {
+      return fleet.is_lossy(link.process, other.second.process);
+    };
+    if (!customer.in_any_term(link.process)) return true;
+    if (fleet.running(link.process)->paths.count_lossy_peers() > 0 &&
+        std::ranges::any_of(customer.links, is_lossy))
       return true;
     return link.gate && (link.gate->lacks_earlier_counts() || !link.gate->final_counts().empty() ||
                          Revision{link.gate->noted_revision()} > customer.committed.revision);
@@ -50,6 +55,18 @@ bool is_at_rest(const Cell& cell, const Customer& customer) {
          customer.revision_in_effect() >= cell.revision_of(customer) &&
          !has_running_timer(customer, cell.now()) && !is_away_from_preferred_host(customer) &&
          !has_loose_end(customer, fleet);
+}
+
+// One that the planner can do nothing about.
+bool has_fault_to_show(const Customer& customer) {
+  const proto::ReplicaReport::Sessions& sessions = customer.owner_report()->session_states();
+  const bool lacks_routers =
+      sessions.neighbours_up() == 0 && (customer.record.had_router || sessions.neighbours_fallen() > 0);
+  return lacks_routers || !sessions.reflectors_down().empty() || sessions.lacks_gateway() ||
+         sessions.has_fallen_to_full_host() || sessions.has_refused() ||
+         std::ranges::any_of(customer.links, [](const auto& entry) {
+           return entry.second.gate && entry.second.gate->table() == proto::GateReport::TABLE_NO_ROOM;
+         });
 }
 
 }  // namespace
@@ -68,7 +85,11 @@ void note_rest(Cell& cell, Customer& customer) {
       rack_risk({customer.serving(), customer.standing_shadow(), &customer.running()->gate}, fleet) == 0;
   const bool is_ideal = is_spread && has_ideal_standby(customer, fleet) && !lacks_reserve(cell, customer);
   customer.rest = is_ideal ? Rest::at_rest : Rest::improvable;
-  customer.rests_protected = is_spread && has_standby;
+  if (is_spread && has_standby && !has_fault_to_show(customer)) {
+    cell.unwell.erase(customer.id);
+  } else {
+    cell.unwell.insert(customer.id);
+  }
   cell.unsettled.erase(customer.id);
 }
 

@@ -24,7 +24,8 @@ void Sweep::visit(Customer& customer, Time now) {
                          (customer.rest == Rest::improvable && customer.swept_at < site_changed_at_) ||
                          (customer.swept_at < reserve_at && reserve_at <= now);
   if (!has_cause && (raw(customer.id) + round_) % rounds_per_resync_ != 0) return;
-  reread_reports(cell_, customer);
+  if (customer.rest != Rest::improvable) reread_reports(cell_, customer);
+  cell_.unsettle(customer);
   const bool was_queued = !cell_.to_plan.insert(customer.id).second;
   customer.rest = has_cause || was_queued ? Rest::swept : Rest::resynced;
   customer.swept_at = now;

@@ -2,6 +2,7 @@
 
 #include "controller/site/leases.h"
 #include "controller/site/usage.h"
+#include "ownership/solo.h"
 
 namespace perch::controller {
 namespace {
@@ -20,6 +21,20 @@ void resume_moves(Customer& customer, Time now) {
     if (!to || (from && *from == *to)) continue;
     customer.moves[seat] = {
         .from = from ? from->node : "", .to = *to, .phase = Phase::handover, .since = now, .began_at = now};
+  }
+}
+
+void note_isolation(Cell& cell, const Customer& customer) {
+  bool is_isolated = customer.strikes() > 0;
+  if (customer.record.term) {
+    for_each_member(*customer.record.term, [&](const Process& member) {
+      is_isolated |= ownership::host_of(member.node) != member.node;
+    });
+  }
+  if (is_isolated) {
+    cell.isolated.insert(customer.id);
+  } else {
+    cell.isolated.erase(customer.id);
   }
 }
 
@@ -47,6 +62,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
     index_for(customer.name())[customer.name()] = id;
     to_plan.insert(id);
     unsettle(customer);
+    note_isolation(*this, customer);
   }
 }
 
@@ -74,7 +90,6 @@ bool Cell::predates_era(const Customer& customer) const {
 void Cell::unsettle(Customer& customer) {
   if (customer.rest == Rest::unsettled) return;
   customer.rest = Rest::unsettled;
-  customer.rests_protected = false;
   unsettled.insert(customer.id);
 }
 
@@ -89,6 +104,7 @@ void Cell::save(Customer& customer) {
 }
 
 void Cell::publish(Customer& customer) {
+  note_isolation(*this, customer);
   unsettle(customer);
   ledger.then([this, id = customer.id, committed = snapshot(*this, customer)](Outcome outcome) {
     Customer* current = find(id);

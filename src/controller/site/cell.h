@@ -89,6 +89,8 @@ struct Cell {
 
   std::set<CustomerId> to_plan;
   std::set<CustomerId> unsettled;  // all that wait for anything, and those that have lately changed
+  std::set<CustomerId> unwell;     // when they last came to rest; see well_customers.h
+  std::set<CustomerId> isolated;   // have crashed a host, or have a solo in a term
   std::set<CustomerId> to_dispatch;
   std::set<CustomerId> moving;
   std::set<CustomerId> awaiting_trials;

@@ -130,9 +130,8 @@ int64_t Customer::footprint() const {
 
 int64_t Customer::table_bytes() const {
   if (is_border()) return 0;  // it forwards nothing
-  const Replica* report = owner_report();
-  const uint64_t routes = std::max<uint64_t>(config().expected_routes, report ? report->routes() : 0);
-  return kBaseTableBytes + static_cast<int64_t>(std::min<uint64_t>(routes, UINT32_MAX)) * kTableBytesPerRoute;
+  const uint64_t planned = std::clamp<uint64_t>(routes, config().expected_routes, UINT32_MAX);
+  return kBaseTableBytes + static_cast<int64_t>(planned) * kTableBytesPerRoute;
 }
 
 int64_t Customer::load(Role role) const { return kBaseLoad + traffic.at(role); }

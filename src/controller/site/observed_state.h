@@ -56,6 +56,7 @@ struct ObservedState {
 
   Time active_since = Time::min();
   Traffic traffic;
+  uint64_t routes = 0;   // by its owner, as of the same time; none for a border
   Traffic peak_traffic;  // when the site was last at its busiest; see planning/headroom.h
 
   Time lacks_reflector_since = kNever;  // by its owners' reports

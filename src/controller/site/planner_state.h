@@ -79,8 +79,7 @@ enum class Rest : uint8_t {
 struct PlannerState {
   Rest rest = Rest::at_rest;
   Time swept_at{};
-  bool rests_protected = false;  // with no two seats in one rack, when it came to rest; see QuietSite
-  bool awaits_target = false;    // a seat has a reason to move, and no move
+  bool awaits_target = false;  // a seat has a reason to move, and no move
 
   std::optional<Time> failover_since;  // its shadow has consented to its standby
   bool needs_pledge = false;           // of its owner, while its gate moves to the standby

@@ -175,7 +175,8 @@ class Intake {
   Link& link_of(Customer& customer) {
     Link& link = customer.links[node_.name()];
     link.process = node_.process();
-    if (!node_.customers.contains(customer.id)) recharge(customer, cell_.fleet);
+    const bool is_first_report = !link.replica && !link.gate;
+    if (is_first_report && !node_.customers.contains(customer.id)) recharge(customer, cell_.fleet);
     return link;
   }
 

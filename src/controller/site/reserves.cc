@@ -75,7 +75,8 @@ const Node* reserve_holder(const Customer& customer, const Fleet& fleet) {
 
 bool lacks_reserve(const Cell& cell, const Customer& customer) {
   return !customer.is_border() && is_forwarded_on_hosts(cell, customer) &&
-         (!customer.reserve.holder || customer.reserve.epoch != customer.active);
+         (customer.reserve.holder ? customer.reserve.epoch != customer.active
+                                  : cell.now() >= customer.reserve.rests_until);
 }
 
 void dispatch_reserve(Cell& cell, Customer& customer) {

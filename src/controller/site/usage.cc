@@ -135,6 +135,7 @@ void measure_traffic(Customer& customer, Time now) {
   const proto::ReplicaReport* at_owner = customer.owner_report();
   const proto::GateReport* at_gate = at_owner ? customer.gate_report(customer.running()->gate) : nullptr;
   const Traffic least = at_gate && is_traffic_measured(customer, now) ? Traffic{} : customer.traffic;
+  customer.routes = at_owner && !customer.is_border() ? at_owner->routes() : 0;
   Traffic& traffic = customer.traffic;
   traffic.at_owner = std::max<int64_t>(least.at_owner, at_owner ? at_owner->packets_per_s() : 0);
   traffic.at_gate =
