@@ -30,6 +30,7 @@ Two tests keep that: `Chaos.AFullSweepEachSecondFindsNothingThatTheChangesHaveMi
 
 - **That any change of a node's condition should unsettle its customers.** On a machine that was far too busy, the first version still took 0.41 of a core, most of it in planning and judging customers. It unsettled all of a node's customers whenever the node began or ceased to be short of CPU, and for as long as it had any lossy link. The first now concerns only reserves, and the second only the customers that use the link.
 - **That the set of unsettled customers is small.** After an election or a large apply it is all of them, and the quarantine's walk of it was still 5 to 8% of the leader's time. That has its own set now.
+- **That only the sweep grew with the site.** Every customer that waited for its first term or a new standby was planned at every tick, though 96 can start. They now wait in a line, the heaviest first.
 - **That readers cost little.** `perch-lab` asks for the placements and the status for as much as 15% of the leader's time. They now judge only the customers that are not known to be well.
 
 ## What it costs

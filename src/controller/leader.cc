@@ -30,7 +30,7 @@ constexpr size_t kMostDoubted = 600;  // customers in one tick
 // We forget what a node has said if we take it for gone, and ignore what it says of customers that etcd has
 // lost.
 bool may_lack_entries_of(const Node& node, const Cell& cell) {
-  return !node.up || node.figures_after <= node.up_since || !node.strays.empty() || cell.era.is_gathering;
+  return node.figures_after <= node.taken_for_gone_until || !node.strays.empty() || cell.era.is_gathering;
 }
 
 }  // namespace
@@ -239,7 +239,7 @@ void Leader::tick(Time now) {
 
   review_trials(cell);
   replan_the_doubted();
-  if (may_start_another(cell)) cell.to_plan.merge(std::exchange(cell.in_line, {}));
+  call_next_in_line(cell);
   outage_log_.tick();
   quarantine.tick();
   drains.tick();

@@ -219,11 +219,13 @@ void hand_over(Cell& cell, Customer& customer, Members members) {
   }
 }
 
+void join_line(Cell& cell, Customer& customer) {
+  customer.place_in_line = -customer.weight();
+  cell.in_line.emplace(customer.place_in_line, customer.id);
+}
+
 void renew_standby(Cell& cell, Customer& customer) {
-  if (cell.fleet.gathering(cell.now()) || !may_start_another(cell)) {
-    cell.in_line.insert(customer.id);
-    return;
-  }
+  if (cell.fleet.gathering(cell.now()) || !may_start_another(cell)) return join_line(cell, customer);
   hand_over(cell, customer, present_members(customer, cell.fleet));
 }
 
@@ -270,10 +272,7 @@ void decide(Cell& cell, Customer& customer) {
     customer.obstacle = customer.held_back;
     return;
   }
-  if (!customer.latest() && !may_start_another(cell)) {
-    cell.in_line.insert(customer.id);
-    return;
-  }
+  if (!customer.latest() && !may_start_another(cell)) return join_line(cell, customer);
   customer.failover_since = has_begun_failover(customer)
                                 ? std::optional(customer.failover_since.value_or(cell.now()))
                                 : std::nullopt;
@@ -289,7 +288,7 @@ void decide(Cell& cell, Customer& customer) {
   if (!may_move(customer, cell.fleet)) return;
   // The shadow's report of a failover comes first. A term that named the old gate would undo it.
   if (customer.failover_since && cell.now() < *customer.failover_since + ownership::kDownAfter) {
-    cell.in_line.insert(customer.id);
+    cell.failing_over.insert(customer.id);
     return;
   }
   review_moves(cell, customer);
@@ -322,9 +321,17 @@ bool may_start_another(const Cell& cell) {
   return cell.starting.size() < kMostStarting && !cell.fleet.wavering(cell.now());
 }
 
+void call_next_in_line(Cell& cell) {
+  if (!may_start_another(cell)) return;
+  cell.to_plan.merge(std::exchange(cell.failing_over, {}));
+  for (size_t n = 0; n < kMostStarting && !cell.in_line.empty(); ++n)
+    cell.to_plan.insert(cell.in_line.extract(cell.in_line.begin()).value().second);
+}
+
 void plan(Cell& cell, Customer& customer) {
   if (customer.deleted) return;
   ++cell.plans;
+  cell.in_line.erase({customer.place_in_line, customer.id});
   discharge(customer);
   std::erase_if(customer.links, [&](const auto& entry) {
     return !cell.fleet.running(entry.second.process) || cell.fleet.gone(entry.second.process);

@@ -96,7 +96,8 @@ struct Cell {
   std::set<CustomerId> awaiting_trials;
   std::set<CustomerId> recovering;
   std::set<CustomerId> starting;  // in a first term or one for a new standby, which has not begun but can
-  std::set<CustomerId> in_line;   // to be given one
+  std::set<std::pair<int64_t, CustomerId>> in_line;  // to be given one; by `place_in_line`
+  std::set<CustomerId> failing_over;                 // planned at the next tick
 };
 
 }  // namespace perch::controller

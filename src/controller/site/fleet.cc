@@ -339,8 +339,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   }
   node.heard_at = now;
   node.silent_since = listening_time(now);
-  refused_.erase(node.process().incarnation);
-  proven_gone_.erase(node.process().incarnation);
+  if (refused_.erase(node.process().incarnation) + proven_gone_.erase(node.process().incarnation) != 0)
+    node.taken_for_gone_until = now;
   node.writes = report.format() == 0 ? std::nullopt : std::optional(format_or(report.format(), Format{}));
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   if (!report.lacks_figures()) node.figures_after = node.reported_after;

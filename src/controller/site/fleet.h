@@ -75,6 +75,7 @@ struct Node {
   Time silent_since{};           // the same, in listening time
   Time up_since{};
   Time audible_since{};  // the same, in listening time
+  Time taken_for_gone_until = Time::min();
   Time arrived_at = Time::min();
   Time reported_after = Time::min();       // its latest report was written no earlier
   Time figures_after = Time::min();        // the same, of the latest that had every customer's figures

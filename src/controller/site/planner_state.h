@@ -78,6 +78,7 @@ enum class Rest : uint8_t {
 // The part of a customer that the planner keeps from one look to the next. None of it is stored.
 struct PlannerState {
   Rest rest = Rest::at_rest;
+  int64_t place_in_line = 0;  // the heaviest have the least
   Time swept_at{};
   bool awaits_target = false;  // a seat has a reason to move, and no move
 
