@@ -33,6 +33,11 @@ Two tests keep that: `Chaos.AFullSweepEachSecondFindsNothingThatTheChangesHaveMi
 - **That only the sweep grew with the site.** Every customer that waited for its first term or a new standby was planned at every tick, though 96 can start. They now wait in a line, the heaviest first.
 - **That readers cost little.** `perch-lab` asks for the placements and the status for as much as 15% of the leader's time. They now judge only the customers that are not known to be well.
 
+## Results
+
+In virtual time, a quiet site under changing traffic sends no whole entry, and plans each customer once a minute where it was 60 times (`tests/controller/rest_test.cc`).
+`leader_idle_share` has yet to be measured on a quiet machine; the only figure is the 0.41 above, from before those three changes.
+
 ## What it costs
 
 Three walks of all customers are left: the sweep's and the dating of outages, once a second, and one for each reader of the status or the placements. A node keeps its last entry for each customer, about 100 bytes.

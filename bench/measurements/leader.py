@@ -1,4 +1,4 @@
-"""The share of a core that the leader takes in a site of 10,000 customers, under traffic and churn, while nothing moves.
+"""The leader's share of a core in a site of 10,000 customers, under traffic and churn, while nothing moves.
 
 It includes the leader's answers to the lab, which asks for the status and the placements several times a second.
 """
