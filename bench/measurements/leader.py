@@ -6,8 +6,7 @@ import os
 import time
 from pathlib import Path
 
-from harness import Invalid, at_most, lab
-from harness.run import Run
+from harness import Invalid, Run, at_most, lab  # type: ignore[import]
 
 KEYS = {"leader_idle_share": at_most(0.1)}
 SCENARIO = {
