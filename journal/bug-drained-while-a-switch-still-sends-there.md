@@ -13,7 +13,8 @@ A node that gets a unicast frame of another's customer concludes that the switch
 **Tried.** Blocking every I/O node's drain while any switch does not follow was argued: one customer's switch would stop all patching. So was blocking on the gate's first suspicion, before the 2.5 s that confirm it: behind a switch that floods, a quiet customer is suspect nearly all the time.
 
 **Fix.** The leader joins the gate's finding with the other nodes' samples of stray frames (`controller/site/bypasses.h`), and blocks the drain, and its dry run, of the node that gets them. Until one is known, it blocks all but the gate's.
-An old gate takes a switch for flooding only if the new gate has, since the move, had frames both directly and by relay three times in a row. Otherwise it relays on, and says so.
+An old gate takes a switch for flooding only if the new gate has, since the move, had the same frame both directly and by relay, three times in a row. Otherwise it relays on, and says so.
+The first version took any direct frame for a copy. It failed when the test's switch sent its small frames to the new gate and the rest to the old, much as two switches with one address can.
 
 **Test.** `tests/sim/once_flooded_switch_test.cc`: `BlocksTheDrainOfAnOldGateThatHasRestarted` and `ThatNeverFollowsKeepsTheOldGateRelayingAndItsDrainBlocked`.
 

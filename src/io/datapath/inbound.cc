@@ -223,7 +223,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
 
 [[gnu::noinline]] void Inbound::admit_after_move(Time now, Customer& customer, const Circuit& circuit,
                                                  Plane plane, const wire::Frame& frame) {
-  if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame.port);
+  if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame);
   if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
   may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, circuit, plane, frame);
@@ -235,7 +235,7 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
   const auto plane = customer.attachment.admit(*circuit, frame);
   if (!plane) return drop(plane.error());
   customer.relayed_until = std::max(customer.relayed_until, now + kRelayMayResume);
-  if (!is_multicast(frame)) answer_straggler(now, customer, *circuit, frame.port, by);
+  if (!is_multicast(frame)) answer_straggler(now, customer, *circuit, frame, by);
   // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
   const bool is_for_earlier_turn =
       term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);

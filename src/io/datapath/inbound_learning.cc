@@ -16,6 +16,8 @@ constexpr Duration kAnnouncingTakes = 3s;  // see forwarding/neighbours.cc
 constexpr Duration kQuiet = 2s;
 constexpr int kTimesUntilFlooding = 3;
 
+uint64_t digest_of(const wire::Frame& frame) { return std::hash<std::string_view>()(text_of(frame.bytes)); }
+
 uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.via.value; }
 
 }  // namespace
@@ -34,19 +36,23 @@ uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.v
 }
 
 // At the new gate.
-void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, wire::Port port,
+void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
                                node::Link& by) {
+  const wire::Port port = frame.port;
   if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
       circuit.find_switch(port.via) == nullptr)
     return;
   Customer::Straggling& seen = customer.straggling[key_of(port)];
+  seen.came_both_ways |= seen.direct && !seen.came_both_ways && *seen.direct == digest_of(frame);
   if (now < seen.reminded_at + kReminderGap) return;
   seen.reminded_at = now;
+  seen.relayed = digest_of(frame);
+  seen.direct.reset();
   customer.inspect_frames(now + kQuiet);  // for the direct copy of the next straggler
   customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
   // Only what is seen now may end the relay: the switch may have begun to flood, or ceased to, since the
   // move.
-  seen.times_both_ways = std::exchange(seen.came_directly, false) ? seen.times_both_ways + 1 : 0;
+  seen.times_both_ways = std::exchange(seen.came_both_ways, false) ? seen.times_both_ways + 1 : 0;
   if (seen.times_both_ways >= kTimesUntilFlooding) {
     flooding_.note(now, port, customer.attachment.mac());
     fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
@@ -75,9 +81,15 @@ void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
   if (customer.bypass->on_unicast(port)) unheeded_.push_back(customer.id);
 }
 
-void Inbound::note_direct(Customer& customer, wire::Port port) {
-  const auto found = customer.straggling.find(key_of(port));
-  if (found != customer.straggling.end()) found->second.came_directly = true;
+// That some frames come directly proves no flooding: of two switches that share an address, one may have
+// followed.
+void Inbound::note_direct(Customer& customer, const wire::Frame& frame) {
+  const auto found = customer.straggling.find(key_of(frame.port));
+  if (found == customer.straggling.end() || found->second.came_both_ways) return;
+  Customer::Straggling& seen = found->second;
+  const uint64_t digest = digest_of(frame);
+  seen.came_both_ways = digest == seen.relayed;
+  if (!seen.direct) seen.direct = digest;
 }
 
 void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switch, Time answered_at) {

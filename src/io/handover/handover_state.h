@@ -12,8 +12,12 @@ struct HandoverState {
   // A port whose frames an old gate still relays; see inbound_learning.cc.
   struct Straggling {
     Time reminded_at{};
-    bool came_directly = false;  // since then
-    int times_both_ways = 0;     // in a row
+    // Digests of the frame that was relayed then, and of the first that has come directly since. Either copy
+    // of a flooded frame may be read first.
+    uint64_t relayed = 0;
+    std::optional<uint64_t> direct;
+    bool came_both_ways = false;  // one of those two
+    int times_both_ways = 0;      // in a row
   };
 
   std::vector<wire::Ticket> granted_in_hold;
