@@ -33,7 +33,7 @@ void send_reply(const PathProbe& probe, Link link, Endpoint io_node) {
 }  // namespace
 
 std::optional<PathProbe> parse_path_probe(const wire::EthernetFrame& frame) {
-  if (!frame.destination.is_multicast() || customer_with_mac(frame.source)) return std::nullopt;
+  if (customer_with_mac(frame.source)) return std::nullopt;
   if (frame.type == wire::EtherType::arp) {
     const auto arp = wire::parse_arp(frame.payload);
     if (!arp || arp->operation != wire::ArpOperation::request || !is_from_no_station(*arp))

@@ -41,10 +41,9 @@ struct Customer : ForwardingState, HandoverState {
   std::vector<Incarnation> io_nodes;  // of its terms; the other peers are hosts
 
   Epoch logged_epoch{};
-  std::optional<Time> fault_at;  // for which this node has promoted the owner of that epoch
-  Epoch relieve_epoch{};         // see Assign
-  bool lacks_stand_in = false;   // since its frames last flowed
-  uint64_t paths_version = 0;    // of the Reachability, when the gate was last given its paths
+  std::optional<Time> fault_at;                  // for which this node has promoted the owner of that epoch
+  Epoch relieve_epoch{};                         // see Assign
+  bool lacks_stand_in = false;                   // since its frames last flowed
   std::vector<RemovedCircuit> removed_circuits;  // the earliest first
   Time drop_at{};
   Time drop_by{};

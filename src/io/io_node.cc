@@ -18,7 +18,7 @@
 #include "io/report.h"
 #include "io/site_clock.h"
 #include "io/tables/table_receiver.h"
-#include "io/underlay/path_comparison.h"
+#include "io/underlay/path_users.h"
 #include "node/agenda.h"
 #include "node/dropped_customers.h"
 #include "node/metrics.h"
@@ -75,12 +75,11 @@ class IoNode final : public node::Member {
 
   Customer& find_or_add(CustomerId id);
   void forget(CustomerId id);
-  Time watch_gateways(Time now);
+  void watch_gateways(Time now);
   void wake_watchers();
   void attend(Time now, Customer& customer);
-  void follow_paths(Time now);
-  [[nodiscard]] uint64_t paths_version() const { return reachability_.version() + comparison_.version(); }
-  bool update_paths(Time now, Customer& customer);
+  void note_use_of_paths(Time now, const Customer& customer);
+  bool update_paths(Customer& customer);
   void watch_peers(Time now, Customer& customer);
   void follow_steering(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
@@ -88,8 +87,9 @@ class IoNode final : public node::Member {
   Drops drops_;
   Classifier classifier_;
   fib::Fib& fib_;
-  Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation))};
-  PathComparison comparison_{reachability_, fabric()};
+  Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation)),
+                             settings().linger};
+  PathUsers path_users_{reachability_, fabric()};
   Egress egress_;
   Grantors grantors_{fib_, fabric(), [this] { egress_.flush(); }};
   Dispatcher dispatcher_{fabric(), network(), fib_, egress_, drops_};
@@ -111,12 +111,6 @@ class IoNode final : public node::Member {
   absl::flat_hash_map<CustomerId, LastTerm> forgotten_;
   node::Agenda agenda_;
   TableReceiver tables_{fabric(), network(), fib_, drops_, agenda_};
-  struct Plea {
-    ownership::Process standby;
-    ownership::LeaveRequest request;
-    Time arrived_at = kNever;
-  };
-  std::map<CustomerId, Plea> pleas_;  // to leave because of this node's paths
   bool is_leaderless_ = false;
 };
 
@@ -183,7 +177,7 @@ Customer& IoNode::find_or_add(CustomerId id) {
 void IoNode::forget(CustomerId id) {
   if (!dropped_.contains(id)) return;
   const Customer& customer = *customers_.at(id);
-  if (dispatcher_.refers_to(customer) || customer.merge || customer.capture || pleas_.contains(id)) return;
+  if (dispatcher_.refers_to(customer) || customer.merge || customer.capture) return;
   if (proto::Term last; last.ParseFromString(customer.term) && last.has_members())
     forgotten_[id] = {Epoch{last.members().epoch()}, last.members().has_standby()};
   dropped_.remove(id);
@@ -212,7 +206,7 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     } else if (wire::compares_paths(record.header.kind)) {
       send_group();
       bundle.from_host ? fabric().reject(node::Rejection::wrong_role)
-                       : comparison_.on_record(now, *bundle.from, record);
+                       : path_users_.comparison().on_record(now, *bundle.from, record);
     } else if (record.header.kind == wire::RecordKind::table) {
       if (const auto found = customers_.find(record.header.customer); found != customers_.end())
         tables_.on_record(now, *bundle.from, *found->second, record);
@@ -274,14 +268,11 @@ void IoNode::on_signal(Time now, const node::Bundle& bundle, const wire::Record&
   auto* check = std::get_if<ownership::StandbyCheck>(&*signal);
   if ((check != nullptr && check->paths.are_impaired()) ||
       (request != nullptr && request->paths.are_impaired()))
-    update_paths(now, customer);
-  if (check != nullptr) comparison_.discount_losses(now, bundle.from->incarnation(), check->paths.lost);
+    update_paths(customer);
+  if (check != nullptr) path_users_.discount_losses(now, bundle.from->incarnation(), check->paths);
   if (request != nullptr && request->is_for_paths &&
-      request->term == ownership::term_of(customer.gate.epoch())) {
-    Plea& plea = pleas_[customer.id];
-    plea = {bundle.from->peer(), *request, std::min(plea.arrived_at, now)};
-    return;
-  }
+      request->term == ownership::term_of(customer.gate.epoch()) && !update_paths(customer))
+    return;  // the path has mended
   customer.gate.on_signal(now, bundle.from->peer(), *signal);
   attend(now, customer);
 }
@@ -317,6 +308,8 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_switches()) reachability_.set_switches(now, order.switches());
+  if (order.has_lead()) reachability_.set_io_nodes(order.lead().io_nodes());
+  if (order.has_path_checks()) reachability_.on_order(now, order.path_checks());
   if (order.has_flood_probes()) reachability_.flood_probes().send(order.flood_probes());
   if (order.has_stray_frames()) inbound_.on_stray_frames(now, order.stray_frames());
   if (order.has_query()) answer(order.query().id(), node::to_text(read_capture(now, order.query())));
@@ -345,14 +338,11 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.gate.set_revision(config->revision);
     customer.bfd_silence = config::bfd_silence(*config);
     customer.gate.set_bfd_silence(customer.bfd_silence);
-    reachability_.gateways().configure(now, config->revision, config->site.core);
-    update_paths(now, customer);
+    reachability_.gateways().configure(config->revision, config->site.core);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
     return report_soon(customer.id);
   }
-  if (term.members.standby && term.members.gate.incarnation == settings().self.incarnation)
-    comparison_.add_standby(*term.members.standby);
   customer.state = State::assigned;
   customer.term = order.term().SerializeAsString();
   customer.io_nodes.clear();
@@ -372,6 +362,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   customer.gate.assign(
       now, term, order.has_outage_ms() ? std::optional<Duration>(order.outage_ms() * 1ms) : std::nullopt,
       grantors_.leaders_leases(now, order));
+  note_use_of_paths(now, customer);
   attend(now, customer);
 }
 
@@ -389,6 +380,7 @@ void IoNode::release(Time now, const proto::Release& order) {
     customer.drop_by = now + ownership::kLongestRelay;
     customer.drop_at = {};
   }
+  note_use_of_paths(now, customer);
   attend(now, customer);
 }
 
@@ -423,12 +415,13 @@ Time IoNode::work(Time now, bool liveness_changed) {
   grantors_.poll(now);
   const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
-  const Time probe_at = std::min(reachability_.poll(now), watch_gateways(now));
+  reachability_.poll(now);
+  watch_gateways(now);
   if (reachability_.take_change_of_mtus()) {
     fabric().set_switch_mtus(reachability_.mtus());
     fib_.set_switch_mtus(reachability_.mtus());
   }
-  follow_paths(now);
+  for (const CustomerId id : path_users_.poll(now)) agenda_.wake(id);
   if (liveness_changed) wake_watchers();
   if (std::exchange(is_leaderless_, is_leaderless(now)) != is_leaderless(now)) agenda_.wake(held_);
   for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
@@ -438,34 +431,13 @@ Time IoNode::work(Time now, bool liveness_changed) {
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
   const bool has_chunks = tables_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
+  const Time probe_at = reachability_.next_deadline();
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
                    probe_at, broadcast_at});
 }
 
-// Only a customer whose path is impaired has something to do at once. The others see a change when they are
-// next attended to, so a switch that falters does not keep its gates busy.
-void IoNode::follow_paths(Time now) {
-  comparison_.poll(now);
-  bool must_act = comparison_.take_new_verdict();
-  for (const Ipv4Address address : reachability_.take_impairments())
-    must_act |= reachability_.has_lost(address) || comparison_.is_outdone(address);
-  if (must_act) agenda_.wake(held_);
-
-  // The standby has heard the switch. If that has answered this node too, the reply is in the socket by then.
-  const Time read_up_to = pleas_.empty() ? Time{} : reachability_.read_up_to();
-  std::erase_if(pleas_, [&](const auto& entry) {
-    const auto& [id, plea] = entry;
-    if (plea.arrived_at > read_up_to) return false;
-    if (Customer& customer = *customers_.at(id); update_paths(now, customer)) {
-      customer.gate.on_signal(now, plea.standby, plea.request);
-      attend(now, customer);
-    }
-    return true;
-  });
-}
-
-Time IoNode::watch_gateways(Time now) {
+void IoNode::watch_gateways(Time now) {
   for (const Ipv4Address gateway : reachability_.gateways().poll(now)) {
     for (const CustomerId id : held_) {
       const Customer& customer = *customers_.at(id);
@@ -475,7 +447,6 @@ Time IoNode::watch_gateways(Time now) {
                    {wire::RecordKind::silent_gateway, id, customer.control.epoch, port}, 0);
     }
   }
-  return reachability_.gateways().next_deadline();
 }
 
 // A busy host is doubted and heard again all the time, which must not make its gates busy too.
@@ -494,7 +465,7 @@ void IoNode::attend(Time now, Customer& customer) {
   const Time crashes_at = customer.crashes.poll(now);
   const Time starvation_at =
       customer.starvation.poll(now, customer.bfd_silence, customer.watches, customer.io_nodes);
-  if (customer.paths_version != paths_version()) update_paths(now, customer);
+  if (auto paths = path_users_.take_new_paths(customer.id)) customer.gate.set_paths(*std::move(paths));
   customer.gate.set_leaderless(is_leaderless_);
   if (customer.relieve_epoch != Epoch{}) customer.gate.relieve_gate(now, customer.relieve_epoch);
   const std::optional<Time> open_at = inbound_.postpones_opening(
@@ -507,7 +478,8 @@ void IoNode::attend(Time now, Customer& customer) {
     const bool has_promoted = ownership::term_of(customer.gate.epoch()) == customer.logged_epoch;
     customer.fault_at = has_promoted ? std::optional(now - customer.gate.last_failover()) : std::nullopt;
     log_new_epoch(customer);
-    if (!reachability_.troubled().empty()) update_paths(now, customer);
+    note_use_of_paths(now, customer);
+    update_paths(customer);
   }
   watch_peers(now, customer);
   const Time table_at = tables_.follow_gate(now, customer);
@@ -528,28 +500,16 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-// Returns whether they are impaired. A gate complains of a poor path only if another node has done better.
-bool IoNode::update_paths(Time now, Customer& customer) {
-  std::set<Ipv4Address> switches;
-  const auto add = [&](const Circuit& circuit) {
-    for (const Endpoint& each : circuit.switches) switches.insert(each.address);
-  };
-  add(customer.attachment.core());
-  std::ranges::for_each(customer.attachment.circuits(), add);
+// After any change of the customer's config, term or epoch.
+void IoNode::note_use_of_paths(Time now, const Customer& customer) {
+  path_users_.set(now, customer.id, use_of_paths(customer, settings().self.incarnation));
+}
 
-  ownership::SwitchPaths paths;
-  for (const Ipv4Address address : switches) {
-    if (reachability_.reaches_for(customer.id, address)) paths.reached.push_back(address);
-    if (reachability_.has_lost(address)) paths.lost.push_back(address);
-    const bool counts = customer.gate.epoch() == Epoch{} || comparison_.is_outdone_for(customer.id, address);
-    if (counts && reachability_.is_poor_for(customer.id, address)) paths.poor.push_back(address);
-    const bool has_mended =
-        customer.gate.epoch() == Epoch{} && comparison_.has_vouched_for(now, customer.id, address);
-    if (has_mended || reachability_.is_clean_for(now, customer.id, address)) paths.clean.push_back(address);
-  }
+// Returns whether they are impaired.
+bool IoNode::update_paths(Customer& customer) {
+  ownership::SwitchPaths paths = path_users_.paths_of(customer.id);
   const bool are_impaired = paths.are_impaired();
   customer.gate.set_paths(std::move(paths));
-  customer.paths_version = paths_version();
   return are_impaired;
 }
 
@@ -628,6 +588,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   customer.counter_transfer.discard();
   customer.state = State::dropped;
   customer.watches.clear();
+  note_use_of_paths(now, customer);
   held_.erase(customer.id);
   dropped_.add(customer.id);
   return kNever;

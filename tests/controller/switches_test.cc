@@ -5,7 +5,10 @@
 namespace perch::controller {
 namespace {
 
+using testing::AllOf;
+using testing::Contains;
 using testing::ElementsAre;
+using testing::SizeIs;
 
 constexpr Endpoint kSwitch{{0xc0000201}, 4789};
 
@@ -21,59 +24,60 @@ config::Customer customer_with(uint32_t circuits, uint32_t first_vni) {
   return customer;
 }
 
-std::vector<uint32_t> probed_vnis(const Switches& switches) {
+std::vector<uint32_t> probed_vnis(const Switches& switches, size_t first = SIZE_MAX) {
   std::vector<uint32_t> vnis;
   const proto::Switches message = switches.to_proto();
   for (const proto::Switch& its_switch : message.switches()) {
     for (const auto& router : its_switch.routers()) vnis.push_back(router.vni());
   }
+  vnis.resize(std::min(first, vnis.size()));
   return vnis;
 }
 
 TEST(Switches, AFewRoutersAreProbedAndOfDifferentCustomersHoweverManyThereAre) {
   Switches switches;
-  for (uint32_t id = 1; id <= 32; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  for (uint32_t id = 1; id <= 33; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
   const uint64_t version = switches.version();
-  for (uint32_t id = 33; id <= 100; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
+  for (uint32_t id = 34; id <= 100; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));
   switches.set_customer(CustomerId{1}, customer_with(60, 100));
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
-  EXPECT_EQ(switches.to_proto().switches(0).spares_size(), Switches::kSpareRouters);
+  EXPECT_THAT(probed_vnis(switches, 4), ElementsAre(100, 200, 300, 400));
+  EXPECT_THAT(probed_vnis(switches), SizeIs(Switches::kProbedRouters));
   EXPECT_EQ(switches.version(), version);
 
   switches.remove_customer(CustomerId{2});
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 300, 400, 500));
+  EXPECT_THAT(probed_vnis(switches, 4), ElementsAre(100, 300, 400, 500));
   EXPECT_GT(switches.version(), version);
 }
 
 TEST(Switches, TheLargestMtuIsProbedToo) {
   Switches switches;
-  for (uint32_t id = 1; id <= 4; ++id) switches.set_customer(CustomerId{id}, customer_with(1, 100 * id));
-  config::Customer jumbo = customer_with(3, 500);
+  for (uint32_t id = 1; id <= 32; ++id) switches.set_customer(CustomerId{id}, customer_with(1, 100 * id));
+  config::Customer jumbo = customer_with(3, 5000);
   jumbo.circuits[2].mtu = 9000;
-  switches.set_customer(CustomerId{5}, jumbo);
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400, 502));
-  switches.remove_customer(CustomerId{5});
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400));
+  switches.set_customer(CustomerId{50}, jumbo);
+  EXPECT_THAT(probed_vnis(switches), AllOf(SizeIs(33), Contains(5002)));
+  switches.remove_customer(CustomerId{50});
+  EXPECT_THAT(probed_vnis(switches), SizeIs(32));
 }
 
 TEST(Switches, TheLargestMtuOfAnotherCustomerIsProbedSoThatNoneSetsTheLimitAlone) {
   Switches switches;
-  for (uint32_t id = 1; id <= 6; ++id) {
+  for (uint32_t id = 1; id <= 40; ++id) {
     config::Customer customer = customer_with(3, 100 * id);
-    for (config::Circuit& circuit : customer.circuits) circuit.mtu = id == 1 ? 9000 : id == 6 ? 4470 : 1500;
+    for (config::Circuit& circuit : customer.circuits) circuit.mtu = id == 1 ? 9000 : id == 40 ? 4470 : 1500;
     switches.set_customer(CustomerId{id}, customer);
   }
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 200, 300, 400, 600));
-  EXPECT_EQ(switches.to_proto().switches(0).routers(4).customer(), 6);
+  EXPECT_THAT(probed_vnis(switches), AllOf(SizeIs(33), Contains(4000)));
+  EXPECT_EQ(switches.to_proto().switches(0).routers(32).customer(), 40);
 }
 
 TEST(Switches, EveryRouterGetsItsTurnWhileTheSwitchDoesNotAnswer) {
   Switches switches;
   switches.set_customer(CustomerId{1}, customer_with(34, 100));
   switches.probe_other_routers(kSwitch.address);
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(132, 133, 100, 101));
+  EXPECT_THAT(probed_vnis(switches, 4), ElementsAre(132, 133, 100, 101));
   switches.probe_other_routers(kSwitch.address);
-  EXPECT_THAT(probed_vnis(switches), ElementsAre(100, 101, 102, 103));
+  EXPECT_THAT(probed_vnis(switches, 4), ElementsAre(100, 101, 102, 103));
 }
 
 TEST(Switches, AHostThatNodesHaveHeardIsProbedIfItIsOnTheCustomersCircuit) {
@@ -92,7 +96,7 @@ TEST(Switches, AHostThatNodesHaveHeardIsProbedIfItIsOnTheCustomersCircuit) {
   };
   EXPECT_EQ(hear(101, "10.0.0.7") + hear(100, "10.0.1.7") + hear(100, "10.0.0.1"), 0);
   ASSERT_EQ(hear(100, "10.0.0.7"), 1);
-  EXPECT_EQ(switches.to_proto().switches(0).spares_size(), 1);
+  EXPECT_EQ(switches.to_proto().switches(0).routers_size(), 1);
   switches.remove_customer(CustomerId{1});
   EXPECT_EQ(switches.size(), 0);
 }

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "io/underlay/reachability.h"
 #include "wire/arp.h"
 #include "wire/vxlan.h"
 
@@ -17,8 +18,16 @@ constexpr Ipv4Address kSecond{0x64400002};
 class Gateways : public testing::Test, public runtime::Network {
  protected:
   Gateways() {
-    watch_.configure(now_, Revision{1},
-                     {.vni = Vni{1}, .switches = {{kSwitch, 4789}}, .gateways = {kFirst, kSecond}});
+    paths_.gateways().configure(Revision{1}, {.gateways = {kFirst, kSecond}});
+    proto::Switches list;
+    proto::Switch& its_switch = *list.add_switches();
+    its_switch.set_address(kSwitch.value);
+    for (const IpAddress& gateway : {IpAddress::from(kFirst), IpAddress::from(kSecond)}) {
+      proto::Switch::Router& router = *its_switch.add_routers();
+      router.set_vni(1);
+      router.set_address(gateway.bytes().data(), gateway.bytes().size());
+    }
+    paths_.set_switches(now_, list);
   }
 
   // Returns of whom the sandboxes were told.
@@ -26,8 +35,9 @@ class Gateways : public testing::Test, public runtime::Network {
     std::vector<Ipv4Address> told;
     for (const Time end = now_ + time; now_ < end; now_ += 1ms) {
       for (const Buffer& reply : std::exchange(replies_, {}))
-        EXPECT_TRUE(watch_.take_reply({{Vni{1}, kSwitch}, reply}));
-      std::ranges::copy(watch_.poll(now_), std::back_inserter(told));
+        EXPECT_TRUE(paths_.take_reply(now_, {{Vni{1}, kSwitch}, reply}));
+      paths_.poll(now_);
+      std::ranges::copy(paths_.gateways().poll(now_), std::back_inserter(told));
     }
     return told;
   }
@@ -53,7 +63,7 @@ class Gateways : public testing::Test, public runtime::Network {
   [[nodiscard]] size_t backlog(runtime::StreamId /*stream*/) const override { return 0; }
 
   Time now_{1000s};
-  GatewayWatch watch_{"io-0", *this};
+  Reachability paths_{"io-0", *this};
   std::vector<Buffer> replies_;
 };
 

@@ -32,6 +32,7 @@ class Path final : public runtime::Network, wire::FrameSink {
       entry.set_switch_port(4789);
       entry.set_address(router.bytes().data(), router.bytes().size());
     }
+    node.set_demand(now_, kSwitch, /*bfd_silence=*/200ms);
     node.set_switches(now_, list);
   }
 
@@ -41,6 +42,8 @@ class Path final : public runtime::Network, wire::FrameSink {
       for (const auto& [port, bytes] : is_late ? decltype(replies_){} : std::exchange(replies_, {}))
         EXPECT_TRUE(node.take_reply(now_, {port, bytes}, bundles_replies));
       node.poll(now_);
+      std::ignore = node.take_change_of_mtus();
+      std::ignore = node.take_turns();
     }
   }
   // The routers are the operator's until this gives each to a customer, with its circuit's MTU.
@@ -52,13 +55,6 @@ class Path final : public runtime::Network, wire::FrameSink {
     }
     node.set_switches(now_, list);
   }
-  // All but the first `count`.
-  void make_spares(int count) {
-    proto::Switch& its_switch = *list.mutable_switches(0);
-    for (int i = count; i < its_switch.routers_size(); ++i) *its_switch.add_spares() = its_switch.routers(i);
-    its_switch.mutable_routers()->DeleteSubrange(count, its_switch.routers_size() - count);
-    node.set_switches(now_, list);
-  }
   // The router replies to that one of the probes' addresses, whether or not it has been asked.
   void reply_unasked(Vni vni, uint8_t number) {
     Writer out(add_frame({vni, kSwitch}, wire::kArpFrameBytes));
@@ -66,11 +62,17 @@ class Path final : public runtime::Network, wire::FrameSink {
                           {wire::ArpOperation::reply, kRouterMac, kRouter});
   }
   [[nodiscard]] bool is_poor_for(uint32_t customer) const {
-    return node.is_poor_for(CustomerId{customer}, kSwitch);
+    return findings().is_lossy_for(CustomerId{customer});
+  }
+  [[nodiscard]] bool is_reached_for(uint32_t customer) const {
+    return findings().is_reached_for(CustomerId{customer});
   }
   [[nodiscard]] bool is_clean_for(uint32_t customer) const {
-    return node.is_clean_for(now_, CustomerId{customer}, kSwitch);
+    return is_reached_for(customer) && findings().verdict() == node::LinkVerdict::up;
   }
+  [[nodiscard]] const SwitchPath::Findings& findings() const { return node.find(kSwitch)->findings(); }
+  [[nodiscard]] bool is_reached() const { return state() == PathState::up; }
+  [[nodiscard]] bool is_lost() const { return state() == PathState::down; }
   // Those to the probes of that time are overtaken, and come when the returned function is called.
   auto detain_replies_for(Duration time) {
     fall_behind_for(time);
@@ -82,7 +84,7 @@ class Path final : public runtime::Network, wire::FrameSink {
   }
   void stall(Duration time) { now_ += time; }
   [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
-  [[nodiscard]] PathState state() const { return node.state(kSwitch); }
+  [[nodiscard]] PathState state() const { return findings().state; }
 
   proto::Switches list;
   Reachability node{"io-0", *this};
@@ -164,9 +166,8 @@ TEST(Reachability, ASwitchIsReachedOnceARouterOfEitherFamilyAnswers) {
     Path path(1, {}, router);
     EXPECT_EQ(path.state(), PathState::unknown);
     path.run_for(2ms);
-    EXPECT_TRUE(path.node.reaches(kSwitch));
-    EXPECT_FALSE(path.node.reaches({kSwitch.value + 1}));
-    EXPECT_FALSE(path.node.has_lost({kSwitch.value + 1}));
+    EXPECT_TRUE(path.is_reached());
+    EXPECT_EQ(path.node.find({kSwitch.value + 1}), nullptr);
   }
 }
 
@@ -175,11 +176,11 @@ TEST(Reachability, RepliesThatLieInTheNodesOwnSocketLoseNoPath) {
   path.run_for(3s);
   path.fall_behind_for(400ms);
   path.run_for(390ms);
-  EXPECT_FALSE(path.node.has_lost(kSwitch));
+  EXPECT_FALSE(path.is_lost());
   path.loss_out = 1;
   path.fall_behind_for(1min);
   path.run_for(1s);
-  EXPECT_TRUE(path.node.has_lost(kSwitch));
+  EXPECT_TRUE(path.is_lost());
 }
 
 TEST(Reachability, AFloodOfDataHidesNoLostPathUnlessTheRepliesWaitBehindIt) {
@@ -189,10 +190,8 @@ TEST(Reachability, AFloodOfDataHidesNoLostPathUnlessTheRepliesWaitBehindIt) {
     path.is_flooded = true;
     path.run_for(3s);
     path.loss_out = 1;
-    path.run_for(115ms);
-    EXPECT_EQ(path.is_poor_for(1), !bundles_replies);
-    path.run_for(110ms);
-    EXPECT_EQ(path.node.has_lost(kSwitch), !bundles_replies);
+    path.run_for(225ms);
+    EXPECT_EQ(path.is_lost(), !bundles_replies);
   }
 }
 
@@ -202,7 +201,7 @@ TEST(Reachability, AStallAndThenABacklogLoseNoPath) {
   path.stall(200ms);
   path.fall_behind_for(400ms);
   path.run_for(390ms);
-  EXPECT_FALSE(path.node.has_lost(kSwitch));
+  EXPECT_FALSE(path.is_lost());
 }
 
 TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
@@ -212,7 +211,7 @@ TEST(Reachability, ALostPathIsKnownWithin225Milliseconds) {
     const uint64_t version = path.node.version();
     path.loss_out = 1;
     path.run_for(225ms);
-    EXPECT_TRUE(path.node.has_lost(kSwitch));
+    EXPECT_TRUE(path.is_lost());
     EXPECT_GT(path.node.version(), version);
   }
 }
@@ -285,7 +284,7 @@ TEST(Reachability, RoutersThatGuessAtTheProbesHideNoLostPath) {
           for (const Vni vni : {Vni{1}, Vni{2}}) path.reply_unasked(vni, (first + n) % kProbeAddresses);
         }
         path.run_for(gap);
-        ASSERT_TRUE(time < 1s || !path.node.reaches(kSwitch)) << gap / 1ms << " ms, " << int{at_once};
+        ASSERT_TRUE(time < 1s || !path.is_reached()) << gap / 1ms << " ms, " << int{at_once};
       }
     }
   }
@@ -305,16 +304,15 @@ TEST(Reachability, RepliesThatWereOvertakenLoseNoPath) {
   }
 }
 
-TEST(Reachability, SparesAreAskedBeforeThePathIsGivenUp) {
+TEST(Reachability, AllRoutersAreAskedBeforeThePathIsGivenUp) {
   Path path(32);
   std::vector<std::pair<uint32_t, uint32_t>> owners;
   for (uint32_t customer = 1; customer <= 32; ++customer) owners.emplace_back(customer, 1500);
   path.set_owners(owners);
-  path.make_spares(4);
   path.run_for(1s);
   path.probes = 0;
   path.run_for(1s);
-  EXPECT_EQ(path.probes, 80);
+  EXPECT_EQ(path.probes, 20);
   for (uint32_t vni = 1; vni <= 30; ++vni) path.dead_routers.insert(Vni{vni});
   for (int ms = 0; ms < 1000; ++ms) {
     path.run_for(1ms);
@@ -331,25 +329,25 @@ TEST(Reachability, RoutersThatDieChangeNothingWhileOneAnswers) {
   path.run_for(1s);
   path.probes = 0;
   path.run_for(10s);
-  EXPECT_EQ(path.probes, 200);
+  EXPECT_LE(path.probes, 250) << "200 to the one that answers, and a few to find whether the others are back";
   path.dead_routers = {Vni{1}, Vni{2}, Vni{3}};
   path.run_for(1s);
   EXPECT_EQ(path.node.version(), version);
 }
 
-TEST(Reachability, OneCustomersAnswersCountForItAloneBeforeANodeThatItIgnoresSaysDown) {
+TEST(Reachability, OneCustomersAnswersCountForItAloneAsSoonAsANodeThatItIgnoresIsSureToSayDown) {
   for (Duration phase{}; phase < 200ms; phase += 1ms) {
     Path path(4);
     path.set_owners({{1, 1500}, {2, 1500}, {3, 1500}, {4, 1500}});
     path.run_for(3s + phase);
-    EXPECT_TRUE(path.node.reaches_for(CustomerId{5}, kSwitch));
+    EXPECT_TRUE(path.is_reached_for(5));
     path.dead_routers = {Vni{2}, Vni{3}, Vni{4}};
-    path.run_for(SwitchPath::kRetriesUntilDown * SwitchPath::kRetryInterval);
-    EXPECT_TRUE(path.node.reaches_for(CustomerId{1}, kSwitch));
-    EXPECT_FALSE(path.node.reaches_for(CustomerId{5}, kSwitch));
+    path.run_for(225ms);
+    EXPECT_TRUE(path.is_reached_for(1));
+    EXPECT_FALSE(path.is_reached_for(5));
     path.dead_routers.erase(Vni{3});
-    path.run_for(100ms);
-    EXPECT_TRUE(path.node.reaches_for(CustomerId{5}, kSwitch));
+    path.run_for(200ms);
+    EXPECT_TRUE(path.is_reached_for(5));
   }
 }
 
@@ -391,11 +389,11 @@ TEST(Reachability, ANewListKeepsTheStateOfItsSwitchesAndForgetsTheRest) {
   path.run_for(1s);
   path.list.mutable_switches(0)->mutable_routers(0)->set_vni(9);
   path.node.set_switches({}, path.list);
-  EXPECT_TRUE(path.node.has_lost(kSwitch));
+  EXPECT_TRUE(path.is_lost());
   path.node.set_switches({}, {});
   path.probes = 0;
   path.run_for(1s);
-  EXPECT_EQ(path.state(), PathState::unknown);
+  EXPECT_EQ(path.node.find(kSwitch), nullptr);
   EXPECT_EQ(path.probes, 0);
 }
 
@@ -407,7 +405,7 @@ TEST(PathMtu, IsFoundToTheByteAndFollowedBothWaysDespiteLoss) {
       path.underlay_mtu = underlay;
       path.run_for(15s);
       EXPECT_EQ(path.mtu(), underlay < 9050 ? underlay - 50 : wire::kMaxFrameBytes);
-      EXPECT_TRUE(path.node.reaches(kSwitch));
+      EXPECT_TRUE(path.is_reached());
     }
   }
 }

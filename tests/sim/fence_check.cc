@@ -21,10 +21,7 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
   const auto frame = wire::parse_ethernet(bytes);
   return frame && lab::parse_path_probe(*frame) &&
-         (io::padded_probe_mac(frame->source) ==
-              io::padded_probe_mac(io::probe_mac(gate.name(), to.address)) ||
-          frame->source == io::flood_probe_mac(gate.name(), to.address) ||
-          frame->source == io::gateway_probe_mac(gate.name(), to.address));
+         io::numbered_probe_mac(frame->source, 0) == io::probe_mac(gate.name(), to.address);
 }
 
 }  // namespace

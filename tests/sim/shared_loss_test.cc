@@ -12,10 +12,22 @@ using testing::HasSubstr;
 
 class SharedLoss : public SeatsTest {
  protected:
+  explicit SharedLoss(uint32_t routers = 2)
+      : SeatsTest({.name = "c", .sessions = {routers + 2, routers + 2}}) {}
+
   void lose_from_switch(std::function<bool(Ipv4Address to)> is_lost) {
     underlay.set_filter([is_lost = std::move(is_lost)](Ipv4Address from, const Datagram& datagram) {
       return from == switch_address(lab::SwitchRole::customers) && is_lost(datagram.peer.address);
     });
+  }
+
+  void expect_that_a_spare_node_is_blamed_within(Duration time) {
+    start_customers();
+    const Machine& lossy = spare(site.io_nodes());
+    lose_from_switch([&](Ipv4Address to) { return to == lossy.address() && random.chance(0.05); });
+    timeline.run_for(time);
+    underlay.set_filter({});
+    EXPECT_THAT(get("status")["problems"].dump(), HasSubstr(lossy.name() + " loses packets to"));
   }
 
   Random random{1};
@@ -33,13 +45,19 @@ TEST_F(SharedLoss, ThatIsBriefIsHeldAgainstNoNode) {
   EXPECT_THAT(get("events").dump(), testing::Not(HasSubstr("path_lossy")));
 }
 
+// Two routers' budget gives such a node under 8 probes a second, and it takes hundreds to show so little
+// loss.
 TEST_F(SharedLoss, DoesNotExcuseANodeThatAloneGoesOnLosingAFew) {
-  start_customers();
-  const Machine& lossy = spare(site.io_nodes());
-  lose_from_switch([&](Ipv4Address to) { return to == lossy.address() && random.chance(0.05); });
-  timeline.run_for(30s);
-  underlay.set_filter({});
-  EXPECT_THAT(get("status")["problems"].dump(), HasSubstr(lossy.name() + " loses packets to"));
+  expect_that_a_spare_node_is_blamed_within(90s);
+}
+
+class SharedLossAmongManyRouters : public SharedLoss {
+ protected:
+  SharedLossAmongManyRouters() : SharedLoss(16) {}
+};
+
+TEST_F(SharedLossAmongManyRouters, DoesNotExcuseANodeThatAloneGoesOnLosingAFew) {
+  expect_that_a_spare_node_is_blamed_within(30s);
 }
 
 }  // namespace

@@ -54,9 +54,10 @@ class SplitMove : public SiteTest {
     Machine* gate = holder_of("gate");
     const std::string owner = holder_of("owner")->name();
     const Ipv4Address its_switch = switch_address(lab::SwitchRole::customers);
+    underlay.cut(next_gate->address(), its_switch);
+    timeline.run_for(200ms);  // a node probes slowly where it is no gate
     cut({gate}, site.controllers());
     cut({next_owner}, site.hosts());
-    underlay.cut(next_gate->address(), its_switch);
     timeline.run_for(250ms);
     call("POST", "drain", {{"nodes", {owner}}});
     call("POST", customer + "/move", {{"to", next_gate->name()}});

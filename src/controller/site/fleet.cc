@@ -369,7 +369,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     if (silence.refused()) note_refusal(Incarnation{silence.incarnation()});
   }
   if (report.has_switch_paths()) {
-    node.paths.reported.clear();
+    if (report.switch_paths().is_complete()) node.paths.reported.clear();
     for (const auto& path : report.switch_paths().paths()) node.paths.reported[{path.address()}] = path;
     node.paths.has_news = true;
   }

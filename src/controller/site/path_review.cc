@@ -24,7 +24,8 @@ void PathReview::tick() {
   ++ticks_;
   const bool has_news = take_news();
   has_unkept_news_ |= has_news;
-  if (has_news || awaits_confirmation_) review();
+  if (has_news || has_ripe_check_) review();
+  has_ripe_check_ = checks_.tick();
   review_links();
   flood_lists_.tick();
   pass_on_strays();
@@ -88,8 +89,7 @@ bool PathReview::take_news() {
 
 void PathReview::review() {
   survey();
-  seen_before_ = std::exchange(seen_since_, {});
-  awaits_confirmation_ = false;
+  doubt_reports();
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (!is_io(node)) continue;
     review_node(node);
@@ -105,7 +105,7 @@ void PathReview::survey() {
   sole_witnesses_.clear();
   unanswered_.clear();
   carrying_.clear();
-  best_grades_.clear();
+  reached_cleanly_.clear();
   short_of_witnesses_.clear();
   std::set<Ipv4Address> answering;
   bool is_changed = std::erase_if(has_answered_, [this](Ipv4Address address) {
@@ -129,8 +129,7 @@ void PathReview::survey() {
 
 void PathReview::note_reached(Ipv4Address address, const Path& path) {
   reached_.insert(address);
-  proto::Grade& best = best_grades_.try_emplace(address, path.grade()).first->second;
-  best = std::min(best, path.grade());
+  if (path.grade() == proto::GRADE_CLEAN) reached_cleanly_.insert(address);
   if (path.has_sole_witness()) {
     const auto& first = sole_witnesses_.try_emplace(address, path.sole_witness()).first->second;
     if (first.customer() == path.sole_witness().customer()) return;
@@ -143,14 +142,22 @@ void PathReview::insert(SwitchSet& set, Ipv4Address address) const {
   set.insert_for(address, Vni{sole_witnesses_.at(address).vni()});
 }
 
-// Notes that the fault is seen now, and returns whether it has lasted.
-bool PathReview::confirm(Fault fault) {
-  const auto before = seen_before_.find(fault);
-  const uint64_t since = before == seen_before_.end() ? ticks_ : before->second;
-  seen_since_.emplace(std::move(fault), since);
-  const bool has_lasted = ticks_ - since >= kTicksToConfirm;
-  awaits_confirmation_ |= !has_lasted;
-  return has_lasted;
+// Where every node loses packets, none is better and nothing is measured.
+void PathReview::doubt_reports() {
+  PathChecks::Doubts of_reach;
+  PathChecks::Doubts of_loss;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (!node.up) continue;
+    for (const auto& [address, path] : node.paths.reported) {
+      if (path.grade() != proto::GRADE_CLEAN && reached_cleanly_.contains(address))
+        of_loss[address].insert(name);
+      if (path.state() != Path::STATE_DOWN) continue;
+      of_reach[address].insert(name);
+      // The name of no node: a switch that returns for one is checked anew for the others.
+      if (reached_.contains(address)) of_reach[address].insert("");
+    }
+  }
+  checks_.set_doubts(std::move(of_reach), std::move(of_loss));
 }
 
 void PathReview::review_node(Node& node) {
@@ -161,9 +168,10 @@ void PathReview::review_node(Node& node) {
     if (state == Path::STATE_UP && !node.paths.reported.at(address).is_measuring()) continue;
     insert(unproven, address);
     // A path that answers again stays lost until it is up, but does not become so: it may only be congested.
-    const bool is_failing = state == Path::STATE_DOWN || (state == Path::STATE_RECOVERING &&
-                                                          node.paths.lost.addresses().contains(address));
-    if (node.up && is_failing && confirm({node.name(), address, false})) insert(lost, address);
+    const bool stays_lost = node.paths.lost.addresses().contains(address) &&
+                            (state == Path::STATE_DOWN || state == Path::STATE_RECOVERING);
+    if (node.up && (stays_lost || (state == Path::STATE_DOWN && checks_.has_lost(node, address))))
+      insert(lost, address);
   }
   if (unproven != node.paths.unproven) cell_.to_plan.insert(cell_.moving.begin(), cell_.moving.end());
   if (lost != node.paths.lost) {
@@ -180,11 +188,9 @@ void PathReview::review_quality(Node& node) {
   for (const auto& [address, path] : node.paths.reported) {
     const bool is_core = cell_.switches.is_core(address);
     if (path.mtu() != 0) narrow[address] = {path.mtu(), is_core};
-    if (!node.up || path.grade() < proto::GRADE_FLAPPING || !best_grades_.contains(address)) continue;
+    if (!node.up || path.grade() == proto::GRADE_CLEAN || !reached_cleanly_.contains(address)) continue;
     const bool was_poor = node.paths.poor.addresses().contains(address);
-    if (best_grades_.at(address) > (was_poor ? proto::GRADE_DOUBTFUL : proto::GRADE_CLEAN)) continue;
-    if (!was_poor && path.has_sole_loser() && path.grade() != proto::GRADE_LOSSY) continue;
-    if (!confirm({node.name(), address, true})) continue;
+    if (!was_poor && !checks_.loses_more(node, address)) continue;
     path.has_sole_loser() ? poor.insert_for(address, Vni{path.sole_loser().vni()}) : insert(poor, address);
     if (was_poor) continue;
     cell_.log(
@@ -214,7 +220,7 @@ void PathReview::log_changes(const Node& node, const SwitchSet& lost) {
 void PathReview::review_unanswered() {
   for (const Ipv4Address address : unanswered_) {
     if (carrying_.contains(address) || !cell_.switches.has_named_router(address) ||
-        !confirm({"", address, false}) || !silent_.insert(address).second)
+        !checks_.has_lasted(address) || !silent_.insert(address).second)
       continue;
     cell_.log({.kind = "switch_silent",
                .message = fmt::format("{} answers no I/O node", cell_.switches.name_of(address))});

@@ -73,6 +73,7 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
   }
   for (const auto& [address, count] : counts) {
     of_customer_[id].push_back(address);
+    ++customers_at_[address];
     choose_routers(address);
   }
   for (const Ipv4Address address : before) choose_routers(address);
@@ -95,6 +96,7 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
   auto entry = of_customer_.extract(id);
   if (!entry) return {};
   for (const Ipv4Address address : entry.mapped()) {
+    if (--customers_at_[address] == 0) customers_at_.erase(address);
     Switch& its_switch = switches_[address];
     std::erase_if(its_switch.kept, [id](const Router& router) { return router.customer == id; });
     for (Rank rank{0, id}; const auto router = its_switch.on_circuits.extract(rank); ++rank.within_customer)
@@ -104,12 +106,11 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
 }
 
 void Switches::probe_other_routers(Ipv4Address address) {
-  constexpr size_t kListed = kProbedRouters + kSpareRouters;
-  if (!contains(address) || switches_.at(address).on_circuits.size() <= kListed) return;
+  if (!contains(address) || switches_.at(address).on_circuits.size() <= kProbedRouters) return;
   Switch& its_switch = switches_.at(address);
   const auto& routers = its_switch.on_circuits;
   auto next = routers.lower_bound(its_switch.first_probed);
-  for (size_t n = 0; n < kListed && next != routers.end(); ++n) ++next;
+  for (size_t n = 0; n < kProbedRouters && next != routers.end(); ++n) ++next;
   its_switch.first_probed = next == routers.end() ? Rank{} : next->first;
   choose_routers(address);
 }
@@ -160,7 +161,8 @@ bool Switches::disregard(Ipv4Address address, CustomerId customer) {
 }
 
 bool Switches::has_named_router(Ipv4Address address) const {
-  return contains(address) && !switches_.at(address).probed.empty();
+  const auto found = switches_.find(address);
+  return found != switches_.end() && !(found->second.on_core.empty() && found->second.on_circuits.empty());
 }
 
 void Switches::choose_routers(Ipv4Address address) {
@@ -172,25 +174,22 @@ void Switches::choose_routers(Ipv4Address address) {
     if (next == routers.end()) next = routers.begin();
     probed.push_back(next->second);
   }
-  std::vector<Router> spares;
-  for (size_t n = kProbedRouters; n < std::min(kProbedRouters + kSpareRouters, routers.size()); ++n, ++next) {
-    if (next == routers.end()) next = routers.begin();
-    spares.push_back(next->second);
-  }
-  for (const Router& router : its_switch.kept) {
-    if (std::ranges::count(spares, router) == 0) spares.push_back(router);
-  }
   const uint16_t widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::mtu).mtu;
   for (size_t n = 0; const auto& [negated_mtu, rank] : its_switch.widest_first) {
     if (n++ == kWidestRouters || -negated_mtu <= widest) break;
     probed.push_back(routers.at(rank));
   }
   if (!probed.empty()) add_second_witness(its_switch, probed);
-  std::erase_if(spares, [&](const Router& router) { return std::ranges::count(probed, router) != 0; });
-  if (probed != its_switch.probed || spares != its_switch.spares) ++version_;
+  for (const Router& router : its_switch.kept) {
+    if (std::ranges::count(probed, router) == 0) probed.push_back(router);
+  }
+  // Each change of the count would send the list to every node.
+  const uint32_t customers = customers_at_.contains(address) ? customers_at_.at(address) : 0;
+  const uint32_t told = customers <= kProbedRouters ? customers : 0;
+  if (probed != its_switch.probed || (!probed.empty() && told != its_switch.customers_told)) ++version_;
   its_switch.probed = std::move(probed);
-  its_switch.spares = std::move(spares);
-  if (its_switch.probed.empty() && its_switch.spares.empty()) switches_.erase(address);
+  its_switch.customers_told = told;
+  if (its_switch.probed.empty()) switches_.erase(address);
 }
 
 // An I/O node takes one customer's word for an MTU only if no other customer's is larger, so it must know of
@@ -208,7 +207,9 @@ void Switches::add_second_witness(const Switch& its_switch, std::vector<Router>&
 std::vector<Switches::Router> Switches::next_routers(Ipv4Address address, size_t count) {
   Switch& its_switch = switches_.at(address);
   const auto& named = its_switch.on_circuits;
-  std::vector<Router> routers = its_switch.on_core;
+  std::vector<Router> routers;
+  if (!its_switch.on_core.empty())
+    routers.push_back(its_switch.on_core[its_switch.next_on_core++ % its_switch.on_core.size()]);
   auto next = named.lower_bound(its_switch.next_named);
   for (size_t n = std::min(count, named.size()); n > 0; --n, ++next) {
     if (next == named.end()) next = named.begin();
@@ -257,13 +258,10 @@ proto::Switches Switches::to_proto() const {
   for (const auto& [address, its_switch] : switches_) {
     proto::Switch& entry = *message.add_switches();
     entry.set_address(address.value);
-    const auto add = [&disregarded = its_switch.disregarded](const std::vector<Router>& routers, auto& list) {
-      for (const Router& router : routers) {
-        if (!disregarded.contains(router.customer)) *list.Add() = router.to_proto();
-      }
-    };
-    add(its_switch.probed, *entry.mutable_routers());
-    add(its_switch.spares, *entry.mutable_spares());
+    entry.set_customers(its_switch.customers_told);
+    for (const Router& router : its_switch.probed) {
+      if (!its_switch.disregarded.contains(router.customer)) *entry.add_routers() = router.to_proto();
+    }
   }
   return message;
 }

@@ -17,9 +17,8 @@ namespace perch::controller {
 
 class Switches {
  public:
-  static constexpr size_t kProbedRouters = 4;  // of customers, for each switch
-  static constexpr size_t kSpareRouters = 28;  // which a node asks by itself when too few of those answer
-  static constexpr size_t kWidestRouters = 2;  // more, if their circuits have a larger MTU than those
+  static constexpr size_t kProbedRouters = 32;  // of customers, for each switch; they share the probes
+  static constexpr size_t kWidestRouters = 2;   // more, if their circuits have a larger MTU than those
 
   struct Router {
     uint16_t switch_port = 0;
@@ -43,7 +42,7 @@ class Switches {
   // For a switch where some node hears too few routers: names the next ones, if there are more than it has.
   void probe_other_routers(Ipv4Address address);
 
-  // Has these probed as spares, beside any that are named anyway, in place of the last such list. They are
+  // Has these probed, beside any that are named anyway, in place of the last such list. They are
   // what the nodes have heard behind each switch, whether or not the config names them.
   using Heard = std::map<Ipv4Address, std::vector<proto::Switch::Router>>;
   void keep(const Heard& heard, const std::function<const config::Customer*(CustomerId)>& config_of);
@@ -51,8 +50,8 @@ class Switches {
   // Has none of the customer's routers behind the switch probed any more. Returns whether that is news.
   bool disregard(Ipv4Address address, CustomerId customer);
 
-  // For the test of flood lists: the core's routers, `count` that the config names and as many that have been
-  // heard. Repeated calls go round all of them.
+  // For the test of flood lists: one of the core's routers, `count` that the config names and as many that
+  // have been heard. Repeated calls go round all of them.
   std::vector<Router> next_routers(Ipv4Address address, size_t count);
   [[nodiscard]] bool has_router(Ipv4Address address, const Router& router) const;
 
@@ -92,10 +91,11 @@ class Switches {
     Rank first_probed;
     Rank next_named;  // where next_routers() goes on
     size_t next_kept = 0;
+    size_t next_on_core = 0;
+    uint32_t customers_told = 0;
     std::vector<Router> kept;
     std::set<CustomerId> disregarded;
     std::vector<Router> probed;
-    std::vector<Router> spares;
   };
 
   std::vector<Ipv4Address> remove_routers(CustomerId id);
@@ -107,6 +107,7 @@ class Switches {
 
   std::map<Ipv4Address, Switch> switches_;
   std::map<CustomerId, std::vector<Ipv4Address>> of_customer_;
+  std::map<Ipv4Address, uint32_t> customers_at_;
   std::vector<Ipv4Address> of_core_;
   uint64_t version_ = 1;
 };

@@ -16,7 +16,7 @@ namespace perch::io {
 inline constexpr uint16_t kFloodProbeMacPrefix = 0x0e51;
 
 // The probes themselves come from one more of the node's addresses toward that switch.
-inline constexpr uint8_t kFloodProbeAddress = kProbeAddresses + 1;
+inline constexpr uint8_t kFloodProbeAddress = kLongerProbeAddress;
 inline MacAddress flood_probe_mac(std::string_view node, Ipv4Address its_switch) {
   return numbered_probe_mac(probe_mac(node, its_switch), kFloodProbeAddress);
 }
@@ -26,6 +26,7 @@ class FloodProbes {
   FloodProbes(std::string node, runtime::Network& network) : node_(std::move(node)), probes_(network) {}
 
   void send(const proto::FloodProbes& order);
+  [[nodiscard]] uint64_t sent() const { return probes_.sent(); }
 
   // Consumes a frame from outside if it is the reply to any node's flood probe.
   [[nodiscard]] bool take_reply(const wire::Frame& frame) {

@@ -2,72 +2,46 @@
 
 #include <spdlog/spdlog.h>
 
-#include "wire/arp_sender.h"
-
 namespace perch::io {
+namespace {
 
-void GatewayWatch::configure(Time now, Revision revision, const config::Core& core) {
+// Word of a silent gateway may be lost, or miss a customer that is being moved. So it is repeated at growing
+// intervals, until every sandbox must have found out for itself.
+constexpr std::array<Duration, 4> kTellGaps{250ms, 1s, 4s, 8s};
+
+}  // namespace
+
+void GatewayWatch::configure(Revision revision, const config::Core& core) {
   if (revision <= revision_) return;
   revision_ = revision;
-  vni_ = core.vni;
-  arp_sender_ = wire::arp_sender_on(core.subnet);
-  switches_.assign(core.switches.begin(), core.switches.end());
-  const std::vector<Gateway> before = std::exchange(gateways_, {});
-  if (core.gateways.size() < 2) {  // flows would have nowhere else to go
-    probe_at_ = kNever;
-    return;
-  }
-  for (const Ipv4Address address : core.gateways) {
-    const auto known = std::ranges::find(before, address, &Gateway::address);
-    gateways_.push_back(known != before.end() ? *known : Gateway{address});
-  }
-  if (probe_at_ == kNever) probe_at_ = now;
+  gateways_.assign(core.gateways.begin(), core.gateways.end());
 }
 
-bool GatewayWatch::take_reply(const wire::Frame& frame) {
-  const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (!ethernet || frame.port.vni != vni_ ||
-      ethernet->destination != gateway_probe_mac(node_, frame.port.via))
-    return false;
-  const std::optional<IpAddress> sender = sender_of_reply(*ethernet);
-  for (Gateway& gateway : gateways_) {
-    if (IpAddress::from(gateway.address) != sender) continue;
-    if (gateway.told > 0) spdlog::info("event=gateway_up gateway={}", gateway.address);
-    gateway = {gateway.address, frame.port.via};
+void GatewayWatch::set_ways(const std::map<Ipv4Address, int>& ways) {
+  std::erase_if(silent_, [&](const auto& entry) {
+    const auto found = ways.find(entry.first);
+    const bool is_back = found != ways.end() && found->second > 0;
+    if (is_back && entry.second.told > 0) spdlog::info("event=gateway_up gateway={}", entry.first);
+    return is_back || found == ways.end();
+  });
+  hears_a_gateway_ = false;
+  for (const auto& [router, count] : ways) {
+    if (count == 0) silent_.try_emplace(router);
+    hears_a_gateway_ |= count > 0 && std::ranges::count(gateways_, router) > 0;
   }
-  return true;
 }
 
 std::vector<Ipv4Address> GatewayWatch::poll(Time now) {
-  std::vector<Ipv4Address> silent;
-  if (now < probe_at_) return silent;
-  const bool hears_one =
-      std::ranges::any_of(gateways_, [](const Gateway& g) { return g.via && g.unanswered == 0; });
-  probe_at_ = now + (std::ranges::any_of(gateways_, is_retried) ? kRetryInterval : kInterval);
-  for (Gateway& gateway : gateways_) {
-    const bool is_silent = gateway.via && gateway.unanswered == kProbesUntilSilent;
-    if (is_silent && hears_one && gateway.told < kTimesTold && now >= gateway.tell_at) {
-      if (gateway.told == 0) spdlog::warn("event=gateway_down gateway={}", gateway.address);
-      gateway.tell_at = now + kInterval * (1 << gateway.told++);
-      silent.push_back(gateway.address);
-    }
-    probe(gateway);
+  std::vector<Ipv4Address> due;
+  if (!hears_a_gateway_) return due;  // flows would have nowhere else to go
+  for (auto& [router, silence] : silent_) {
+    if (now < silence.tell_at || std::ranges::count(gateways_, router) == 0) continue;
+    if (silence.told == 0) spdlog::warn("event=gateway_down gateway={}", router);
+    silence.tell_at = silence.told < std::ssize(kTellGaps) ? now + kTellGaps.at(silence.told) : kNever;
+    ++silence.told;
+    due.push_back(router);
   }
-  probes_.flush();
-  return silent;
-}
-
-// One that has missed a probe may have moved to another switch.
-void GatewayWatch::probe(Gateway& gateway) {
-  for (const Endpoint& its_switch : switches_) {
-    if (gateway.via && gateway.unanswered == 0 && its_switch.address != gateway.via) continue;
-    probes_.send({.its_switch = its_switch,
-                  .vni = vni_,
-                  .router = IpAddress::from(gateway.address),
-                  .arp_sender = arp_sender_},
-                 gateway_probe_mac(node_, its_switch.address));
-  }
-  gateway.unanswered = std::min(gateway.unanswered + 1, kProbesUntilSilent);
+  return due;
 }
 
 }  // namespace perch::io

@@ -4,6 +4,7 @@
 // config need not name them. The leader has every node probe those that one node reports.
 
 #include <map>
+#include <set>
 
 #include "io/underlay/path_probe.h"
 
@@ -21,21 +22,24 @@ class HeardNeighbours {
     return true;
   }
 
-  // Returns whether any was forgotten.
-  bool expire(Time now) {
-    if (now < expire_at_) return false;
-    size_t forgotten = 0;
-    for (auto& [address, entries] : by_switch_)
-      forgotten += std::erase_if(entries, [now](const Entry& entry) { return now >= entry.until; });
+  // Adds the switches at which one is forgotten to `changed`.
+  void expire(Time now, std::set<Ipv4Address>& changed) {
+    if (now < expire_at_) return;
+    for (auto& [address, entries] : by_switch_) {
+      if (std::erase_if(entries, [now](const Entry& entry) { return now >= entry.until; }) > 0)
+        changed.insert(address);
+    }
     std::erase_if(by_switch_, [](const auto& entry) { return entry.second.empty(); });
     expire_at_ = by_switch_.empty() ? kNever : now + 1s;
-    return forgotten > 0;
   }
 
-  void for_each(auto visit) const {
-    for (const auto& [address, entries] : by_switch_) {
-      for (const Entry& entry : entries) visit(entry.neighbour);
-    }
+  void add_switches(std::set<Ipv4Address>& switches) const {
+    for (const auto& [address, entries] : by_switch_) switches.insert(address);
+  }
+
+  void for_each(Ipv4Address its_switch, auto visit) const {
+    if (!by_switch_.contains(its_switch)) return;
+    for (const Entry& entry : by_switch_.at(its_switch)) visit(entry.neighbour);
   }
 
  private:

@@ -3,123 +3,167 @@
 namespace perch::io {
 namespace {
 
-constexpr size_t kQuestionBytes = 24;
+// Ten rounds in a row, or sixteen of which the gate loses twelve.
+constexpr double kConclusive = 13;
+constexpr double kCreditPerEvidence = 6;  // pays for the rounds of a path that loses a third
+constexpr int kMostCredit = 96;
 
-// The clocks differ, so a question gives an age. It may be this much older when it is read, and so the answer
-// covers this much more, and does not count if it takes longer.
-constexpr Duration kAnswerWithin = 100ms;
+constexpr size_t kMostRounds = 64;
+constexpr int64_t kRoundsPerLoss = 8;  // a gate that loses less is left to the leader
+constexpr int64_t kRoundsThatMend = 4;
+constexpr int kLatestProbes = 16;  // of one router
 
-// For all the customers' handovers, and their retries.
-constexpr Duration kVerdictHolds = 1s;
+constexpr Duration kForgottenAfter = 2s;
 
 }  // namespace
 
+void PathComparison::count_standby(Ipv4Address its_switch, const ownership::Process& standby, int change) {
+  auto& standbys = contests_[its_switch].standbys;
+  auto entry = standbys.find(standby.incarnation);
+  if (entry == standbys.end()) entry = standbys.emplace(standby.incarnation, Standby{standby}).first;
+  entry->second.customers += change;
+  if (entry->second.customers == 0) standbys.erase(entry);
+  if (standbys.empty()) contests_.erase(its_switch);
+}
+
+bool PathComparison::is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer) const {
+  const auto contest = contests_.find(its_switch);
+  if (contest == contests_.end() || !contest->second.is_on) return false;
+  const auto found = contest->second.standbys.find(standby);
+  if (found == contest->second.standbys.end() || !found->second.has_won) return false;
+  const CustomerId witness = found->second.last.value().sole_witness;
+  return witness == CustomerId{} || witness == customer;
+}
+
 void PathComparison::on_record(Time now, node::Link& from, const wire::Record& record) {
-  Reader in(record.payload);
-  const uint64_t troubled_since = in.u64();
-  const uint64_t asked_at = in.u64();
-  const uint64_t heavy_since = record.payload.size() >= kQuestionBytes ? in.u64() : 0;
-  if (!in.ok() || std::max(troubled_since, heavy_since) > asked_at || asked_at > uint64_t{1} << 62) return;
-  const Question question{Time{Duration(troubled_since)}, Time{Duration(asked_at)},
-                          Time{Duration(heavy_since)}};
   const Ipv4Address its_switch = record.header.port.via;
+  Reader in(record.payload);
   if (record.header.kind == wire::RecordKind::path_answer) {
-    if (asked_.contains(its_switch) && question.asked_at <= now && now <= question.asked_at + kAnswerWithin)
-      answers_.try_emplace({its_switch, record.header.customer}, Answer{question, now});
+    const Answer answer{static_cast<int32_t>(in.u32()), record.header.customer, now};
+    const auto contest = contests_.find(its_switch);
+    if (!in.ok() || contest == contests_.end() || !contest->second.is_on) return;
+    const auto standby = contest->second.standbys.find(from.incarnation());
+    if (standby != contest->second.standbys.end() && !standby->second.unread) standby->second.unread = answer;
     return;
   }
-  const Time since = now - (question.asked_at - question.troubled_since) - kAnswerWithin;
-  if (paths_.sound_for(now, its_switch, since)) {
-    paths_.begin_spot_check(now, its_switch, since);
-    checking_[{from.incarnation(), its_switch}] = {from.peer(), question, since};
-    return;
+  const uint32_t router = in.u32();
+  const int credit = std::min<int>(in.u8(), kMostCredit);
+  const bool is_lost = in.u8() != 0;
+  if (!in.ok() || paths_.find(its_switch) == nullptr) return;
+  const std::pair key(its_switch, from.incarnation());
+  if (is_lost ? lost_by_gates_.insert(key).second : lost_by_gates_.erase(key) > 0) ++version_;
+  if (paths_.find(its_switch)->findings().state == PathState::down) return;
+  questions_.try_emplace(key, Question{from.peer(), now}).first->second.last_at = now;
+  paths_.update(its_switch, [&](SwitchPath& path) { path.probe_for_gate(now, router, credit); });
+}
+
+std::set<Ipv4Address> PathComparison::poll(Time now) {
+  answer_gates(now);
+  std::set<Ipv4Address> outdone;
+  for (const Reachability::Turn& turn : paths_.take_turns()) {
+    if (const auto contest = contests_.find(turn.its_switch); contest != contests_.end())
+      take_turn(now, turn, contest->second, outdone);
   }
-  paths_.look_closer(now, its_switch, since);
-
-  // A run of answers may all be from before a fault that both nodes share. So the gate must have lost half
-  // during the burst, which has many more probes to lose.
-  const Time heavy_here = now - (question.asked_at - question.heavy_since);
-  if (heavy_since == 0 || !paths_.is_in_burst_since(its_switch, heavy_here)) return;
-  if (const auto mended_for = paths_.mended_for(now, its_switch, heavy_here - kAnswerWithin)) {
-    vouched_at_[its_switch] = now;
-    send(from, wire::RecordKind::path_answer, {its_switch, *mended_for}, question);
-  }
+  return outdone;
 }
 
-bool PathComparison::has_vouched_for(Time now, CustomerId customer, Ipv4Address its_switch) const {
-  const auto found = vouched_at_.find(its_switch);
-  if (found == vouched_at_.end()) return false;
-  const std::optional<CustomerId> mended_for = paths_.mended_for(now, its_switch, found->second);
-  return mended_for == CustomerId{} || mended_for == customer;
-}
-
-void PathComparison::discount_losses(Time now, Incarnation gate, std::vector<Ipv4Address>& lost) {
-  std::erase_if(lost, [&](Ipv4Address its_switch) {
-    if (!paths_.reaches(its_switch)) return false;
-    Complaint& complaint = complaints_.try_emplace({gate, its_switch}, Complaint{now}).first->second;
-    complaint.last_at = now;
-    return !paths_.outdoes_lost_path(now, its_switch, now - complaint.first_at);
-  });
-}
-
-void PathComparison::poll(Time now) {
-  std::erase_if(complaints_,
-                [&](const auto& entry) { return now >= entry.second.last_at + ownership::kWantedFor; });
-  std::erase_if(vouched_at_, [&](const auto& entry) { return now >= entry.second + kVerdictHolds; });
-  version_ += std::erase_if(verdicts_, [&](const auto& entry) { return now >= entry.second; });
-  answer_after_spot_checks(now);
-  weigh_answers(now);
-  std::erase_if(asked_, [this](const auto& entry) { return !paths_.troubled_since(entry.first); });
-  for (const Ipv4Address its_switch : paths_.troubled())
-    ask(now, its_switch, *paths_.troubled_since(its_switch));
-}
-
-void PathComparison::answer_after_spot_checks(Time now) {
-  std::erase_if(checking_, [&](const auto& entry) {
-    const Ipv4Address its_switch = entry.first.second;
-    const auto& [gate, question, since] = entry.second;
-    const std::optional<CustomerId> sound_for = paths_.sound_for(now, its_switch, since);
-    if (sound_for && paths_.is_in_spot_check(its_switch)) return false;
-    if (sound_for)
-      send(*fabric_.watch(gate), wire::RecordKind::path_answer, {its_switch, *sound_for}, question);
+void PathComparison::answer_gates(Time now) {
+  std::erase_if(questions_, [&](const auto& entry) {
+    const auto& [key, question] = entry;
+    const SwitchPath* path = paths_.find(key.first);
+    if (path == nullptr || now >= question.last_at + kForgottenAfter) return true;
+    if (path->heard_at() <= question.first_at) return false;
+    const CustomerId witness = path->findings().sole_witness.value_or(ProbeTarget{}).customer;
+    const wire::RecordHeader header{wire::RecordKind::path_answer, witness, {}, {{}, key.first}};
+    Writer(fabric_.add(*fabric_.watch(question.gate), header, sizeof(uint32_t)))
+        .u32(static_cast<uint32_t>(path->count().lost));
     return true;
   });
 }
 
-// The switch answered this node's probes before the other's later ones, if at all. So they are lost, and not
-// late, once the socket has been read up to the answer's arrival.
-void PathComparison::weigh_answers(Time now) {
-  std::erase_if(answers_, [&](const auto& entry) {
-    const auto& [subject, answer] = entry;
-    if (paths_.troubled_since(subject.first) != answer.question.troubled_since) return true;
-    if (answer.arrived_at > paths_.read_up_to()) return false;
-    if (verdicts_.insert_or_assign(subject, now + kVerdictHolds).second) {
-      has_new_verdict_ = true;
-      ++version_;
-    }
-    return true;
-  });
+void PathComparison::take_turn(Time now, const Reachability::Turn& turn, Contest& contest,
+                               std::set<Ipv4Address>& outdone) {
+  const SwitchPath& path = *paths_.find(turn.its_switch);
+  if (!contest.is_on && !path.is_overdue()) return;
+  bool is_behind = false;
+  for (auto& [incarnation, standby] : contest.standbys) {
+    const bool had_won = standby.has_won;
+    if (!contest.is_on) standby.unread.reset();
+    if (!contest.is_on || (standby.last && now >= standby.last->arrived_at + kForgottenAfter))
+      standby = {standby.process, standby.customers, standby.unread};
+    // The switch answered this node's earlier probes before the standby's, if at all. So they are lost, and
+    // not late, once the socket has been read up to the answer's arrival.
+    if (standby.unread && turn.count.sent > standby.own_count.sent &&
+        paths_.socket_for(turn.its_switch).has_read_up_to(standby.unread->arrived_at))
+      end_round(now, turn, standby);
+    if (standby.has_won != had_won) ++version_;
+    if (standby.has_won && !had_won) outdone.insert(turn.its_switch);
+    is_behind |= standby.is_ahead;
+  }
+  const bool is_down = path.findings().state == PathState::down;
+  const bool has_news = std::exchange(contest.has_told_of_loss, is_down) != is_down;
+  contest.is_on = path.is_overdue() || is_behind;
+  if (contest.is_on || has_news) ask(turn, contest, is_behind || has_news);
 }
 
-void PathComparison::ask(Time now, Ipv4Address its_switch, Time troubled_since) {
-  Question& last = asked_[its_switch];
-  const Time heavy_since = paths_.heavy_since(its_switch).value_or(Time{});
-  const bool is_news = troubled_since != last.troubled_since || heavy_since > last.heavy_since;
-  const bool is_urgent = !is_outdone_for({}, its_switch) && is_news;
-  if (!is_urgent && now < last.asked_at + ownership::kRepeat) return;
-  last = {troubled_since, now, heavy_since};
-  std::erase_if(standbys_, [this](const auto& entry) {
-    return fabric_.liveness(entry.second.incarnation) == ownership::Liveness::gone;
-  });
-  for (const auto& [name, standby] : standbys_)
-    send(*fabric_.watch(standby), wire::RecordKind::path_question, {its_switch, {}}, last);
+void PathComparison::end_round(Time now, const Reachability::Turn& turn, Standby& standby) {
+  const SwitchPath& path = *paths_.find(turn.its_switch);
+  const Answer answer = std::exchange(standby.unread, {}).value();
+  Round round{.gate_lost = path.is_overdue() ? 1 : 0};
+  if (standby.last) {
+    // Probes that the standby has not matched show nothing, as it may have slept through a common outage.
+    round.standby_lost = answer.lost - standby.last->lost;
+    const int64_t matched = 1 + std::max<int64_t>(round.standby_lost, 0);
+    const int64_t lost = turn.count.lost - standby.own_count.lost;
+    const int64_t answered = turn.count.sent - standby.own_count.sent - lost;
+    round.gate_lost = std::min(lost, std::max<int64_t>(matched - answered, 0));
+  }
+  if (round.gate_lost > 0 && path.findings().state != PathState::down &&
+      paths_.socket_for(turn.its_switch).has_overflowed(now))
+    round.gate_lost = 0;
+  standby.last = answer;
+  standby.own_count = turn.count;
+  standby.rounds.push_front(round);
+  if (standby.rounds.size() > kMostRounds) standby.rounds.pop_back();
+  judge(now, turn.its_switch, standby);
 }
 
-void PathComparison::send(node::Link& to, wire::RecordKind kind, Subject subject, Question question) {
-  Writer out(fabric_.add(to, {kind, subject.second, {}, {{}, subject.first}}, kQuestionBytes));
-  out.u64(question.troubled_since.time_since_epoch().count());
-  out.u64(question.asked_at.time_since_epoch().count());
-  out.u64(question.heavy_since.time_since_epoch().count());
+// The fault may have begun in any of the rounds, so each is tried for the first.
+void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
+  Round sum;
+  int64_t rounds = 0;
+  double evidence = 0;
+  bool has_mended = false;
+  for (const Round& round : standby.rounds) {
+    sum = {sum.gate_lost + round.gate_lost, sum.standby_lost + round.standby_lost};
+    if (++rounds == kRoundsThatMend) has_mended = sum.gate_lost <= 0;
+    const int64_t standby_lost = std::clamp<int64_t>(sum.standby_lost, 0, kMostRounds);
+    const int64_t sent = rounds + standby_lost;
+    if (sum.gate_lost * kRoundsPerLoss < sent) continue;
+    evidence = std::max(
+        evidence, node::evidence_of_worse_link({sent, std::min(sum.gate_lost, sent)}, {sent, standby_lost}));
+  }
+  standby.is_ahead = evidence > 0;
+  standby.has_won = evidence >= kConclusive && !has_mended &&
+                    paths_.find(its_switch)->is_loss_widespread(now, kLatestProbes);
+  // Customers that have not left by then cannot, and there is no more hurry.
+  if (!standby.is_ahead || standby.rounds.size() == kMostRounds) return;
+  const int credit = std::min(static_cast<int>(std::ceil(evidence * kCreditPerEvidence)), kMostCredit);
+  paths_.update(its_switch, [&](SwitchPath& path) { path.hurry(now, credit); });
+}
+
+// Until one standby does better, they are asked in turn.
+void PathComparison::ask(const Reachability::Turn& turn, Contest& contest, bool asks_all) {
+  const size_t chosen = contest.questions++ % contest.standbys.size();
+  for (size_t n = 0; const auto& [incarnation, standby] : contest.standbys) {
+    if (n++ != chosen && !asks_all) continue;
+    if (fabric_.liveness(incarnation) == ownership::Liveness::gone) continue;
+    const wire::RecordHeader header{wire::RecordKind::path_question, {}, {}, {{}, turn.its_switch}};
+    Writer out(fabric_.add(*fabric_.watch(standby.process), header, sizeof(uint32_t) + 2));
+    out.u32(turn.router_digest);
+    out.u8(static_cast<uint8_t>(paths_.find(turn.its_switch)->credit()));
+    out.u8(contest.has_told_of_loss ? 1 : 0);
+  }
 }
 
 }  // namespace perch::io

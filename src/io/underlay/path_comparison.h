@@ -2,14 +2,15 @@
 
 // Tells a gate whether the trouble on its path to a switch is its own.
 //
-// A switch that falters for everybody looks to each node like a fault of its own path, and on a busy machine
-// the nodes notice at different times. So the gate asks its standbys about the very interval in which its
-// probes went missing, and one answers only if all of its own came back then. Until that answer the gate does
-// nothing for any customer, so a common fault costs it no work either.
+// A switch that falters for everybody looks to each node like a fault of its own path. So once a reply is
+// overdue, the gate asks a standby to match each of its probes with one to the same router. The standby says
+// when it has had a reply, and that ends a round. The gate counts what each has lost in each round, and is
+// outdone once the difference is beyond chance (node/link_verdict.h).
 //
-// As a rule the standby must be clean. A gate that loses half cannot wait for that, and says since when it
-// has. A standby whose own losses are over then answers too.
+// No clock is compared, and lateness is no evidence: while the switch or the standby stalls, no round ends.
+// And it is the standby's replies that keep the gate probing quickly, so a fault that all share adds little.
 
+#include <deque>
 #include <map>
 
 #include "io/underlay/reachability.h"
@@ -21,78 +22,76 @@ class PathComparison {
  public:
   PathComparison(Reachability& paths, node::Fabric& fabric) : paths_(paths), fabric_(fabric) {}
 
-  void add_standby(const ownership::Process& standby) { standbys_.insert_or_assign(standby.node, standby); }
+  // `change` more of this gate's customers at that switch have that standby.
+  void count_standby(Ipv4Address its_switch, const ownership::Process& standby, int change);
 
   // For a `path_question` or a `path_answer` of another I/O node.
   void on_record(Time now, node::Link& from, const wire::Record& record);
 
-  // At a standby: takes out of a gate's complaint the lost switches that this node reaches, but not provably
-  // better.
-  void discount_losses(Time now, Incarnation gate, std::vector<Ipv4Address>& lost);
+  // Call it after Reachability::poll(). Returns the switches for which a standby has just outdone this node.
+  std::set<Ipv4Address> poll(Time now);
 
-  // Call it after Reachability::poll(), which it needs no deadline beside.
-  void poll(Time now);
+  // By the word of routers that count for the customer.
+  [[nodiscard]] bool is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer) const;
 
-  // Another node has lately done better than this one, by the word of routers that count for the customer.
-  [[nodiscard]] bool is_outdone_for(CustomerId customer, Ipv4Address its_switch) const {
-    return verdicts_.contains({its_switch, CustomerId{}}) || verdicts_.contains({its_switch, customer});
-  }
-  [[nodiscard]] bool is_outdone(Ipv4Address its_switch) const {
-    const auto found = verdicts_.lower_bound({its_switch, CustomerId{}});
-    return found != verdicts_.end() && found->first.first == its_switch;
+  // At a standby.
+  [[nodiscard]] bool has_gate_lost(Ipv4Address its_switch, Incarnation gate) const {
+    return lost_by_gates_.contains({its_switch, gate});
   }
 
-  // At a standby: it has lately told a gate that its own path has mended, and that still holds.
-  [[nodiscard]] bool has_vouched_for(Time now, CustomerId customer, Ipv4Address its_switch) const;
-
-  // Rises whenever is_outdone_for() changes.
+  // Rises whenever either of those changes.
   [[nodiscard]] uint64_t version() const { return version_; }
 
-  // Whether it has come to hold for some switch since the last call.
-  [[nodiscard]] bool take_new_verdict() { return std::exchange(has_new_verdict_, false); }
-
  private:
-  // By the asker's clock. The answer repeats it.
-  struct Question {
-    Time troubled_since{};
-    Time asked_at{};
-    Time heavy_since{};  // Time{} unless it is losing half. An older release leaves it out.
+  // What each side has lost beside one probe that the standby did not. A late reply makes it negative.
+  struct Round {
+    int64_t gate_lost = 0;
+    int64_t standby_lost = 0;
   };
 
   struct Answer {
-    Question question;
+    int64_t lost = 0;  // see SwitchPath::count()
+    CustomerId sole_witness{};
     Time arrived_at{};
   };
 
-  // A question that this node will answer if its spot check loses nothing.
-  struct Checking {
-    ownership::Process gate;
-    Question question;
-    Time since{};
-  };
-  struct Complaint {
-    Time first_at{};
-    Time last_at{};
+  struct Standby {
+    ownership::Process process;
+    int customers = 0;
+    std::optional<Answer> unread;
+    std::optional<Answer> last;
+    node::ProbeCount own_count;  // at the end of the last round
+    std::deque<Round> rounds;    // the latest first
+    bool is_ahead = false;
+    bool has_won = false;
   };
 
-  using Subject = std::pair<Ipv4Address, CustomerId>;  // no customer: everybody
+  struct Contest {
+    std::map<Incarnation, Standby> standbys;
+    bool is_on = false;
+    bool has_told_of_loss = false;
+    size_t questions = 0;
+  };
 
-  void send(node::Link& to, wire::RecordKind kind, Subject subject, Question question);
-  void ask(Time now, Ipv4Address its_switch, Time troubled_since);
-  void answer_after_spot_checks(Time now);
-  void weigh_answers(Time now);
+  void take_turn(Time now, const Reachability::Turn& turn, Contest& contest, std::set<Ipv4Address>& outdone);
+  void end_round(Time now, const Reachability::Turn& turn, Standby& standby);
+  void judge(Time now, Ipv4Address its_switch, Standby& standby);
+  void ask(const Reachability::Turn& turn, Contest& contest, bool asks_all);
+  void answer_gates(Time now);
 
   Reachability& paths_;
   node::Fabric& fabric_;
-  std::map<std::string, ownership::Process> standbys_;
-  std::map<Ipv4Address, Question> asked_;
-  std::map<Subject, Answer> answers_;
-  std::map<Subject, Time> verdicts_;  // until when each holds
-  std::map<std::pair<Incarnation, Ipv4Address>, Complaint> complaints_;
-  std::map<Ipv4Address, Time> vouched_at_;  // for a mended path
-  std::map<std::pair<Incarnation, Ipv4Address>, Checking> checking_;
+  std::map<Ipv4Address, Contest> contests_;
   uint64_t version_ = 0;
-  bool has_new_verdict_ = false;
+
+  // At a standby.
+  struct Question {
+    ownership::Process gate;
+    Time first_at{};
+    Time last_at{};
+  };
+  std::map<std::pair<Ipv4Address, Incarnation>, Question> questions_;
+  std::set<std::pair<Ipv4Address, Incarnation>> lost_by_gates_;
 };
 
 }  // namespace perch::io

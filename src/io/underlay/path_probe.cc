@@ -1,7 +1,6 @@
 #include "io/underlay/path_probe.h"
 
 #include "base/random.h"
-#include "io/underlay/probed_router.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
 #include "wire/vxlan.h"
@@ -21,20 +20,21 @@ struct ProbeDatagram final : wire::FrameSink {
   Buffer bytes;
 };
 
-Buffer make_probe(const ProbeTarget& target, MacAddress from, MacAddress reply_to, bool has_address = true) {
+Buffer make_probe(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
+                  std::optional<MacAddress> to, bool has_address = true) {
   ProbeDatagram datagram;
   const wire::Port port{target.vni};
   if (target.router.family == Family::ipv4) {
     Writer frame(datagram.add_frame(port, wire::kArpFrameBytes));
     wire::write_arp_frame(
-        frame, MacAddress::broadcast(),
+        frame, to.value_or(MacAddress::broadcast()),
         {.sender_mac = reply_to, .sender = target.arp_sender, .target = target.router.v4()});
     // The frame's source need not be the address to which the router replies.
     std::ranges::copy(from.octets, &datagram.bytes[wire::kVxlanHeaderBytes + sizeof(MacAddress)]);
   } else {
     const IpAddress group = wire::solicited_node(target.router);
     wire::add_nd_frame(
-        datagram, {port, from, wire::multicast_mac(group)},
+        datagram, {port, from, to.value_or(wire::multicast_mac(group))},
         has_address ? wire::link_local_of(from) : IpAddress::from(Family::ipv6, std::array<uint8_t, 16>{}),
         group, {.target = target.router, .mac = has_address ? std::optional(reply_to) : std::nullopt});
   }
@@ -48,7 +48,7 @@ ProbeTarget target_of(Ipv4Address its_switch, const proto::Switch::Router& route
   return {{its_switch, static_cast<uint16_t>(router.switch_port())},
           Vni{router.vni()},
           IpAddress::from(family, bytes_of(router.address())),
-          std::clamp<size_t>(router.mtu(), ProbedRouter::kSmallestMtu, wire::kMaxFrameBytes),
+          std::clamp<size_t>(router.mtu(), kSmallestProbedMtu, wire::kMaxFrameBytes),
           CustomerId{router.customer()},
           {router.arp_sender()}};
 }
@@ -62,8 +62,10 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   return mac;
 }
 
-void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress reply_to) {
-  unsent_.emplace_back(target.its_switch, make_probe(target, from, reply_to));
+void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
+                       std::optional<MacAddress> to) {
+  ++sent_;
+  unsent_.emplace_back(target.its_switch, make_probe(target, from, reply_to, to));
 }
 
 // Probes use the same source ports as customers' flows, so a dead member of a bonded link shows as loss.
@@ -75,8 +77,10 @@ void ProbeSender::flush() {
   unsent_.clear();
 }
 
-void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, size_t mtu) {
-  Buffer padded = make_probe(target, from, from);
+void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to,
+                              size_t mtu) {
+  ++sent_;
+  Buffer padded = make_probe(target, from, from, to);
   padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
   network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded, wire::kNetworkControl});
 }
@@ -97,7 +101,8 @@ std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {
 
 Buffer make_prompt(const IpAddress& own_address, MacAddress from) {
   // From no address, so that the sandbox learns no neighbour.
-  const Buffer datagram = make_probe({.router = own_address}, from, from, /*has_address=*/false);
+  const Buffer datagram =
+      make_probe({.router = own_address}, from, from, std::nullopt, /*has_address=*/false);
   return copy_of(Bytes(datagram).subspan(wire::kVxlanHeaderBytes));
 }
 

@@ -10,6 +10,7 @@
 #include "wire/ethernet.h"
 #include "wire/frame.h"
 #include "wire/neighbour_reply.h"
+#include "wire/session_digest.h"
 
 namespace perch::io {
 
@@ -22,6 +23,8 @@ struct ProbeTarget {
   CustomerId customer{};  // none for a router of the core
   Ipv4Address arp_sender{};
 
+  // Names the router to another node.
+  [[nodiscard]] uint32_t digest() const { return wire::session_digest(vni, router, 0, 0); }
   bool operator==(const ProbeTarget&) const = default;
 };
 
@@ -41,8 +44,11 @@ inline MacAddress numbered_probe_mac(MacAddress mac, uint8_t number) {
   return mac;
 }
 
-// A reply does not show the size of its probe, so padded probes come from one more address.
-inline MacAddress padded_probe_mac(MacAddress mac) { return numbered_probe_mac(mac, kProbeAddresses); }
+// A reply does not show the size of its probe, so padded probes come from two more addresses. Flood probes
+// share the second, as their replies go elsewhere.
+inline constexpr uint8_t kPaddedProbeAddress = kProbeAddresses;
+inline constexpr uint8_t kLongerProbeAddress = kProbeAddresses + 1;
+inline constexpr size_t kSmallestProbedMtu = 576;  // a router that answers no probe this long tells nothing
 
 inline bool has_probe_destination(Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderBytes && load_be<uint16_t>(frame.data()) == kProbeMacPrefix;
@@ -53,18 +59,21 @@ class ProbeSender {
  public:
   explicit ProbeSender(runtime::Network& network) : network_(network) {}
 
-  // At the next flush().
-  void send(const ProbeTarget& target, MacAddress from) { send(target, from, from); }
-  void send(const ProbeTarget& target, MacAddress from, MacAddress reply_to);
+  // At the next flush(); by broadcast unless `to` is given.
+  void send(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
+            std::optional<MacAddress> to = {});
   void flush();
 
   // At once, in a frame as long as that of an IP packet of `mtu` bytes.
-  void send_padded(const ProbeTarget& target, MacAddress from, size_t mtu);
+  void send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to, size_t mtu);
+
+  [[nodiscard]] uint64_t sent() const { return sent_; }
 
  private:
   runtime::Network& network_;
   std::vector<std::pair<Endpoint, Buffer>> unsent_;
   uint64_t flushes_ = 0;
+  uint64_t sent_ = 0;
 };
 
 // The address of whoever sent this ARP or neighbour discovery message of any kind, if it shows one.

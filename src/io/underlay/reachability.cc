@@ -7,12 +7,7 @@
 namespace perch::io {
 namespace {
 
-std::vector<ProbeTarget> targets_of(const proto::Switch& its_switch, const auto& routers) {
-  std::vector<ProbeTarget> targets;
-  for (const proto::Switch::Router& router : routers)
-    targets.push_back(target_of({its_switch.address()}, router));
-  return targets;
-}
+constexpr Duration kReplySlack = 10ms;
 
 void describe(const ProbeTarget& target, proto::Switch::Router& router) {
   router.set_vni(raw(target.vni));
@@ -20,217 +15,274 @@ void describe(const ProbeTarget& target, proto::Switch::Router& router) {
   router.set_customer(raw(target.customer));
 }
 
+bool is_silent(PathState state) { return state == PathState::unknown || state == PathState::down; }
+
 }  // namespace
 
-Reachability::Reachability(std::string node, runtime::Network& network, uint64_t seed)
+Reachability::Reachability(std::string node, runtime::Network& network, uint64_t seed, Duration linger)
     : node_(std::move(node)),
+      linger_(linger),
       probes_(network),
-      gateways_(node_, network),
       flood_probes_(node_, network),
       socket_(network, runtime::Socket::outside),
       control_(node::SocketWatch::of_control(network)),
       random_{seed} {}
 
 void Reachability::set_switches(Time now, const proto::Switches& switches) {
-  std::map<Ipv4Address, SwitchPath> before = std::exchange(paths_, {});
+  std::map<Ipv4Address, Entry> before = std::exchange(paths_, {});
   // A new leader knows nothing yet of the witnesses that the config does not name.
-  for (const auto& [address, path] : before) {
-    for (const ProbeTarget& witness : path.witnesses()) neighbours_.note(now, witness);
+  for (const auto& [address, entry] : before) {
+    for (const ProbeTarget& witness : entry.path.witnesses()) neighbours_.note(now, witness);
   }
+  of_core_.clear();
   for (const proto::Switch& its_switch : switches.switches()) {
     const Ipv4Address address{its_switch.address()};
-    if (its_switch.routers().empty() && its_switch.spares().empty()) continue;
-    paths_.insert(before.extract(address));
-    SwitchPath& path = paths_.try_emplace(address, probe_mac(node_, address), random_.next()).first->second;
-    path.set_targets(targets_of(its_switch, its_switch.routers()),
-                     targets_of(its_switch, its_switch.spares()));
+    std::vector<ProbeTarget> targets;
+    for (const proto::Switch::Router& router : its_switch.routers())
+      targets.push_back(target_of(address, router));
+    if (targets.empty()) continue;
+    if (!paths_.insert(before.extract(address)).inserted)
+      paths_.emplace(address,
+                     Entry{{mac_toward(address), random_.next(), kReplySlack + 2 * linger_, probes_}});
+    Entry& entry = paths_.at(address);
+    entry.customers = its_switch.customers();
+    entry.path.set_targets(targets);
+    if (entry.path.is_of_core()) of_core_.push_back(address);
   }
-  for (const auto& [address, path] : before) troubled_.erase(address);
-  poll_at_ = now;
-  has_news_ = true;
-  if (!before.empty()) gather_mtus();
+  for (const auto& [address, entry] : before) {
+    urgent_.erase({entry.due_at, address});
+    paced_.erase({entry.due_at, address});
+  }
+  std::erase_if(carries_traffic_until_, [now](const auto& entry) { return now >= entry.second; });
+  mtus_have_changed_ |= !before.empty();
+  version_ += before.size();
+  needs_new_shares_ = has_core_news_ = reports_all_ = true;
+}
+
+void Reachability::set_io_nodes(uint32_t count) {
+  const int io_nodes = static_cast<int>(std::clamp<uint32_t>(count, 1, UINT16_MAX));
+  needs_new_shares_ |= io_nodes != io_nodes_;
+  io_nodes_ = io_nodes;
+}
+
+void Reachability::set_demand(Time now, Ipv4Address its_switch, std::optional<Duration> bfd_silence) {
+  demands_.erase(its_switch);
+  if (bfd_silence) demands_.emplace(its_switch, *bfd_silence);
+  share_out(now, its_switch);
+}
+
+// Every node counts as a gate on the core, which is how it tests its own uplink.
+void Reachability::share_out(Time now, Ipv4Address its_switch) {
+  update(its_switch, [&](SwitchPath& path) {
+    Entry& entry = paths_.at(its_switch);
+    const auto demand = demands_.find(its_switch);
+    const Duration bfd_silence = demand == demands_.end() ? Duration::max() : demand->second;
+    const bool is_gate = demand != demands_.end() || path.is_of_core();
+    const auto own = static_cast<int>(std::min(demands_.size() + of_core_.size(), paths_.size()));
+    const bool is_for_any = path.is_of_core() || entry.customers == 0;
+    entry.is_for_bfd = bfd_silence != Duration::max();
+    path.set_share(
+        now,
+        {.io_nodes = io_nodes_,
+         .gates = is_for_any ? io_nodes_ : static_cast<int>(std::min<uint32_t>(io_nodes_, entry.customers)),
+         .ways = path.is_of_core() ? core_ways_ : 1,
+         .is_gate = is_gate,
+         .wanted_interval = is_gate ? own_switch_interval(own, bfd_silence)
+                                    : other_switch_interval(static_cast<int>(paths_.size()) - own)});
+  });
+}
+
+void Reachability::on_order(Time now, const proto::PathChecks& order) {
+  for (const proto::PathChecks::Entry& check : order.checks())
+    update({check.address()}, [&](SwitchPath& path) { path.check(now, check.id()); });
+  for (const proto::PathChecks::Entry& check : order.measurements())
+    update({check.address()}, [&](SwitchPath& path) { path.measure(now, check.id()); });
+}
+
+const SwitchPath* Reachability::find(Ipv4Address its_switch) const {
+  const auto found = paths_.find(its_switch);
+  return found == paths_.end() ? nullptr : &found->second.path;
+}
+
+void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchPath&)> action) {
+  const auto found = paths_.find(its_switch);
+  if (found == paths_.end()) return;
+  Entry& entry = found->second;
+  SwitchPath& path = entry.path;
+  const SwitchPath::Findings before = path.findings();
+  const int64_t measured = path.measurement().count.sent;
+  action(path);
+  if (path.findings() != before) note_changes(its_switch, before, path.findings());
+  if (path.measurement().count.sent != measured) unreported_.insert(its_switch);
+  has_core_news_ |= path.is_of_core();
+
+  urgent_.erase({entry.due_at, its_switch});
+  paced_.erase({entry.due_at, its_switch});
+  entry.due_at = path.next_deadline();
+  const bool is_urgent =
+      entry.is_for_bfd || path.is_of_core() || path.is_hurried() || path.findings().is_stale;
+  (is_urgent ? urgent_ : paced_).emplace(entry.due_at, its_switch);
 }
 
 bool Reachability::on_reply(Time now, const wire::Frame& frame, bool is_bundled) {
-  const auto found = paths_.find(frame.port.via);
-  if (found == paths_.end()) return false;
-  SwitchPath& path = found->second;
-  const SwitchPath::Findings before = path.findings();
-  const Time answered_at = path.answered_at();
-  if (!path.take_reply(now, frame, is_bundled ? socket_ : socket_for(found->first))) return false;
-  if (is_bundled) bundling_.insert(found->first);
-  const auto is_silent = [](PathState state) {
-    return state == PathState::unknown || state == PathState::down;
-  };
-  const bool was_tested = answered_at != Time{} || before.state == PathState::down;
-  if (was_tested && is_silent(before.state) && !is_silent(path.findings().state))
-    returns_.emplace_back(found->first, answered_at);
-  note_changes(found->first, before, path.findings());
-  poll_at_ = std::min(poll_at_, path.next_deadline());
-  return true;
+  bool is_taken = false;
+  const Ipv4Address its_switch = frame.port.via;
+  update(its_switch, [&](SwitchPath& path) {
+    const PathState before = path.findings().state;
+    const Time answered_at = path.answered_at();
+    paths_.at(its_switch).is_bundling |= is_bundled;
+    is_taken = path.take_reply(now, frame, socket_for(its_switch));
+    const bool was_tested = answered_at != Time{} || before == PathState::down;
+    if (was_tested && is_silent(before) && !is_silent(path.findings().state))
+      returns_.emplace_back(its_switch, answered_at);
+  });
+  return is_taken;
 }
 
 void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Frame& frame) {
-  const auto found = paths_.find(frame.port.via);
-  const SwitchPath* path = found == paths_.end() ? nullptr : &found->second;
-  if (path != nullptr && !path->wants_witness_of(customer)) return;
+  const SwitchPath* path = find(frame.port.via);
+  if (path != nullptr && path->findings().state != PathState::down) {
+    const std::optional<ProbeTarget>& witness = path->findings().sole_witness;
+    if (!witness || witness->customer == customer) return;
+  }
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto sender = ethernet ? sender_of(*ethernet) : std::nullopt;
-  if (!sender || (path != nullptr && path->has_router(frame.port.vni, *sender))) return;
-  has_news_ |= neighbours_.note(
-      now, {.its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer});
+  const auto is_sender = [&](const ProbedRouter& router) {
+    return router.target.vni == frame.port.vni && router.target.router == sender;
+  };
+  if (!sender || (path != nullptr && std::ranges::any_of(path->routers(), is_sender))) return;
+  const ProbeTarget heard{
+      .its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer};
+  if (neighbours_.note(now, heard)) unreported_.insert(frame.port.via);
 }
 
 void Reachability::note_unicast(Time now, const wire::Frame& frame) {
   const Ipv4Address its_switch = frame.port.via;
-  const auto found = paths_.find(its_switch);
   // A new sandbox can have its reply before the leader has named the switch.
-  if (found != paths_.end() && found->second.has_ever_answered()) return;
+  if (const SwitchPath* path = find(its_switch); path != nullptr && path->has_ever_answered()) return;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (!ethernet || !sender_of_reply(*ethernet)) return;
-  has_news_ |= carries_traffic_until_.insert_or_assign(its_switch, now + kLongestUnicastGap).second;
+  if (!ethernet || !wire::sender_of_reply(*ethernet)) return;
+  if (carries_traffic_until_.insert_or_assign(its_switch, now + kLongestUnicastGap).second)
+    unreported_.insert(its_switch);
 }
 
-Time Reachability::poll(Time now) {
-  has_news_ |= neighbours_.expire(now);
-  if (now < poll_at_) return poll_at_;
-  poll_at_ = kNever;
-  has_news_ |=
-      std::erase_if(carries_traffic_until_, [now](const auto& entry) { return now >= entry.second; }) > 0;
+void Reachability::poll(Time now) {
+  neighbours_.expire(now, unreported_);
+  if (std::exchange(needs_new_shares_, false)) {
+    for (const auto& [address, entry] : paths_) share_out(now, address);
+  }
+  while (!urgent_.empty() && urgent_.begin()->first <= now) take_turn(now, urgent_.begin()->second);
+  while (!paced_.empty() && paced_.begin()->first <= now && budget_.is_ready(now, kAllProbes)) {
+    const uint64_t sent = probes_.sent();
+    take_turn(now, paced_.begin()->second);
+    budget_.charge(now, kAllProbes, probes_.sent() - sent);
+  }
+  if (has_core_news_ || doubts_uplink_) review_core(now);
+  probes_.flush();
+}
+
+Time Reachability::next_deadline() const {
+  const Time paced_at =
+      paced_.empty() ? kNever : std::max(paced_.begin()->first, budget_.ready_at(kAllProbes));
+  return urgent_.empty() ? paced_at : std::min(paced_at, urgent_.begin()->first);
+}
+
+void Reachability::take_turn(Time now, Ipv4Address its_switch) {
   socket_.poll(now);
   control_.poll(now);
-  for (auto& [address, path] : paths_) {
-    const SwitchPath::Findings before = path.findings();
-    path.poll(now, probes_, socket_for(address));
-    note_changes(address, before, path.findings());
-    poll_at_ = std::min(poll_at_, path.next_deadline());
+  share_out(now, its_switch);  // the other paths' demands may have changed
+  update(its_switch, [&](SwitchPath& path) {
+    const node::ProbeCount count = path.count();
+    if (const ProbeTarget* router = path.poll(now, socket_for(its_switch)))
+      turns_.push_back({its_switch, router->digest(), count});
+  });
+  const auto traffic = carries_traffic_until_.find(its_switch);
+  if (traffic == carries_traffic_until_.end() || now < traffic->second) return;
+  carries_traffic_until_.erase(traffic);
+  unreported_.insert(its_switch);
+}
+
+// A path may have fallen silent with the node's uplink. The core's paths then show that for all customers.
+void Reachability::review_core(Time now) {
+  std::map<Ipv4Address, int> ways;
+  int most_ways = 1;
+  for (const Ipv4Address its_switch : of_core_) {
+    const SwitchPath& path = *find(its_switch);
+    const bool is_down = path.findings().state == PathState::down;
+    if (doubts_uplink_ && !path.is_overdue())
+      update(its_switch, [now](SwitchPath& each) { each.check(now); });
+    for (const ProbedRouter& router : path.routers()) {
+      if (router.target.vni != path.routers().front().target.vni || !router.has_answered()) continue;
+      int& count = ways[router.target.router.v4()];
+      if (router.is_responsive() && !is_down) most_ways = std::max(most_ways, ++count);
+    }
   }
-  probes_.flush();
-  return poll_at_;
+  gateways_.set_ways(ways);
+  core_ways_ = most_ways;
+  has_core_news_ = doubts_uplink_ = false;
 }
 
-PathState Reachability::state(Ipv4Address its_switch) const {
-  const auto found = paths_.find(its_switch);
-  return found == paths_.end() ? PathState::unknown : found->second.findings().state;
-}
-
-bool Reachability::reaches_for(CustomerId customer, Ipv4Address its_switch) const {
-  if (!reaches(its_switch)) return false;
-  const std::optional<ProbeTarget>& witness = paths_.at(its_switch).findings().sole_witness;
-  return !witness || witness->customer == customer;
-}
-
-bool Reachability::is_poor_for(CustomerId customer, Ipv4Address its_switch) const {
-  const auto found = paths_.find(its_switch);
-  return found != paths_.end() && found->second.findings().is_poor_for(customer);
-}
-
-bool Reachability::is_clean_for(Time now, CustomerId customer, Ipv4Address its_switch) const {
-  const auto found = paths_.find(its_switch);
-  return found != paths_.end() && found->second.is_clean_for(now, customer);
-}
-
-std::optional<Time> Reachability::troubled_since(Ipv4Address its_switch) const {
-  if (!troubled_.contains(its_switch)) return std::nullopt;
-  return paths_.at(its_switch).troubled_since();
-}
-
-std::optional<CustomerId> Reachability::sound_for(Time now, Ipv4Address its_switch, Time since) const {
-  const auto found = paths_.find(its_switch);
-  return found == paths_.end() ? std::nullopt : found->second.sound_for(now, since);
-}
-
-std::optional<Time> Reachability::heavy_since(Ipv4Address its_switch) const {
-  const auto found = paths_.find(its_switch);
-  return found == paths_.end() ? std::nullopt : found->second.heavy_since();
-}
-
-std::optional<CustomerId> Reachability::mended_for(Time now, Ipv4Address its_switch, Time since) const {
-  const auto found = paths_.find(its_switch);
-  return found == paths_.end() ? std::nullopt : found->second.mended_for(now, since);
-}
-
-void Reachability::begin_spot_check(Time now, Ipv4Address its_switch, Time since) {
-  SwitchPath& path = paths_.at(its_switch);
-  path.begin_spot_check(now, since);
-  poll_at_ = std::min(poll_at_, path.next_deadline());
-}
-
-void Reachability::look_closer(Time now, Ipv4Address its_switch, Time since) {
-  if (const auto found = paths_.find(its_switch); found != paths_.end())
-    found->second.look_closer(now, since);
-}
-
-Time Reachability::read_up_to() const {
-  const bool wait_with_data = std::ranges::any_of(
-      bundling_, [this](Ipv4Address address) { return troubled_.contains(address) || has_lost(address); });
-  return (wait_with_data ? socket_ : control_).read_up_to();
+bool Reachability::take_change_of_mtus() {
+  if (!std::exchange(mtus_have_changed_, false)) return false;
+  mtus_ = {};
+  for (const auto& [address, entry] : paths_) {
+    if (const auto mtu = entry.path.findings().mtu) mtus_.set(address, *mtu);
+  }
+  return true;
 }
 
 void Reachability::report(proto::Report& report) {
   flood_probes_.report(report);
-  if (!std::exchange(has_news_, false) && !report.complete()) return;
-  std::map<Ipv4Address, proto::SwitchPath*> entries;
-  const auto entry_of = [&, list = report.mutable_switch_paths()](Ipv4Address address) -> proto::SwitchPath& {
-    proto::SwitchPath*& entry = entries[address];
-    if (entry == nullptr) (entry = list->add_paths())->set_address(address.value);
-    return *entry;
-  };
-  for (const auto& [address, path] : paths_) {
-    const SwitchPath::Findings& found = path.findings();
-    proto::SwitchPath& entry = entry_of(address);
+  if (std::exchange(reports_all_, false) || report.complete()) {
+    report.mutable_switch_paths()->set_is_complete(true);
+    for (const auto& [address, entry] : paths_) unreported_.insert(address);
+    neighbours_.add_switches(unreported_);
+  }
+  for (const Ipv4Address address : std::exchange(unreported_, {}))
+    describe_path(address, *report.mutable_switch_paths()->add_paths());
+}
+
+void Reachability::describe_path(Ipv4Address its_switch, proto::SwitchPath& entry) const {
+  entry.set_address(its_switch.value);
+  if (const SwitchPath* path = find(its_switch)) {
+    const SwitchPath::Findings& found = path->findings();
     entry.set_state(static_cast<proto::SwitchPath::State>(found.state));
+    entry.set_grade(static_cast<proto::Grade>(found.grade));
     entry.set_mtu(static_cast<uint32_t>(found.mtu.value_or(0)));
     entry.set_is_measuring(!found.is_measured);
-    entry.set_has_answered(path.has_ever_answered());
-    entry.set_carries_traffic(!path.has_ever_answered() && carries_traffic_until_.contains(address));
-    // The leader moves customers to a clean path, so that must have been seen to lose nothing.
-    const node::Grade best = found.is_spotless ? node::Grade::clean : node::Grade::doubtful;
-    // A grade outlives the loss, so one customer's loss counts as intermittent until it has lasted.
-    const node::Grade worst =
-        found.sole_loser && !found.is_loss_lasting ? node::Grade::flapping : node::Grade::lossy;
-    entry.set_grade(static_cast<proto::Grade>(std::clamp(found.grade, best, worst)));
+    entry.set_has_answered(path->has_ever_answered());
+    entry.set_carries_traffic(!path->has_ever_answered() && carries_traffic_until_.contains(its_switch));
+    entry.set_checked(found.checked);
+    entry.set_measurement(path->measurement().id);
+    entry.set_probes_sent(path->measurement().count.sent);
+    entry.set_probes_lost(path->measurement().count.lost);
     if (found.sole_witness) describe(*found.sole_witness, *entry.mutable_sole_witness());
     if (found.sole_loser) describe(*found.sole_loser, *entry.mutable_sole_loser());
-    for (const ProbeTarget& witness : path.witnesses()) describe(witness, *entry.add_heard());
+    for (const ProbeTarget& witness : path->witnesses()) describe(witness, *entry.add_heard());
   }
-  neighbours_.for_each([&](const ProbeTarget& neighbour) {
-    describe(neighbour, *entry_of(neighbour.its_switch.address).add_heard());
-  });
+  neighbours_.for_each(its_switch, [&](const ProbeTarget& heard) { describe(heard, *entry.add_heard()); });
 }
 
 void Reachability::measure(Metrics& metrics) const {
-  constexpr std::array<std::string_view, 4> kNames{"unknown", "up", "down", "recovering"};
-  std::array<size_t, kNames.size()> counts{};
-  for (const auto& [address, path] : paths_) ++counts[raw(path.findings().state)];
-  metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state", kNames);
-}
-
-void Reachability::gather_mtus() {
-  mtus_ = {};
-  for (const auto& [address, path] : paths_) {
-    if (const auto mtu = path.findings().mtu) mtus_.set(address, *mtu);
-  }
-  mtus_have_changed_ = true;
-  ++version_;
+  std::array<size_t, node::kLinkVerdictNames.size()> counts{};
+  for (const auto& [address, entry] : paths_) ++counts.at(raw(entry.path.findings().verdict()));
+  metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state",
+                   node::kLinkVerdictNames);
+  metrics.add({"path_probes_total", "Probes that this node has sent to test its paths to the switches."},
+              probes_.sent() + flood_probes_.sent());
 }
 
 void Reachability::note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from,
                                 const SwitchPath::Findings& to) {
-  if (from == to) return;
-  has_news_ = true;
-  const bool is_poor = to.grade >= node::Grade::flapping;
-  const bool is_regraded = is_poor != (from.grade >= node::Grade::flapping);
-  if (is_regraded || from.state != to.state || from.sole_witness != to.sole_witness ||
-      from.sole_loser != to.sole_loser || from.is_failing != to.is_failing) {
-    ++version_;
-    if (to.is_troubled() || to.state == PathState::down) impairments_.insert(its_switch);
-  }
-  to.is_troubled() ? void(troubled_.insert(its_switch)) : void(troubled_.erase(its_switch));
-  if (is_regraded) spdlog::warn("event=path_{} switch={}", is_poor ? "lossy" : "sound", its_switch);
+  ++version_;
+  unreported_.insert(its_switch);
+  if (from.state != to.state || from.is_stale != to.is_stale) changes_.insert(its_switch);
+  doubts_uplink_ |= from.state == PathState::up && is_silent(to.state);
+  if ((from.grade == node::Grade::clean) != (to.grade == node::Grade::clean))
+    spdlog::warn("event=path_{} switch={}", to.grade == node::Grade::clean ? "sound" : "lossy", its_switch);
   if (from.mtu != to.mtu) {
     spdlog::warn("event=path_mtu switch={} mtu={}", its_switch, to.mtu ? std::to_string(*to.mtu) : "enough");
-    gather_mtus();
+    mtus_have_changed_ = true;
   }
   if (to.state == PathState::down && from.state != PathState::down && from.state != PathState::recovering)
     spdlog::warn("event=path_down switch={}", its_switch);

@@ -1,11 +1,11 @@
 #pragma once
 
-// Tests an I/O node's path to each switch of the site, both ways, whether or not the node is the gate of any
-// customer there. docs/paths.md has the design.
+// Tests an I/O node's path to each switch of the site, both ways, within the node's budget. docs/paths.md has
+// the design.
 //
 // A VXLAN switch answers nothing itself, so a probe asks a router behind the switch for its MAC address. The
-// leader names a few such routers for each switch, the same ones to every node. Probes have a source MAC
-// address of their own, so what the switch has learned about sandboxes is not disturbed.
+// leader names such routers for each switch, the same ones to every node. Probes have a source MAC address of
+// their own, so what the switch has learned about sandboxes is not disturbed.
 
 #include <map>
 #include <set>
@@ -21,16 +21,30 @@ namespace perch::io {
 
 class Reachability {
  public:
-  // No customer may know `seed`.
-  Reachability(std::string node, runtime::Network& network, uint64_t seed = 0);
+  // A gate's path has sent a probe, or found a reply overdue.
+  struct Turn {
+    Ipv4Address its_switch;
+    uint32_t router_digest = 0;
+    node::ProbeCount count;  // before that probe
+  };
+
+  // No customer may know `seed`. A node that lingers reads its replies that much later.
+  Reachability(std::string node, runtime::Network& network, uint64_t seed = 0, Duration linger = {});
 
   // Replaces the list of switches. A switch that was in the last list keeps its state.
   void set_switches(Time now, const proto::Switches& switches);
+  void set_io_nodes(uint32_t count);
+
+  // The least silence that BFD allows this node's customers at that switch, or nothing if it is the gate of
+  // none there.
+  void set_demand(Time now, Ipv4Address its_switch, std::optional<Duration> bfd_silence);
+
+  void on_order(Time now, const proto::PathChecks& order);
 
   // Consumes a frame from outside if it is addressed to one of this node's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, bool is_bundled = false) {
     if (!has_probe_destination(frame.bytes)) return flood_probes_.take_reply(frame);
-    return on_reply(now, frame, is_bundled) || gateways_.take_reply(frame);
+    return on_reply(now, frame, is_bundled);
   }
 
   GatewayWatch& gateways() { return gateways_; }
@@ -43,48 +57,24 @@ class Reachability {
   // For an ARP or neighbour discovery frame on a customer's circuit.
   void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);
 
-  // Sends the probes that are due. Returns when to call it again.
-  Time poll(Time now);
+  // Sends the probes that are due.
+  void poll(Time now);
+  [[nodiscard]] Time next_deadline() const;
 
-  // `unknown` for a switch that the leader has not named.
-  [[nodiscard]] PathState state(Ipv4Address its_switch) const;
+  // Null for a switch that the leader has not named.
+  [[nodiscard]] const SwitchPath* find(Ipv4Address its_switch) const;
 
-  // For a while neither holds. So when a switch dies or returns, no node has lost it while another reaches
-  // it.
-  [[nodiscard]] bool reaches(Ipv4Address its_switch) const { return state(its_switch) == PathState::up; }
-  [[nodiscard]] bool has_lost(Ipv4Address its_switch) const { return state(its_switch) == PathState::down; }
+  // Has `action` change the path, if there is one, and follows up what it has changed.
+  void update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchPath&)> action);
 
-  // As above, but not on the word of one other customer alone.
-  [[nodiscard]] bool reaches_for(CustomerId customer, Ipv4Address its_switch) const;
-
-  // See SwitchPath. Unlike all the rest, is_clean_for() changes with time alone.
-  [[nodiscard]] bool is_poor_for(CustomerId customer, Ipv4Address its_switch) const;
-  [[nodiscard]] bool is_clean_for(Time now, CustomerId customer, Ipv4Address its_switch) const;
-
-  // For PathComparison; see SwitchPath.
-  [[nodiscard]] const std::set<Ipv4Address>& troubled() const { return troubled_; }
-  [[nodiscard]] std::optional<Time> troubled_since(Ipv4Address its_switch) const;
-  [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Ipv4Address its_switch, Time since) const;
-  [[nodiscard]] std::optional<Time> heavy_since(Ipv4Address its_switch) const;
-  [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Ipv4Address its_switch, Time since) const;
-  void begin_spot_check(Time now, Ipv4Address its_switch, Time since);
-  [[nodiscard]] bool is_in_spot_check(Ipv4Address its_switch) const {
-    return paths_.at(its_switch).is_in_spot_check();
-  }
-  void look_closer(Time now, Ipv4Address its_switch, Time since);
-  [[nodiscard]] bool is_in_burst_since(Ipv4Address its_switch, Time since) const {
-    return reaches(its_switch) && paths_.at(its_switch).is_in_burst_since(since);
+  // Where that switch's replies wait.
+  node::SocketWatch& socket_for(Ipv4Address its_switch) {
+    return paths_.at(its_switch).is_bundling ? socket_ : control_;
   }
 
-  // Every reply that had come by then has been read, of the switches whose paths are lost or troubled.
-  [[nodiscard]] Time read_up_to() const;
-
-  [[nodiscard]] bool outdoes_lost_path(Time now, Ipv4Address its_switch, Duration lost_for) const {
-    return reaches(its_switch) && paths_.at(its_switch).outdoes_lost_path(now, lost_for);
-  }
-
-  // The switches whose paths have changed since the last call, and are lost or troubled.
-  [[nodiscard]] std::set<Ipv4Address> take_impairments() { return std::exchange(impairments_, {}); }
+  // Each since the last call.
+  [[nodiscard]] std::vector<Turn> take_turns() { return std::exchange(turns_, {}); }
+  [[nodiscard]] std::set<Ipv4Address> take_changes() { return std::exchange(changes_, {}); }
 
   // The switches that have answered again since the last call, and when each had last answered before.
   [[nodiscard]] std::vector<std::pair<Ipv4Address, Time>> take_returns() {
@@ -92,44 +82,66 @@ class Reachability {
   }
 
   [[nodiscard]] const wire::SwitchMtus& mtus() const { return mtus_; }
-  [[nodiscard]] bool take_change_of_mtus() { return std::exchange(mtus_have_changed_, false); }
+  [[nodiscard]] bool take_change_of_mtus();
 
-  // Rises whenever state(), reaches_for(), is_poor_for() or mtus() changes for any switch.
+  // Rises whenever the findings of any path change.
   [[nodiscard]] uint64_t version() const { return version_; }
 
   [[nodiscard]] MacAddress mac_toward(Ipv4Address its_switch) const { return probe_mac(node_, its_switch); }
 
-  // Adds the paths if they have changed since the last report, or if this one is to be complete.
+  // Adds the paths that have changed since the last report, or all if this one is to be complete.
   void report(proto::Report& report);
   void measure(Metrics& metrics) const;
 
  private:
+  using Queue = std::set<std::pair<Time, Ipv4Address>>;
+
+  struct Entry {
+    SwitchPath path;
+    uint32_t customers = 0;    // of the whole site at that switch; none means any number
+    bool is_bundling = false;  // so its replies wait with the data
+    bool is_for_bfd = false;
+    Time due_at{};
+  };
+
   bool on_reply(Time now, const wire::Frame& frame, bool is_bundled);
-  node::SocketWatch& socket_for(Ipv4Address its_switch) {
-    return bundling_.contains(its_switch) ? socket_ : control_;
-  }
-  void gather_mtus();
+  void take_turn(Time now, Ipv4Address its_switch);
+  void share_out(Time now, Ipv4Address its_switch);
+  void review_core(Time now);
   void note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from, const SwitchPath::Findings& to);
+  void describe_path(Ipv4Address its_switch, proto::SwitchPath& entry) const;
 
   std::string node_;
+  Duration linger_;
   ProbeSender probes_;
   GatewayWatch gateways_;
   FloodProbes flood_probes_;
   node::SocketWatch socket_;
   node::SocketWatch control_;
-  std::set<Ipv4Address> bundling_;  // the switches whose replies wait with the data
   Random random_;
   HeardNeighbours neighbours_;
-  std::vector<std::pair<Ipv4Address, Time>> returns_;
-  wire::SwitchMtus mtus_;
-  bool mtus_have_changed_ = false;
-  std::map<Ipv4Address, SwitchPath> paths_;
+  std::map<Ipv4Address, Entry> paths_;
+  std::vector<Ipv4Address> of_core_;
   std::map<Ipv4Address, Time> carries_traffic_until_;  // of the switches that have never answered
-  std::set<Ipv4Address> troubled_;
-  std::set<Ipv4Address> impairments_;
-  Time poll_at_ = kNever;
+  wire::SwitchMtus mtus_;
+
+  std::map<Ipv4Address, Duration> demands_;
+  int io_nodes_ = 1;
+  int core_ways_ = 1;
+  bool needs_new_shares_ = false;
+  bool doubts_uplink_ = false;
+  bool has_core_news_ = false;
+  Queue urgent_;  // the paths that do not wait for `budget_`
+  Queue paced_;
+  TokenBucket budget_;
+
+  std::vector<Turn> turns_;
+  std::set<Ipv4Address> changes_;
+  std::vector<std::pair<Ipv4Address, Time>> returns_;
+  bool mtus_have_changed_ = false;
   uint64_t version_ = 0;
-  bool has_news_ = false;  // for the leader
+  std::set<Ipv4Address> unreported_;
+  bool reports_all_ = false;
 };
 
 }  // namespace perch::io

@@ -1,7 +1,5 @@
 #include "io/underlay/switch_path.h"
 
-#include <set>
-
 #include "base/check.h"
 
 namespace perch::io {
@@ -9,336 +7,210 @@ namespace {
 
 using node::Grade;
 
-constexpr Duration kRemembered = 500ms;  // a router that has answered, so that loss does not hide it
-constexpr Duration kFresh = SwitchPath::kInterval + SwitchPath::kRetryInterval / 2;
-static_assert(kFresh < SwitchPath::kRetriesUntilUnknown * SwitchPath::kRetryInterval);
+constexpr Duration kQuickGap = 4ms;
+constexpr Duration kRetryGap = 20ms;
+constexpr Duration kSilenceUntilDown = 150ms;
+constexpr Duration kStall = 50ms;
+constexpr Duration kHoldDown = 1s;
+constexpr Duration kLossyFor = 10s;
+constexpr Duration kOrderHolds = 2s;  // the leader repeats its wish for a measurement each second
 
-// When a switch returns, the others' retries are answered within this time of ours.
-constexpr int kRetriesUntilUnsteady = 3;
-constexpr Duration kUnsteadyFor = 200ms;
+constexpr int kRetriesUntilAllAreAsked = 4;
+constexpr int kRetriesUntilUnknown = 5;
+constexpr int kRetriesUntilDown = 9;
+constexpr int kRetriesWhileBehind = 25;  // with its socket, where the replies may lie
 
-// A node that is behind with its socket may have the replies there. It must have read through this much
-// silence before it says `down`, unless it stays behind.
-constexpr Duration kSilenceRead = 150ms;
-constexpr int kRetriesRead = 10;  // as well, since a stall is silence in which nothing was asked
-constexpr int kRetriesWhileBehind = 100;
+constexpr int kSamplesAfterMiss = 4;  // which tell lost from late
+constexpr int kSamplesAfterLoss = 32;
+constexpr int kSamplesOfGrade = 100;  // of one router
+constexpr int kCreditOfCheck = 8;
+constexpr size_t kEnoughWitnesses = 4;
 
-// Longer than a path stays lossy or flapping after its last loss.
-constexpr Duration kLossMatters = 15s;
-
-// Where a switch loses most of what all nodes send it, one of them goes `down` now and then by chance.
-constexpr Duration kBeyondChance = 300ms;
-
-// One customer's losses are most likely those of its own circuit, which another node misses by luck for a
-// while.
-constexpr Duration kLastingLoss = 5s;
-
-// A router that answers sooner needs no more time than the retries give it.
-constexpr Duration kNearRoundTrip = 40ms;
-
-constexpr int kRoundsOfBurst = 20;
-constexpr int kRoundsOfSpotCheck = 4;
-constexpr int kAnswersThatClear = 3;  // in a row
-// Whatever share two paths lose alike, one hardly ever has such a run while the other loses half.
-constexpr int kAnswersThatMend = 50;
-constexpr int kFewestRoundsMeasured = 3;
-constexpr int kMostRoundsMeasured = 1000;  // one router can keep a search from ending
-
-constexpr size_t kSparesPerRound = 2;
-constexpr size_t kSparesPerRetry = 8;
-constexpr size_t kMostSparesInUse = 3;
-
-// The first time after `now` that is `phase` past a multiple of `interval`.
-Time next_tick(Time now, Duration interval, Duration phase) {
-  return now + interval - (now.time_since_epoch() + interval - phase % interval) % interval;
+// One of the routers that pass the test, if they all belong to one customer. The core speaks for everybody.
+std::optional<ProbeTarget> sole_among(std::span<const ProbedRouter> routers, auto test) {
+  std::optional<ProbeTarget> first;
+  for (const ProbedRouter& router : routers) {
+    if (!std::invoke(test, router)) continue;
+    if (!first) first = router.target;
+    if (router.target.customer == CustomerId{} || router.target.customer != first->customer)
+      return std::nullopt;
+  }
+  return first;
 }
-
-// Whose routers say something.
-class Voices {
- public:
-  Voices(const std::vector<ProbedRouter>& routers, auto says) {
-    for (const ProbedRouter& router : routers) {
-      if (!says(router)) continue;
-      const CustomerId customer = router.target.customer;
-      are_enough_ |= customer == CustomerId{} || (first_ != nullptr && first_->customer != customer);
-      if (first_ == nullptr) first_ = &router.target;
-    }
-  }
-
-  [[nodiscard]] bool empty() const { return first_ == nullptr; }
-
-  // The core's word counts for everybody, and so does that of two customers.
-  [[nodiscard]] bool are_enough() const { return are_enough_; }
-  [[nodiscard]] std::optional<ProbeTarget> sole() const {
-    return empty() || are_enough_ ? std::nullopt : std::optional(*first_);
-  }
-
- private:
-  const ProbeTarget* first_ = nullptr;
-  bool are_enough_ = false;
-};
-
-bool is_alive(const ProbedRouter& router) { return router.is_alive(); }
 
 }  // namespace
 
-void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets,
-                             const std::vector<ProbeTarget>& spares) {
-  PERCH_CHECK(!targets.empty() || !spares.empty());
+node::LinkVerdict SwitchPath::Findings::verdict() const {
+  using ownership::Liveness;
+  constexpr std::array kByState{Liveness::doubted, Liveness::up, Liveness::down, Liveness::doubted};
+  return node::verdict_of(kByState.at(raw(state)), grade);
+}
+
+void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets) {
+  PERCH_CHECK(!targets.empty());
+  if (std::ranges::equal(targets, routers_, {}, {}, &ProbedRouter::target)) return;
   const std::vector<ProbedRouter> before = std::exchange(routers_, {});
-  for (const auto* list : {&targets, &spares}) {
-    for (const ProbeTarget& target : *list) {
-      const auto known = std::ranges::find(before, target, &ProbedRouter::target);
-      routers_.push_back(known != before.end() ? *known : ProbedRouter(target));
-    }
+  for (const ProbeTarget& target : targets) {
+    const auto known = std::ranges::find(before, target, &ProbedRouter::target);
+    routers_.push_back(known != before.end() ? *known : ProbedRouter(target));
   }
-  first_spare_ = targets.size();
+  size_t widest = 0;
+  for (const ProbedRouter& router : before) widest = std::max(widest, router.target.mtu);
+  if (widest != std::ranges::max(targets, {}, &ProbeTarget::mtu).mtu) mtu_.recheck(/*is_in_doubt=*/false);
+}
+
+void SwitchPath::set_share(Time now, const ProbeShare& share) {
+  if (share == share_) return;
+  if (share.is_gate && !share_.is_gate) {
+    extra_ = {};  // gates have a budget of their own
+    found_.is_stale = true;
+    check(now);
+  }
+  share_ = share;
+  regular_at_ = std::min(regular_at_, now + share_.interval(routers_in_use_));
+}
+
+void SwitchPath::check(Time now) {
+  if (!checking_since_) checking_since_ = now;
+}
+
+void SwitchPath::check(Time now, uint64_t id) {
+  if (id == check_id_) return;
+  check_id_ = id;
+  checking_since_ = now;
+  // One answer does not show whether other customers' routers still answer.
+  samples_wanted_ = std::max(samples_wanted_, std::min<int>(routers_in_use_, kEnoughWitnesses));
+}
+
+void SwitchPath::end_check() {
+  checking_since_.reset();
+  found_.checked = check_id_;
+  found_.is_stale = false;
+}
+
+void SwitchPath::measure(Time now, uint64_t id) {
+  if (id != measurement_.id) measurement_ = {id};
+  measurement_.until = now + kOrderHolds;
+}
+
+void SwitchPath::hurry(Time now, int credit) {
+  evidence_credit_ = credit;
+  quick_until_ = now + timeout_;
+}
+
+int SwitchPath::credit() const {
+  const int of_silence = is_overdue_ ? 2 * (std::min(retries_, kRetriesUntilDown) + 1) : 0;
+  const bool is_news = found_.state != PathState::down;
+  return std::max({evidence_credit_, is_news ? of_silence : 0, checking_since_ ? kCreditOfCheck : 0});
 }
 
 bool SwitchPath::take_reply(Time now, const wire::Frame& frame, node::SocketWatch& socket) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
-  if (!ethernet || padded_probe_mac(ethernet->destination) != padded_probe_mac(mac_)) return false;
+  if (!ethernet || numbered_probe_mac(ethernet->destination, 0) != mac_) return false;
   const uint8_t address = number_of_probe_mac(ethernet->destination);
-  const std::optional<IpAddress> sender = sender_of_reply(*ethernet);
+  const std::optional<IpAddress> sender = wire::sender_of_reply(*ethernet);
   for (ProbedRouter& router : routers_) {
     if (router.target.vni != frame.port.vni || router.target.router != sender) continue;
     if (address >= kProbeAddresses) {
-      router.mtu.on_acknowledged(router.mtu.last_probe().value_or(0));
-    } else if (const auto tally = router.take_reply(now, address)) {
-      on_answer(now, router, *tally, socket);
+      mtu_.on_padded_reply(router, address);
+      continue;
     }
+    const bool has_missed = router.misses() > 0;
+    const bool spans_outage = router.proven_at() < returned_at_;
+    const auto [was_awaited, settled] = router.take_reply(now, address, ethernet->source);
+    if (was_awaited && router.is_in_use) --count_.lost;
+    if (was_awaited) heard_at_ = now;
+    if (!settled) continue;
+    router.is_in_use = true;
+    on_answer(now, router, socket);
+    if (settled->lost == 0 || !socket.has_overflowed(now)) count_losses(now, *settled, spans_outage);
+
+    // The retries are spread out, since other nodes' padded probes may be what has filled a policer.
+    const Duration gap = share_.padded_gap();
+    const Duration of_others = gap - kPaddedProbeGap;
+    mtu_.on_answer(
+        now, router, routers_,
+        {.recheck_gap = std::max(gap, 4 * share_.wanted_interval),
+         .retry_gap = std::max(kRetryGap, (of_others + Duration(random_.below(of_others.count()))) / 8),
+         .step_gap = std::clamp<Duration>(of_others / 200, 10ms, 50ms),
+         .is_lossy = loss_.grade() != Grade::clean,
+         .has_missed = has_missed});
+    found_.mtu = mtu_.limit();
+    found_.is_measured = mtu_.is_measured();
   }
   return true;
 }
 
-void SwitchPath::on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally,
-                           node::SocketWatch& socket) {
-  review_record(now);
-  review_distance(now);
-  if (tally.answered > 0 && (tally.lost == 0 || !socket.has_overflowed(now))) {
-    if (tally.lost > 0 && router.loss.grade() != Grade::lossy) quick_rounds_ = kRoundsOfBurst;
-    router.loss.add(tally.answered, tally.lost);
-  }
-  if (retries_ > 0) quick_rounds_ = std::max(quick_rounds_, 1);  // which tells lost from late
-  // A router that is always slow has as many retries in each round, and answers them all.
-  const int usual_retries = tally.lost == 0 ? std::clamp(tally.answered - 1, 0, kRetriesUntilUnsteady) : 0;
-  if (retries_ >= kRetriesUntilUnsteady + usual_retries) unsteady_until_ = now + kUnsteadyFor;
-  // The first reply to a retry does not show that the other routers are silent.
-  if (found_.state != PathState::up || found_.sole_witness) review_witnesses();
-  review_mtu();
-
+void SwitchPath::on_answer(Time now, const ProbedRouter& router, node::SocketWatch& socket) {
   if (found_.state == PathState::down) {
     if (has_ever_answered() && !socket.has_overflowed(now)) flaps_.note_return(now);
-    outage_began_at_ = answered_at_;
     found_.state = PathState::recovering;
-    hold_down_until_ = now + kHoldDown;
-  } else if (found_.state == PathState::unknown || now >= hold_down_until_) {
+    returned_at_ = now;
+    review_routers();
+  } else if (found_.state == PathState::unknown || now >= returned_at_ + kHoldDown) {
     found_.state = PathState::up;
   }
+  found_.sole_witness = sole_among(routers_, &ProbedRouter::is_in_use);
+  if (checking_since_ && router.proven_at() >= *checking_since_) end_check();
+  if (!is_hurried()) quick_until_ = {};
   answered_at_ = now;
-  awaits_reply_ = found_.is_failing = false;
+  overdue_at_ = kNever;
+  is_overdue_ = false;
   retries_ = 0;
-  review_grade(now);
-  // Paths share a few deadlines, so that a node with many switches neither wakes often nor probes all at
-  // once.
-  const Duration phase = mac_.octets[4] % (kInterval / kRetryInterval) * kRetryInterval;
-  probe_at_ = next_tick(now, interval(), phase);
-  if (interval() > kRetryInterval) quick_since_ = probe_at_;
-  if (spot_checks_left_ > 0 && --spot_checks_left_ > 0) probe_at_ = now;
 }
 
-void SwitchPath::review_record(Time now) {
-  const Duration gap = now - answered_at_ - far_wait_;
-  if (gap >= kSilenceRead) resumed_at_ = now;
-  // A gap that is full of retries was watched.
-  const bool has_stalled = gap > ProbedRouter::kLongestGap + retries_ * kRetryInterval;
-  if (has_ever_answered() && (has_stalled || found_.state == PathState::down))
-    may_have_missed_loss_until_ = now + kLossMatters;
-  found_.is_spotless =
-      now >= may_have_missed_loss_until_ && std::ranges::any_of(routers_, [&](const ProbedRouter& r) {
-        return r.is_alive() && !r.has_lost_since(now - kLossMatters);
-      });
+void SwitchPath::count_losses(Time now, node::ProbeCount settled, bool spans_outage) {
+  // Retries crowd into the moments of loss, so every node takes its samples at one even rate.
+  if (now < measurement_.until && now >= measurement_.sample_at && settled.sent > 0) {
+    measurement_.sample_at =
+        now + std::max(kRetryGap, share_.extra_gap(routers_in_use_, /*is_for_gate=*/false)) / 2;
+    ++measurement_.count.sent;
+    measurement_.count.lost += settled.lost > 0 ? 1 : 0;
+  }
+  samples_wanted_ = std::max(samples_wanted_ - 1, 0);
+  if (settled.sent > 0 && !spans_outage) {
+    loss_.add(settled.sent - settled.lost, settled.lost);
+    if (settled.lost > 0 && loss_.grade() == Grade::lossy && is_loss_widespread(now, kSamplesOfGrade))
+      lossy_at_ = now;
+    if (settled.lost > 0 && !lossy_at_) samples_wanted_ = kSamplesAfterLoss;
+  }
+  if (lossy_at_ && now >= *lossy_at_ + kLossyFor && loss_.sound_samples() >= kSamplesAfterLoss) {
+    lossy_at_.reset();
+    loss_ = node::LossMeter(node::LossMeter::kMostPerSample);
+  }
+  found_.grade = flaps_.grade(now) == Grade::flapping ? Grade::flapping : Grade::clean;
+  if (lossy_at_) found_.grade = Grade::lossy;
+  found_.sole_loser = lossy_at_ ? sole_among(routers_, &ProbedRouter::is_responsive) : std::nullopt;
 }
 
-// The nearest router decides, so a customer cannot make a lost path slow to be found for the others. A
-// quarter is added for jitter.
-void SwitchPath::review_distance(Time now) {
-  std::optional<Duration> nearest;
+bool SwitchPath::is_loss_widespread(Time now, int probes) const {
+  size_t routers = 0;
+  size_t losers = 0;
+  std::set<CustomerId> customers;
+  std::set<CustomerId> losing_customers;
   for (const ProbedRouter& router : routers_) {
-    const auto round_trip = router.has_answered_since(now - kRemembered) ? router.round_trip() : std::nullopt;
-    if (round_trip && (!nearest || *round_trip < *nearest)) nearest = round_trip;
+    if (!router.is_in_use && !router.is_responsive()) continue;
+    ++routers;
+    customers.insert(router.target.customer);
+    if (!router.has_missed_within(now, probes)) continue;
+    ++losers;
+    losing_customers.insert(router.target.customer);
   }
-  if (nearest) far_wait_ = std::max(*nearest - kNearRoundTrip, Duration{}) * 5 / 4;
+  return losers >= std::max(std::min(routers, kEnoughWitnesses), routers / 3) &&
+         losing_customers.size() >= std::min(customers.size(), kEnoughWitnesses);
 }
 
-// A router that has missed a probe is soon asked again, so that this node stops counting it as a witness
-// before a node that hears no other router says `down`.
-Duration SwitchPath::interval() const {
-  const auto is_late = [](const ProbedRouter& router) {
-    return router.is_alive() && router.unanswered() > 0;
-  };
-  if (quick_rounds_ > 0 || std::ranges::any_of(routers_, is_late)) return kRetryInterval;
-  return is_searching() || !found_.is_measured ? node::MtuSearch::kProbeGap : kInterval;
-}
-
-bool SwitchPath::is_searching() const {
-  return std::ranges::any_of(routers_,
-                             [](const ProbedRouter& r) { return r.is_alive() && r.mtu.is_searching(); });
-}
-
-// A customer's router can ignore what it likes, so one customer's word sets no limit for another.
-bool SwitchPath::is_confirmed(size_t limit) const {
-  std::set<CustomerId> affected;
-  std::set<CustomerId> witnesses;
-  for (const ProbedRouter& router : routers_) {
-    if (router.target.mtu <= limit) continue;
-    affected.insert(router.target.customer);
-    if (router.is_alive() && router.mtu.falls_short() && router.mtu.passes())
-      witnesses.insert(router.target.customer);
-  }
-  return witnesses.size() >= 2 || witnesses == affected || witnesses.contains(CustomerId{});
-}
-
-// A limit that only some routers have is their own, or their circuit's, and not the path's.
-void SwitchPath::review_mtu() {
-  size_t largest = 0;
-  size_t largest_that_falls_short = 0;
-  size_t wanted = 0;
-  for (const ProbedRouter& router : routers_) {
-    if (!router.is_alive()) continue;
-    const size_t passes = router.mtu.passes().value_or(0);
-    largest = std::max(largest, passes);
-    wanted = std::max(wanted, router.target.mtu);
-    if (router.mtu.falls_short()) largest_that_falls_short = std::max(largest_that_falls_short, passes);
-  }
-  const bool is_wide_enough = std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
-    return router.is_alive() && router.mtu.passes() == wanted && !router.mtu.is_searching();
-  });
-  // What was known before the path went down is checked in the first few rounds.
-  found_.is_measured |= rounds_measured_ >= kMostRoundsMeasured ||
-                        (rounds_measured_ >= kFewestRoundsMeasured && (!is_searching() || is_wide_enough));
-  if (largest > 0 && largest == largest_that_falls_short && is_confirmed(largest)) {
-    found_.mtu = largest;
-  } else if (!is_searching()) {
-    // Routers that a lossy path has hidden for a moment take no limit with them.
-    if (quick_rounds_ == 0 && found_.grade != Grade::lossy) found_.mtu.reset();
-    if (found_.mtu && largest > *found_.mtu) found_.mtu.reset();
-  } else if (found_.mtu) {
-    found_.mtu = std::max(*found_.mtu, largest);  // one router can keep a search from ending
-  }
-}
-
-void SwitchPath::review_witnesses() {
-  if (const Voices alive(routers_, is_alive); !alive.empty()) found_.sole_witness = alive.sole();
-}
-
-// A router can drop what it likes, so one that loses nothing clears the path. One that has only just been
-// heard has had no time to lose anything.
-void SwitchPath::review_grade(Time now) {
-  const auto graded = [&](Grade grade, int samples) {
-    return Voices(routers_, [&](const ProbedRouter& router) {
-      return router.has_answered_since(now - kRemembered) && router.loss.grade() == grade &&
-             router.loss.sound_samples() >= samples;
-    });
-  };
-  const Voices lossy = graded(Grade::lossy, 0);
-  Grade grade =
-      graded(Grade::clean, lossy.empty() ? 0 : kAnswersThatClear).empty() ? Grade::doubtful : Grade::clean;
-  if (grade != Grade::clean && !lossy.empty()) grade = Grade::lossy;
-  found_.sole_loser = grade == Grade::lossy ? lossy.sole() : std::nullopt;
-  if (found_.grade != Grade::lossy) lossy_since_ = now;
-  const auto still_loses = [&](const ProbedRouter& router) {
-    return router.loss.grade() == Grade::lossy && router.has_lost_since(lossy_since_ + kLastingLoss);
-  };
-  found_.is_loss_lasting = grade == Grade::lossy && std::ranges::any_of(routers_, still_loses);
-  found_.grade = std::max(grade, flaps_.grade(now));
-}
-
-bool SwitchPath::is_steady(Time now) const {
-  return found_.state == PathState::up && now >= unsteady_until_ && !found_.mtu && found_.is_measured &&
-         flaps_.grade(now) == Grade::clean;
-}
-
-bool SwitchPath::may_be_clean(Time now) const { return found_.grade == Grade::clean && is_steady(now); }
-
-std::optional<CustomerId> SwitchPath::sound_for(Time now, Time since) const {
-  const Voices sound(routers_, [&](const ProbedRouter& router) {
-    return router.has_answered_since(now - kFresh) && router.is_sound_since(since);
-  });
-  if (sound.empty() || !may_be_clean(now)) return std::nullopt;
-  return sound.sole().value_or(ProbeTarget{}).customer;
-}
-
-void SwitchPath::begin_spot_check(Time now, Time since) {
-  if (spot_check_began_at_ >= since) return;
-  spot_check_began_at_ = now;
-  spot_checks_left_ = kRoundsOfSpotCheck;
-  if (!awaits_reply_) probe_at_ = now;
-}
-
-std::optional<CustomerId> SwitchPath::mended_for(Time now, Time since) const {
-  const Voices mended(routers_, [&](const ProbedRouter& router) {
-    return router.has_answered_since(now - kFresh) && router.is_unbroken_since(since) &&
-           router.loss.sound_samples() >= kAnswersThatMend;
-  });
-  if (mended.empty() || !is_steady(now)) return std::nullopt;
-  return mended.sole().value_or(ProbeTarget{}).customer;
-}
-
-void SwitchPath::look_closer(Time now, Time since) {
-  const auto is_unbroken = [&](const ProbedRouter& r) { return r.is_alive() && r.is_unbroken_since(since); };
-  if (may_be_clean(now) || (is_steady(now) && std::ranges::any_of(routers_, is_unbroken)))
-    quick_rounds_ = kRoundsOfBurst;
-}
-
-std::optional<Time> SwitchPath::heavy_since() const {
-  if (found_.is_failing) return answered_at_;
-  Time since = kNever;
-  bool goes_on = false;
-  for (const ProbedRouter& router : routers_) {
-    if (!router.has_answered_since(answered_at_ - kRemembered)) continue;
-    since = std::min(since, router.heavy_since());
-    goes_on |= router.is_losing_heavily();
-  }
-  return goes_on && since != Time{} ? std::optional(since) : std::nullopt;
-}
-
-// One customer's losses are most likely those of its own circuit, and so the same for every node.
-Time SwitchPath::troubled_since() const {
-  if (found_.is_failing) return answered_at_;
-  if (found_.grade != Grade::lossy) return outage_began_at_;
-  Time since = answered_at_;
-  for (const ProbedRouter& router : routers_) {
-    if (router.has_answered_since(answered_at_ - kRemembered) && router.loss.grade() == Grade::lossy)
-      since = std::min(since, found_.sole_loser ? router.beyond_chance_since() : router.losing_since());
-  }
-  return since;
-}
-
-bool SwitchPath::outdoes_lost_path(Time now, Duration lost_for) const {
-  // If the switch has only just returned, the other node has yet to find that out.
-  if (now < resumed_at_ + 2 * kIntervalWhenDown) return false;
-  return std::ranges::any_of(routers_, [&](const ProbedRouter& router) {
-    const bool is_calm = now >= unsteady_until_ && !router.has_lost_since(now - 2 * kSilenceRead);
-    return router.proven_at() >= now - kSilenceRead - 2 * far_wait_ && (is_calm || lost_for >= kBeyondChance);
-  });
-}
-
-bool SwitchPath::is_clean_for(Time now, CustomerId customer) const {
-  if (!may_be_clean(now)) return false;
-  const Voices fresh(routers_, [&](const ProbedRouter& r) { return r.has_answered_since(now - kFresh); });
-  return fresh.are_enough() || (fresh.sole() && fresh.sole()->customer == customer);
-}
-
-bool SwitchPath::has_router(Vni vni, const IpAddress& address) const {
-  return std::ranges::any_of(
-      routers_, [&](const ProbedRouter& r) { return r.target.vni == vni && r.target.router == address; });
+void SwitchPath::review_routers() {
+  if (std::ranges::none_of(routers_, &ProbedRouter::is_alive)) return;
+  for (ProbedRouter& router : routers_) router.is_in_use = router.is_alive();
+  routers_in_use_ = static_cast<int>(std::ranges::count_if(routers_, &ProbedRouter::is_in_use));
+  found_.sole_witness = sole_among(routers_, &ProbedRouter::is_in_use);
 }
 
 std::vector<ProbeTarget> SwitchPath::witnesses() const {
   std::vector<ProbeTarget> witnesses;
   for (const ProbedRouter& router : routers_) {
-    if (!router.has_answered_since(answered_at_ - kRemembered)) continue;
+    if (!router.is_in_use) continue;
     if (router.target.customer == CustomerId{}) return {};
     if (witnesses.empty() || (witnesses.size() == 1 && witnesses[0].customer != router.target.customer))
       witnesses.push_back(router.target);
@@ -346,85 +218,160 @@ std::vector<ProbeTarget> SwitchPath::witnesses() const {
   return witnesses;
 }
 
-void SwitchPath::poll(Time now, ProbeSender& out, node::SocketWatch& socket) {
-  if (now < probe_at_) return;
-  const bool is_retry = std::exchange(awaits_reply_, true);
-  if (is_retry) {
-    count_retry(now, socket);
-  } else {
-    review_witnesses();
-    quick_rounds_ = std::max(quick_rounds_ - 1, 0);
-    if (!found_.is_measured) ++rounds_measured_;
-  }
-  const bool needs_spares =
-      !Voices(routers_, is_alive).are_enough() && (is_retry || has_ever_answered() || first_spare_ == 0);
-  probe_routers(now, out, is_retry);
+Time SwitchPath::next_deadline() const {
+  Time next =
+      std::min({regular_at_, extra_probe_at(), padded_probe_at(), is_overdue_ ? kNever : overdue_at_});
+  for (const ProbedRouter& router : routers_) next = std::min(next, follow_up_at(router));
+  return next;
+}
+
+// Each path has its own phase, so that a node does not probe all at once, but they share the times at which
+// it wakes.
+Time SwitchPath::next_regular_after(Time time) const {
+  constexpr Duration kGrain = 10ms;
+  const int64_t grains = (share_.interval(routers_in_use_) + kGrain - 1ns) / kGrain;
+  const auto phase = static_cast<int64_t>(phase_ * static_cast<double>(grains));
+  const int64_t soonest = time.time_since_epoch() / kGrain + grains / 2;
+  return Time{kGrain * (soonest + grains - (soonest + phase) % grains)};
+}
+
+Time SwitchPath::extra_probe_at() const {
+  Time wanted_at = kNever;
+  const auto want = [&](bool is_wanted, Time at) {
+    wanted_at = std::min(wanted_at, is_wanted ? at : kNever);
+  };
+  const Time retry_at = probed_at_ + std::max(kRetryGap, timeout_ / 4);
   const bool is_down = found_.state == PathState::down;
-  if (needs_spares) probe_spares(now, out, is_retry && !is_down ? kSparesPerRetry : kSparesPerRound);
-  probe_at_ = now + (is_down ? kIntervalWhenDown : kRetryInterval + (is_retry ? Duration{} : far_wait_));
+  want(probed_at_ < quick_until_, probed_at_ + std::max(kQuickGap, timeout_ / 16));
+  want(!is_down && (is_overdue_ || samples_wanted_ > 0), retry_at);
+  want(found_.state == PathState::recovering, std::max(retry_at, returned_at_ + kHoldDown));
+  want(probed_at_ < measurement_.until, retry_at);
+  if (checking_since_) want(true, probed_at_ < *checking_since_ ? *checking_since_ : retry_at);
+  return std::max(wanted_at, extra_.ready_at(extra_gap(), credit()));
+}
+
+Time SwitchPath::padded_probe_at() const {
+  if (!has_ever_answered() || is_overdue_) return kNever;
+  return mtu_.is_routine() ? std::max(mtu_.due_at(), regular_at_) : mtu_.due_at();
+}
+
+// A router that misses a probe while others answer is soon asked again. A customer's then stops counting as a
+// witness, and the core's is known to be silent.
+Time SwitchPath::follow_up_at(const ProbedRouter& router) const {
+  const bool is_in_doubt =
+      router.target.customer == CustomerId{} ? router.is_responsive() : router.is_alive();
+  const Time at = router.probed_at() + router.timeout(slack_) + kRetryGap;
+  if (is_overdue_ || !is_in_doubt || !router.is_overdue(at)) return kNever;
+  return std::max(at, extra_.ready_at(extra_gap(), 2 * (router.misses() + 1)));
+}
+
+const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
+  // A node that has stalled may have slept through the loss that the others have measured.
+  if (now < measurement_.until && now > next_deadline() + kStall) measurement_.count = {};
+  const bool has_timed_out = !is_overdue_ && now >= overdue_at_;
+  if (has_timed_out) {
+    is_overdue_ = true;
+    samples_wanted_ = std::max(samples_wanted_, kSamplesAfterMiss);
+    quick_until_ = now + timeout_ - kQuickGap;  // by when a standby can have had a reply
+  }
+  if (now >= quick_until_ && (!is_overdue_ || found_.state == PathState::down)) evidence_credit_ = 0;
+  for (ProbedRouter& router : routers_) {
+    if (now < follow_up_at(router)) continue;
+    extra_.charge(now, extra_gap());
+    probe(now, router);
+  }
+  if (!is_overdue_) review_routers();
+
+  ProbedRouter* router = now >= padded_probe_at() ? mtu_.send(now, routers_, mac_, out_) : nullptr;
+  const bool is_regular = now >= regular_at_;
+  if (!is_regular && router == nullptr) {
+    if (now < extra_probe_at()) return has_timed_out ? &next_router().target : nullptr;
+    extra_.charge(now, extra_gap());
+  }
+  if (is_overdue_) count_retry(now, socket);
+  if (router == nullptr) router = &next_router();
+  probe(now, *router);
+  expect_reply(now, *router);
+  probed_at_ = now;
+  if (retries_ >= kRetriesUntilAllAreAsked && !is_hurried()) probe_all_routers(now);
+  if (is_regular) {
+    if (is_overdue_) phase_ = random_.unit();  // or a path that flaps might be down at every probe
+    regular_at_ = next_regular_after(now);
+    probe_idle_routers(now);
+  }
+  return &router->target;
 }
 
 void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
-  if (found_.state == PathState::down) return;
-  ++retries_;
-  if (retries_ == kRetriesUntilUnknown && found_.state == PathState::up) {
-    found_.state = PathState::unknown;
-    found_.is_failing = !socket.has_overflowed(now) && socket.has_read_up_to(now - 2 * kRetryInterval);
+  if (found_.state == PathState::down) {
+    if (checking_since_ && probed_at_ >= *checking_since_ && now >= *checking_since_ + timeout_) end_check();
+    return;
   }
-  if (retries_ == kRetriesRead) retried_at_ = now;
-  // When a switch dies, another node may only just have had its reply, and then has a whole wait before it.
-  if (retries_ < kRetriesUntilDown + far_wait_ / kRetryInterval) return;
-  const Time silent_until = std::max(answered_at_ + kSilenceRead, retried_at_);
-  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(silent_until)) return;
+  ++retries_;
+  if (retries_ <= kRetriesUntilUnknown) doubted_at_ = now;
+  // The reply to the first retry takes its own time.
+  const Time silent_from = overdue_at_ + timeout_ - slack_;
+  if (retries_ < kRetriesUntilUnknown || now < silent_from + kSilenceUntilDown / 3) return;
+  if (found_.state == PathState::up) found_.state = PathState::unknown;
+
+  const Time down_at = std::max(silent_from + kSilenceUntilDown, doubted_at_);
+  if (retries_ < kRetriesUntilDown || now + kQuickGap < down_at) return;
+  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(down_at - kRetryGap)) return;
   found_.state = PathState::down;
   found_.is_measured = false;
-  rounds_measured_ = 0;
+  mtu_.recheck(/*is_in_doubt=*/true);
+}
+
+ProbedRouter& SwitchPath::next_router() {
+  return *std::ranges::min_element(routers_, {}, [](const ProbedRouter& router) {
+    return std::tuple(!router.is_in_use, router.misses(), router.probed_at());
+  });
+}
+
+// Finds the routers that have begun to answer, and sooner where one customer's word is all that there is.
+void SwitchPath::probe_idle_routers(Time now) {
+  const Duration gap = share_.interval(routers_in_use_) * routers_in_use_ * (found_.sole_witness ? 1 : 16);
+  size_t left = kEnoughWitnesses;
+  while (left > 0) {
+    ProbedRouter& router = *std::ranges::min_element(
+        routers_, {}, [](const ProbedRouter& each) { return std::pair(each.is_in_use, each.probed_at()); });
+    const bool is_new = router.probed_at() == Time{};
+    if (router.is_in_use || (!is_new && now < router.probed_at() + gap)) return;
+    probe(now, router);
+    left = is_new ? left - 1 : 0;
+  }
+}
+
+// Each once in a silence, as it may be the routers that have died and not the path.
+void SwitchPath::probe_all_routers(Time now) {
   for (ProbedRouter& router : routers_) {
-    router.forget_losses();
-    router.mtu.recheck_now();
+    if (router.probed_at() >= overdue_at_) continue;
+    if (router.is_in_use) extra_.charge(now, extra_gap());
+    probe(now, router);
   }
 }
 
-// A padded probe goes first, so that its reply, if it has one, has come by the time of the other's. While a
-// router falls short, or only one customer answers, the silent ones are probed too, as they may have returned
-// and can give a second opinion.
-void SwitchPath::probe_routers(Time now, ProbeSender& out, bool is_retry) {
-  const bool is_narrow = std::ranges::any_of(
-      routers_, [](const ProbedRouter& r) { return r.is_alive() && r.mtu.falls_short(); });
-  const bool asks_all = is_retry || is_narrow || found_.sole_witness;
-  size_t spares = 0;
-  for (size_t i = 0; i < routers_.size(); ++i) {
-    ProbedRouter& router = routers_[i];
-    const bool has_answered = router.has_answered_since(answered_at_ - kRemembered);
-    if (i < first_spare_) {
-      if (!has_answered && !asks_all && router.unanswered() >= 2) continue;
-    } else if (!has_answered || (router.is_alive() && ++spares > kMostSparesInUse)) {
-      router.set_aside();
-      continue;
-    }
-    const bool may_pad = router.is_alive() && router.unanswered() == 0;
-    if (const auto mtu =
-            may_pad ? router.mtu.next_probe(now, router.loss.grade() != Grade::clean) : std::nullopt)
-      out.send_padded(router.target, padded_probe_mac(mac_), *mtu);
-    probe(now, router, out);
-  }
+void SwitchPath::probe_for_gate(Time now, uint32_t router_digest, int credit) {
+  const auto named = std::ranges::find(routers_, router_digest,
+                                       [](const ProbedRouter& router) { return router.target.digest(); });
+  const Duration gap = share_.extra_gap(routers_in_use_, /*is_for_gate=*/true);
+  if (now < extra_for_gates_.ready_at(gap, credit)) return;
+  extra_for_gates_.charge(now, gap);
+  ProbedRouter& router = named != routers_.end() && named->is_in_use ? *named : next_router();
+  probe(now, router);
+  expect_reply(now, router);
 }
 
-// Those of a customer that answers already would add nothing.
-void SwitchPath::probe_spares(Time now, ProbeSender& out, size_t count) {
-  const size_t spares = routers_.size() - first_spare_;
-  const std::optional<ProbeTarget> witness = Voices(routers_, is_alive).sole();
-  for (size_t tried = 0; tried < spares && count > 0; ++tried) {
-    ProbedRouter& router = routers_[first_spare_ + next_spare_++ % spares];
-    if (router.has_answered_since(Time{}) || (witness && witness->customer == router.target.customer))
-      continue;
-    probe(now, router, out);
-    --count;
-  }
+void SwitchPath::probe(Time now, ProbedRouter& router) {
+  if (router.is_in_use) count_ = {count_.sent + 1, count_.lost + 1};
+  const MacAddress from = numbered_probe_mac(mac_, router.note_probe(now, slack_, random_));
+  out_.send(router.target, from, from, router.probe_destination());
 }
 
-void SwitchPath::probe(Time now, ProbedRouter& router, ProbeSender& out) {
-  out.send(router.target, numbered_probe_mac(mac_, router.note_probe(now, random_)));
+void SwitchPath::expect_reply(Time now, const ProbedRouter& router) {
+  // The nearest router counts, so that no customer can make a lost path slow to be found for the others.
+  timeout_ = std::min(router.timeout(slack_), overdue_at_ == kNever ? Duration::max() : timeout_);
+  overdue_at_ = std::min(overdue_at_, now + timeout_);
 }
 
 }  // namespace perch::io

@@ -2,26 +2,22 @@
 
 // The state of the path between one I/O node and one switch, and the probes that measure it.
 //
-// At each interval the routers that have been answering are probed. While none of them replies, all the
-// routers are probed at a shorter interval, so a dead router or a lost frame costs one retry. Spare routers
-// are asked too, a few at a time, whenever fewer than two customers answer.
+// One probe goes out at each interval, to the routers that answer in turn. All other probes are extra, and
+// leave as far as the budget allows (probe_budget.h): retries while no reply comes, a comparison with a
+// standby (path_comparison.h), a check that the leader has asked for, and a measurement after a loss.
 //
-//     unknown <--- 6 retries --- up <--- replies for 1 s --- recovering
+//     unknown <--- 5 retries --- up <--- replies for 1 s --- recovering
 //      |   |                     ^                            ^     |
-//      |   +------- reply -------+                          reply  17 retries
+//      |   +------- reply -------+                          reply  9 retries
 //      |                                                      |     v
-//      +----------------------- 17 retries ----------------->  down
+//      +----------------------- 9 retries ------------------>  down
 //
-// Retries are counted and not timed, so a stall of this node costs one retry at most. Where every router is
-// far away, the first retry waits for their round trip, and `down` waits for it once more.
-//
-// Now and then a probe has a padded one before it, by which the MTU toward that router is found. A lost probe
-// is followed by a burst, which soon shows whether the path is lossy.
+// Retries are counted as well as timed, so a stall of this node costs one retry at most.
 
 #include <vector>
 
-#include "base/time.h"
-#include "io/underlay/probed_router.h"
+#include "io/underlay/probe_budget.h"
+#include "io/underlay/switch_mtu.h"
 #include "node/socket_watch.h"
 
 namespace perch::io {
@@ -36,145 +32,136 @@ enum class PathState : uint8_t {
 
 class SwitchPath {
  public:
-  static constexpr Duration kInterval = 50ms;
-  static constexpr Duration kRetryInterval = 10ms;
-  static constexpr Duration kIntervalWhenDown = 100ms;
-  static constexpr int kRetriesUntilUnknown = 6;
-  static constexpr int kRetriesUntilDown = 17;
-  static constexpr Duration kHoldDown = 1s;
-
-  // When a switch dies, every node has stopped saying `up`, and has had time to tell the others, before the
-  // first says `down`. When it returns, every node has stopped saying `down` before the first says `up`.
-  static_assert(kInterval + kRetriesUntilUnknown * kRetryInterval + 50ms <=
-                kRetriesUntilDown * kRetryInterval);
-  static_assert(kHoldDown >= 10 * kIntervalWhenDown);
-
   // What the probes have found.
   struct Findings {
     PathState state = PathState::unknown;
+    node::Grade grade = node::Grade::clean;
 
     // A router that answers, if all that do belong to one customer. That customer can answer some nodes and
     // not others, so the path then counts as reached for it alone.
     std::optional<ProbeTarget> sole_witness;
+    std::optional<ProbeTarget> sole_loser;  // likewise, for the grade
 
-    // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
-    std::optional<size_t> mtu;
-    bool is_measured = false;  // the search for that has ended since the path came up
+    std::optional<size_t> mtu;  // see SwitchMtu
+    bool is_measured = false;
+    bool is_stale = false;  // this node is about to use the path, and has yet to test it again
+    uint64_t checked = 0;   // the latest of the leader's checks that `state` is newer than
 
-    node::Grade grade = node::Grade::clean;
-    std::optional<ProbeTarget> sole_loser;  // as `sole_witness`, for the grade `lossy`
-    bool is_loss_lasting = false;           // probes were still lost seconds after the grade became `lossy`
-    bool is_failing = false;                // replies are overdue, and not through this node's own backlog
-
-    // Some router has lost nothing at all, and no loss can have gone unseen, for as long as another node's
-    // path could be poor from the same cause.
-    bool is_spotless = true;
-
-    [[nodiscard]] bool is_troubled() const { return is_failing || grade >= node::Grade::flapping; }
-
-    // Whether a node whose path is clean would serve the customer better.
-    [[nodiscard]] bool is_poor_for(CustomerId customer) const {
-      return is_failing ||
-             (grade >= node::Grade::flapping && (!sole_loser || sole_loser->customer == customer));
+    [[nodiscard]] node::LinkVerdict verdict() const;
+    [[nodiscard]] bool is_reached_for(CustomerId customer) const {
+      return state == PathState::up && (!sole_witness || sole_witness->customer == customer);
+    }
+    [[nodiscard]] bool is_lossy_for(CustomerId customer) const {
+      return verdict() == node::LinkVerdict::lossy && (!sole_loser || sole_loser->customer == customer);
     }
     bool operator==(const Findings&) const = default;
   };
 
-  SwitchPath(MacAddress mac, uint64_t seed) : mac_(mac), random_{seed} {}
+  // A sample of the probes since the leader asked for the measurement with that id.
+  struct Measurement {
+    uint64_t id = 0;
+    node::ProbeCount count;
+    Time until{};
+    Time sample_at{};
+  };
 
-  void set_targets(const std::vector<ProbeTarget>& targets, const std::vector<ProbeTarget>& spares);
+  // A reply may take `slack` longer than its router's round trip.
+  SwitchPath(MacAddress mac, uint64_t seed, Duration slack, ProbeSender& out)
+      : mac_(mac), random_{seed}, phase_(random_.unit()), slack_(slack), out_(out) {}
+
+  void set_targets(const std::vector<ProbeTarget>& targets);
+  void set_share(Time now, const ProbeShare& share);
 
   // False if the frame is not addressed to this path's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, node::SocketWatch& socket);
 
-  void poll(Time now, ProbeSender& out, node::SocketWatch& socket);
-  [[nodiscard]] Time next_deadline() const { return probe_at_; }
+  // Returns the router whose turn it was, if it has sent it a probe or found its reply overdue.
+  const ProbeTarget* poll(Time now, node::SocketWatch& socket);
+  [[nodiscard]] Time next_deadline() const;
+
+  // Tests the path now, and not at the next interval. Each of the leader's orders has an id.
+  void check(Time now);
+  void check(Time now, uint64_t id);
+  void measure(Time now, uint64_t id);
+
+  // For PathComparison: at a gate whose standby is doing better, and at that standby.
+  void hurry(Time now, int credit);
+  void probe_for_gate(Time now, uint32_t router_digest, int credit);
+
   [[nodiscard]] const Findings& findings() const { return found_; }
+  [[nodiscard]] const Measurement& measurement() const { return measurement_; }
+  [[nodiscard]] std::span<const ProbedRouter> routers() const { return routers_; }
   [[nodiscard]] Time answered_at() const { return answered_at_; }
+  [[nodiscard]] Time heard_at() const { return heard_at_; }  // by any reply, even one that proves nothing new
   [[nodiscard]] bool has_ever_answered() const { return answered_at_ != Time{}; }
+  [[nodiscard]] bool is_of_core() const { return routers_.front().target.customer == CustomerId{}; }
+  [[nodiscard]] bool is_overdue() const { return is_overdue_; }
+  [[nodiscard]] bool is_hurried() const { return evidence_credit_ > 0; }
+  [[nodiscard]] int credit() const;
+
+  // Since the start. A reply that is late counts as lost until it comes.
+  [[nodiscard]] node::ProbeCount count() const { return count_; }
+
+  // Whether several routers and customers have each missed one of that many probes. Any one of them can drop
+  // what it likes.
+  [[nodiscard]] bool is_loss_widespread(Time now, int probes) const;
 
   // Routers that answer, of two customers if there are that many. None if one of the core does.
   [[nodiscard]] std::vector<ProbeTarget> witnesses() const;
-  [[nodiscard]] bool has_router(Vni vni, const IpAddress& address) const;
-  [[nodiscard]] bool wants_witness_of(CustomerId customer) const {
-    return found_.state == PathState::down ||
-           (found_.sole_witness && found_.sole_witness->customer != customer);
-  }
-
-  // The path loses nothing, is wide enough, and has just carried a reply from the core, from this customer,
-  // or from two others. That reply is younger than the silence of any node that `is_failing`, so a dead
-  // switch is clean to no node while another's path to it is poor.
-  [[nodiscard]] bool is_clean_for(Time now, CustomerId customer) const;
-
-  // For whom it is clean, and has been sound without a break since then. No customer means everybody.
-  [[nodiscard]] std::optional<CustomerId> sound_for(Time now, Time since) const;
-
-  // One answer may be luck, when the switch loses most of what every node sends it. So this sends a few more
-  // probes, each on the reply to the last, unless it has done so since then.
-  void begin_spot_check(Time now, Time since);
-  [[nodiscard]] bool is_in_spot_check() const { return spot_checks_left_ > 0; }
-
-  // As sound_for(), for a path that may still be graded by earlier losses, if a long run of answers shows
-  // that they are over. That is enough only against a node that has been losing half since then.
-  [[nodiscard]] std::optional<CustomerId> mended_for(Time now, Time since) const;
-
-  // Another node has had trouble since then. If this path looks better, a burst shows whether that is only
-  // luck.
-  void look_closer(Time now, Time since);
-
-  [[nodiscard]] bool is_in_burst_since(Time since) const { return quick_since_ <= since; }
-
-  // From then on it has been silent, or every router has had a spell of losing half and one is still in it.
-  [[nodiscard]] std::optional<Time> heavy_since() const;
-
-  // When the silence, the losses or the outage began for which the path `is_troubled()`.
-  [[nodiscard]] Time troubled_since() const;
-
-  // Whether it is known to be better than another node's, which has been `down` for that long. A probe must
-  // have been answered that was sent within that node's silence.
-  [[nodiscard]] bool outdoes_lost_path(Time now, Duration lost_for) const;
 
  private:
-  [[nodiscard]] bool is_steady(Time now) const;
-  [[nodiscard]] bool may_be_clean(Time now) const;
-  void on_answer(Time now, ProbedRouter& router, ProbedRouter::Tally tally, node::SocketWatch& socket);
+  void on_answer(Time now, const ProbedRouter& router, node::SocketWatch& socket);
+  void count_losses(Time now, node::ProbeCount settled, bool spans_outage);
   void count_retry(Time now, node::SocketWatch& socket);
-  [[nodiscard]] Duration interval() const;
-  [[nodiscard]] bool is_searching() const;
-  [[nodiscard]] bool is_confirmed(size_t limit) const;
-  void review_record(Time now);
-  void review_distance(Time now);
-  void review_mtu();
-  void review_witnesses();
-  void review_grade(Time now);
-  void probe_routers(Time now, ProbeSender& out, bool is_retry);
-  void probe_spares(Time now, ProbeSender& out, size_t count);
-  void probe(Time now, ProbedRouter& router, ProbeSender& out);
+  void review_routers();
+  void end_check();
+  [[nodiscard]] Time next_regular_after(Time time) const;
+  [[nodiscard]] Time extra_probe_at() const;
+  [[nodiscard]] Time padded_probe_at() const;
+  [[nodiscard]] Time follow_up_at(const ProbedRouter& router) const;
+  [[nodiscard]] Duration extra_gap() const { return share_.extra_gap(routers_in_use_, share_.is_gate); }
+  ProbedRouter& next_router();
+  void probe_idle_routers(Time now);
+  void probe_all_routers(Time now);
+  void probe(Time now, ProbedRouter& router);
+  void expect_reply(Time now, const ProbedRouter& router);
 
   MacAddress mac_;
   Random random_;
+  double phase_;
+  Duration slack_;
+  ProbeSender& out_;
   std::vector<ProbedRouter> routers_;
-  size_t first_spare_ = 0;  // of `routers_`
-  size_t next_spare_ = 0;
+  int routers_in_use_ = 1;  // at least
   Findings found_;
-  node::FlapCounter flaps_;
-  bool awaits_reply_ = false;
-  Duration far_wait_{};  // for a reply, on top of what a near router is given
+  SwitchMtu mtu_;
+
+  ProbeShare share_;
+  ExtraProbes extra_;
+  ExtraProbes extra_for_gates_;
+  int evidence_credit_ = 0;
+  Time regular_at_{};
+  Time probed_at_{};
+  Time quick_until_{};
+
+  Duration timeout_{};        // of the router that was probed last
+  Time overdue_at_ = kNever;  // unless some router answers by then
+  bool is_overdue_ = false;
   int retries_ = 0;
-  int quick_rounds_ = 0;  // that are left of a burst
-  int spot_checks_left_ = 0;
-  Time spot_check_began_at_{};
-  int rounds_measured_ = 0;
-  Time probe_at_{};
-  Time quick_since_{};  // it has been probed at the shorter interval
-  Time lossy_since_{};
+  Time doubted_at_{};
   Time answered_at_{};
-  Time retried_at_{};
-  Time hold_down_until_{};
-  Time unsteady_until_{};
-  Time outage_began_at_{};  // the latest
-  Time resumed_at_{};       // after a silence in which another node may have said `down`
-  Time may_have_missed_loss_until_{};
+  Time heard_at_{};
+  Time returned_at_{};  // from the latest outage
+  node::ProbeCount count_;
+
+  node::LossMeter loss_{node::LossMeter::kMostPerSample};  // one short outage leaves it clean
+  node::FlapCounter flaps_;
+  std::optional<Time> lossy_at_;  // the latest loss that left the meter at `lossy`
+  int samples_wanted_ = 0;
+
+  std::optional<Time> checking_since_;
+  uint64_t check_id_ = 0;
+  Measurement measurement_;
 };
 
 }  // namespace perch::io

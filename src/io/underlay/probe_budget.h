@@ -1,0 +1,75 @@
+#pragma once
+
+// Every rate at which paths are probed. A router's budget is for the whole site, and each node works out its
+// share from the number of nodes that may be probing too. See journal/probes-on-a-budget.md.
+
+#include <algorithm>
+
+#include "base/time.h"
+#include "base/token_bucket.h"
+
+namespace perch::io {
+
+// ---- For one router, in probes a second.
+
+inline constexpr int kFromGates = 20;
+inline constexpr int kFromOthers = 5;
+inline constexpr int kExtraProbes =
+    7;  // for each of three: the gates, the others, and standbys that are asked
+inline constexpr Duration kPaddedProbeGap = 2s;  // 36 kbit/s of jumbo frames
+
+// ---- For one node. Only what BFD needs comes on top, which is at most twice what BFD itself sends.
+
+inline constexpr int kToOwnSwitches = 200;  // the core's, and those of the customers whose gate it is
+inline constexpr int kToOtherSwitches = 100;
+inline constexpr Rate kAllProbes{1000, 200ms};
+
+// How often a node would probe one of that many paths, if the routers allowed it.
+inline Duration own_switch_interval(int paths, Duration bfd_silence) {
+  const Duration affordable = std::max<Duration>(100ms, paths * Duration(1s) / kToOwnSwitches);
+  return std::min(affordable, std::max<Duration>(bfd_silence / 4, 50ms));
+}
+inline Duration other_switch_interval(int paths) {
+  return std::max<Duration>(250ms, paths * Duration(1s) / kToOtherSwitches);
+}
+
+// One node's part in the budget of the routers behind one switch.
+struct ProbeShare {
+  int io_nodes = 1;
+  int gates = 1;  // as many as can have customers there
+  int ways = 1;   // the switches behind which the same router answers
+  bool is_gate = true;
+  Duration wanted_interval = 50ms;
+
+  // The probes take turns among that many routers.
+  [[nodiscard]] Duration interval(int routers) const {
+    return std::max(wanted_interval,
+                    (is_gate ? gap(gates, kFromGates) : gap(io_nodes, kFromOthers)) / routers);
+  }
+  [[nodiscard]] Duration extra_gap(int routers, bool is_for_gate) const {
+    return gap(is_for_gate ? gates : io_nodes, kExtraProbes) / routers;
+  }
+  [[nodiscard]] Duration padded_gap() const { return kPaddedProbeGap * io_nodes * ways; }
+
+  bool operator==(const ProbeShare&) const = default;
+
+ private:
+  [[nodiscard]] Duration gap(int nodes, int per_s) const { return Duration(1s) * nodes * ways / per_s; }
+};
+
+// Pays for the probes beyond the regular ones. Evidence of a fault is `credit`, by which it may be overdrawn.
+// So loss that all nodes share, which is no evidence, leaves enough for a fault of one node's own.
+class ExtraProbes {
+ public:
+  [[nodiscard]] Time ready_at(Duration gap, int credit) const {
+    return paid_until_ - kSavedUp - credit * gap;
+  }
+  void charge(Time now, Duration gap) { paid_until_ = std::max(paid_until_, now) + gap; }
+
+ private:
+  static constexpr Duration kSavedUp = 2s;
+
+  Time paid_until_{};
+};
+
+}  // namespace perch::io
