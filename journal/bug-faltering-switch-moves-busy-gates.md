@@ -8,7 +8,7 @@ Bug L14. Open. Effect: overload.
 
 **Cause.** Not established, and perhaps a remainder of [L8](bug-busy-site-does-not-settle.md). Both gates' paths go down again and again, at different moments. Probably the standby's probes all come back for just long enough to count as [evidence](../src/io/README.md#whose-fault-it-is).
 
-**Tried.** Nothing, for lack of time.
+**Tried.** That evidence has been replaced by [a comparison in which a stall counts for nothing](probes-on-a-budget.md). The bug showed in one run of 30, and so many have not been made since.
 
 **Test.** Expected to fail, now and then: `tests/scenarios/test_overload.py`: `test_a_site_that_is_only_short_of_cpu_fails_nothing_over`. It used to fail for any failover. It still fails for a repair, a failover with another cause or in the first 5 s, or as many failovers as customers. But the leader names this cause first whenever a path is lossy, as some is in every run, so a later failover of another kind can pass for this bug. That weakens its guard of [Z1](bug-starved-gate-meets-its-hosts.md).
 

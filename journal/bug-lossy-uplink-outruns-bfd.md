@@ -19,11 +19,11 @@ A standby that is not yet clean now vouches against a gate that loses half, or h
 | The same at 50% and after 3 s, with BFD at 3 x 100 ms | 20 of 20 | 6 | 15 |
 | Runs of a minute in which a gate moved, though the switch lost 20 to 70% for every node | 31 of 360 | 58 | 30 |
 
-So fast BFD can be had only with more needless moves, each of which takes all the gate's customers along ([L8](bug-busy-site-does-not-settle.md)).
+Those rules have since given way to [a comparison probe for probe](probes-on-a-budget.md), which ignores earlier losses. The second cause remains: to leave a path that loses half each way takes 250 ms on average.
 
 **Test.** `tests/sim/lossy_link_test.cc`: `LossyLink.ToASwitchIsGivenUpBeforeBfdNoticesThoughTheOtherNodesHaveJustBeenLossy`, `ASwitchThatLosesMuchForEveryNodeAgainAndAgainMovesNoGate`.
-Expected to fail: the first of those under `LossyLinkUnderFastBfd`.
+The first of those also runs under `LossyLinkUnderFastBfd`.
 
-**Cost.** A gate's question is 8 bytes longer. An older release ignores them, and vouches only if it is clean. A standby that is not clean also probes five times as often while it is asked and loses nothing.
+**Cost.** None.
 
 **What to do.** Use BFD at 3 x 1,000 ms or slower where uplinks are known to degrade rather than fail.

@@ -16,7 +16,7 @@ while any node hears too few.
 
 **Test.** `tests/sim/selective_answers_test.cc`: `OfTwoCustomersMoveNoOtherAndBlockNoDrain`,
 `UnaskedReplies.HideNoLostUplinkFromTheOtherCustomers`, `OfOneCustomerDoNotLeaveTheOthersOnALostUplinkWithNoLeader`;
-`tests/io/reachability_test.cc`: `RoutersThatGuessAtTheProbesHideNoLostPath`, `SparesAreAskedBeforeThePathIsGivenUp`,
+`tests/io/reachability_test.cc`: `RoutersThatGuessAtTheProbesHideNoLostPath`, `AllRoutersAreAskedBeforeThePathIsGivenUp`,
 `RoutersThatDropProbesMakeThePathPoorForNoOtherCustomer`.
 
 **Cost.** A switch learns nine addresses for each I/O node on a probed circuit, not two. The list of switches is up to eight times as long.

@@ -155,6 +155,12 @@ TEST_F(Twin, FloodsHarmNobodyElse) {
   EXPECT_GT(play_and_judge("tests/scenarios/files/floods.yaml").at("flood_sent"), 40'000);
 }
 
+TEST_F(Twin, AReflectorsRebootCostsOnlyItsOwnSessions) {
+  EXPECT_EQ(
+      play_and_judge("tests/scenarios/files/reflector-reboot.yaml", {.slowdown = 35}).at("session_resets"),
+      350);
+}
+
 TEST_F(Twin, ASeedReplays) {
   const std::string file = "tests/scenarios/files/crash-after-failover.yaml";
   EXPECT_EQ(play_and_judge(file, {.one_core = true}), play_and_judge(file, {.one_core = true}));

@@ -1,0 +1,48 @@
+# Probes on a budget, compared probe for probe
+
+Topic: failures. Each router and each node has a budget of probes. A gate leaves a path only when a standby has matched its probes and done better beyond chance, and the leader has all nodes look again before it blames one.
+
+## The problem
+
+Every I/O node sent four routers of every switch 20 probes a second, and 100 after a loss. That took a whole core at 2,000 switches. 27 nodes sent a core router 555 a second; behind a limit of 500 they sent 1,247, and
+failed over 31 times in 80 s. Four nodes' padded probes made a policer look like an MTU of 1,474. And when a core switch died, every gate complained to the standby of every customer, 20 times a second.
+
+## What was decided
+
+**Shares need no leader.** A node divides a router's budget by the number of nodes that may be probing it, and probes up to 32 routers in turn. A busy switch has many routers, and a switch with one router has one gate, so both can be probed as fast as BFD needs.
+Probes are unicast, since a broadcast reaches every router on the core.
+
+**One test replaces the rules of evidence.** Spot checks, spells of heavy loss, mended paths and spotless records each had their thresholds. Now the standby answers each of the gate's probes with one of its own, and a G-test compares the counts.
+The standby's replies clock the rounds. So a stalled switch or standby ends no round, and a fault that all share speeds nobody up. The evidence so far is also the credit by which the budget may be overdrawn.
+
+**An MTU is confirmed by pairs.** A probe that is one byte too long goes just ahead of one that fits. A policer with room for the second would have passed the first. To repeat the search, as first planned, would not do: a policer gives some limit every time.
+
+| | before | now |
+| --- | --- | --- |
+| probes a second at the busiest router, with 27 I/O nodes; "now" is in the simulator, over 30 s | 555 | 24 |
+| the same while all lose some: behind a limit before, and 10%, 40% or all now | 1,247 | 37, 48, 34 |
+| an idle I/O node's share of a core with 4,000 switches; one run, on a shared machine | 0.99 | 0.06 |
+| delay at the 99th percentile in the twin of `reflector-reboot.yaml`, on cores 55 times slower | 360 ms | 51 ms |
+
+A gate leaves a path that loses half each way after 250 ms on average, as the API shows it. `watch_datagrams_per_s` and `watch_growth` of `scripts/bench` have not been measured yet.
+
+## What failed
+
+| tried | result |
+| --- | --- |
+| The leader compares all probes of a period. | Retries crowd into the moments of loss, so the gate looked worse than idle nodes. Three tests of shared loss moved gates. Each node now samples at one even rate. |
+| A round counts what the gate has lost in it. | Where the gate sent more probes than the standby, it lost one in nearly every round, and 27 nodes that all lost 40% moved a customer. Its answers now count for it. |
+| The standby answers once its path is proven. | That is once in a round trip. With routers 35 ms away, BFD at 3 x 100 ms fell in three cases of three. Any reply now ends a round. |
+| 8 extra probes a second for each purpose | 52 a second at a router while all lost 40%; with 7, 48. |
+
+## Weighed, and not built
+
+- **Traffic as evidence.** A frame that arrives says nothing of the way out, and a BFD packet vouches only for three intervals ago. ARP replies to sandboxes still count for a switch that ignores probes.
+- **An echo through the core's gateway** (RFC 9747), from and to a sandbox's address, meets no ARP policer. A missed echo need only set off the ARP probes, so a gateway that returns none would do no harm. It is the remedy for the first cost below.
+- **Slower heartbeats.** Leases need them as they are. Placement groups bound the number of peers instead.
+
+## What it costs
+
+- With 27 nodes and one core router, a fault of one node's core path alone, or a dead gateway, is found in up to 1.5 s. It was 0.2 to 0.5 s. A border's BFD on the core is not protected against that fault in so large a site.
+- A spare node that loses 5% to a switch with two routers is named after about 30 s, and on a large site's core after minutes. With no leader, a gate stays on a path that loses less than about a quarter.
+- A standby's report of a switch can be seconds old, and so can `protected`. Planned moves test the path first.
