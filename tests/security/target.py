@@ -39,12 +39,11 @@ class Target:
         for tenant in (self.victim, self.mallory):
             eventually(lambda: tenant.west.reaches(tenant.east.address["ipv4"]))
 
-    def forward_at_hosts(self):
-        """From now on each packet makes the owner send the gate a record."""
-        if "forwarding" not in self.backbone.site_config:
-            self.backbone.site_config["forwarding"] = "host"
-            self.backbone.apply()
-            self.await_service()
+    def set_forwarding(self, forwarding):
+        self.backbone.site_config["forwarding"] = forwarding
+        self.backbone.apply()
+        eventually(lambda: all(tenant["forwarding"] == forwarding for tenant in (self.victim, self.mallory)))
+        self.await_service()
 
     def key_of(self, node):
         return self.world.folder / "site" / node / "node.pem"

@@ -28,7 +28,6 @@ class Owner:
     """The link from a customer's owner to its gate, as seen on the wire."""
 
     def __init__(self, target, tenant):
-        target.forward_at_hosts()
         self.target, self.tenant, self.name, self.gate = target, tenant, tenant["owner"], tenant["gate"]
         self.address, self.gate_address = (target.site.addresses[name] for name in (self.name, self.gate))
         self.id, self.epoch, self.mac = tenant["id"], tenant["epoch"], tenant.identity["mac"]
@@ -52,7 +51,8 @@ class Owner:
         beyond = self.next_header().sequence
 
         def has_passed():
-            self.tenant.west.machine.run(f"ping -n -q -i 0.002 -c 200 {self.tenant.east.address['ipv4']} || true")
+            # The gate forwards all other packets without the owner.
+            self.tenant.west.machine.run(f"ping -n -q -i 0.002 -c 200 -W 0.1 {self.tenant.west.ours['ipv4']} || true")
             return self.last_header().sequence > beyond
 
         eventually(has_passed, within_s=120)
@@ -127,6 +127,15 @@ def test_an_owner_cannot_use_another_customers_label_on_the_backbone(target):
     eventually(lambda: refused() > before, within_s=10)
 
 
+@pytest.fixture
+def forwarding_at_hosts(target):
+    """Only then is every frame parked."""
+    target.set_forwarding("host")
+    yield
+    target.set_forwarding("gate")
+
+
+@pytest.mark.usefixtures("forwarding_at_hosts")
 def test_a_parked_frame_is_its_own_owners_alone_and_only_as_far_as_it_goes(target):
     victim, mallory = target.victim, target.mallory
     if mallory["gate"] != victim["gate"]:
