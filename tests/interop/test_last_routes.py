@@ -2,10 +2,12 @@
 
 import json
 import signal
+import time
 from contextlib import closing
 
 import pytest
 from backbone import Backbone
+from cells import full_form_only
 from hosts import FAMILIES, Host
 from routers import Bird
 from world import eventually
@@ -58,3 +60,35 @@ def test_a_gate_with_no_host_forwards_for_a_sender_whose_neighbour_entry_has_age
 
         west.run(f"ip neighbour flush dev {west.device}")  # Linux gives an entry up by itself within a minute
         assert west.reaches(address), "the sender has lost its gateway"
+
+
+@full_form_only
+@pytest.mark.known_bug("G384", "needs its hosts")
+def test_a_replacements_table_stays_in_use_though_a_router_never_returns(world):
+    with closing(Backbone(world, Bird, hold_s=90, hosts=4)) as backbone:
+        site, acme = backbone.site, backbone.add_customer("acme")
+        west, east = Host(backbone, acme, 1), Host(backbone, acme, 2)
+        absent = acme.add_router(65001)
+        backbone.start()
+        address = east.address["ipv4"]
+        eventually(lambda: west.reaches(address) and site.customer("acme")["protected"])
+
+        def hosts():
+            return [site.customer("acme")[seat] for seat in ("owner", "shadow")]
+
+        def forwards_with_hosts_paused(at_s):
+            time.sleep(max(0, fault_at + at_s - time.monotonic()))
+            assert west.reaches(address)
+            paused = [site.processes[host] for host in hosts()]
+            for process in paused:
+                process.signal(signal.SIGSTOP)
+            is_reached = west.reaches(address, "-W 2")
+            for process in paused:
+                process.signal(signal.SIGCONT)
+            return is_reached
+
+        absent.router.signal(signal.SIGSTOP)
+        site.kill(*hosts())
+        fault_at = time.monotonic()
+        assert forwards_with_hosts_paused(at_s=90)
+        assert forwards_with_hosts_paused(at_s=112), "the gate needs its hosts"
