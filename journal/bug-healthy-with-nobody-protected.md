@@ -25,6 +25,6 @@ Relatives that were mended with it:
 - The page showed a controller that does not vote as `up`, and a site's card had no count of protected customers.
 - A `recovered` event printed the term, which after a promotion still names the dead owner. It prints who serves.
 
-**Test.** `tests/controller/false_health_test.cc`; in Chromium, `tests/web/test_page.py`: `test_a_site_that_protects_nobody_is_not_healthy`, `test_a_frozen_hosts_last_traffic_is_not_shown`.
+**Test.** `tests/controller/false_health_test.cc`; in Chromium, `tests/web/test_page.py`: `test_a_site_that_protects_nobody_is_not_healthy`, `test_a_frozen_nodes_last_traffic_is_not_shown`.
 
 **Cost.** A site with two I/O nodes is degraded while either is patched. `perch patch` does not go by the verdict, and `perch status` still exits 0.

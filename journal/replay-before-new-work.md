@@ -8,13 +8,14 @@ A host gave its owners' routing and its shadows' replay equal turns, by customer
 and went on alone, and [a crash then reset sessions](bug-crash-on-slow-hosts.md). Work was begun that could not be finished.
 
 `tests/scenarios/files/slow-hosts.yaml` stops every host for 95% of the time under heavy churn, and kills one. Each row includes those above it.
+The runs with 12 resets and one of the last four had `forwarding: host`.
 
 | | its twin in the simulator | real processes, on a saturated machine |
 | --- | --- | --- |
 | equal turns | resets | resets |
 | a queue each for replay, copies and routing, weighted 8:1:1 | none | 12 resets |
 | weighted 3:1:1 | | 20 resets |
-| quick batches replayed on arrival | | none, with two seeds |
+| quick batches replayed on arrival | | none, with four seeds |
 
 ## The weights
 

@@ -197,15 +197,15 @@ def test_a_site_that_protects_nobody_is_not_healthy(page, fleet):
     page.sees("All 2 sites are healthy")
 
 
-def test_a_frozen_hosts_last_traffic_is_not_shown(page, fleet):
+def test_a_frozen_nodes_last_traffic_is_not_shown(page, fleet):
     site = fleet.sites[0]
-    host = eventually(lambda: next((each for each in site.nodes().values()
-                                    if each["role"] == "host" and each["packets_per_s"] > 0), None))
+    node = eventually(lambda: next((each for each in site.nodes().values()
+                                    if each["role"] == "io" and each["packets_per_s"] > 0), None))
     page.sign_in(fleet.file)
     page.go("/site/site-0")
-    with fleet.paused(host):
-        page.sees("silent", f"#node-{host['name']}")
-        assert site.nodes()[host["name"]]["packets_per_s"] == 0
-        page.sees("traffic unknown", f"#node-{host['name']}")
+    with fleet.paused(node):
+        page.sees("silent", f"#node-{node['name']}")
+        assert site.nodes()[node["name"]]["packets_per_s"] == 0
+        page.sees("traffic unknown", f"#node-{node['name']}")
         page.picture("frozen")
     site.wait_until_healthy()
