@@ -50,6 +50,7 @@ struct TableState {
   bool is_synchronous =
       false;  // the owner lets no segment overtake its changes, so the gate may use the table
   bool is_recovering = false;  // the sandbox has yet to hear End-of-RIB
+  Revision revision{};  // of the config that all the owner's entries have been through; zero if not yet known
 
   bool operator==(const TableState&) const = default;
 };

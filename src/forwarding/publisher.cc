@@ -13,6 +13,8 @@ constexpr size_t kNextHopBytes = 30;
 constexpr size_t kNeighbourBytes = 36;
 constexpr size_t kPeBytes = 16;
 
+bool is_every_route(const FibKey& key) { return key.length == kEveryRoute.length; }
+
 std::vector<fib::NextHop> to_fib(std::span<const routing::NextHop> next_hops) {
   using From = routing::NextHop::Kind;
   using To = fib::NextHop::Kind;
@@ -82,8 +84,15 @@ class Publisher::Slice {
     const routing::FibLog& log = source_.log;
     for (; cursor < log.end() && has_room(); ++cursor) {
       const FibKey& later = log[std::min(cursor + kAhead, log.end() - 1)];
-      if (later.kind == FibKey::Kind::route) routes_.prefetch({later.address, later.length});
-      add(log[cursor]);
+      if (later.kind == FibKey::Kind::route && !is_every_route(later))
+        routes_.prefetch({later.address, later.length});
+      if (is_every_route(log[cursor])) {
+        const std::optional<Prefix> next = add_routes(publisher_.resend_from_);
+        publisher_.resend_from_ = next.value_or(Prefix{});
+        if (next) break;
+      } else {
+        add(log[cursor]);
+      }
     }
     return cursor;
   }

@@ -15,6 +15,10 @@
 
 namespace perch::forwarding {
 
+// In a FibLog, it has every route sent again. Unlike a gap it keeps the withdrawals before it, so the gate's
+// table is not replaced, and keeps the routes from before a restart.
+inline constexpr Prefix kEveryRoute{{}, UINT8_MAX};
+
 class Publisher {
  public:
   // For an empty table, or an overlay.
@@ -39,6 +43,7 @@ class Publisher {
   uint64_t cursor_;
   std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
   std::optional<Prefix> walk_;           // the next route
+  Prefix resend_from_;                   // the next route, while the cursor is at kEveryRoute
   absl::flat_hash_map<routing::FibEntry::Id, fib::GroupId> groups_;
   std::optional<bool> allows_transit_;  // as last sent
 };

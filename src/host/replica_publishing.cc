@@ -20,10 +20,15 @@ Time Replica::publish(Time now, bool hears_gate) {
     publication_->set_io_nodes(gates_);
   }
   if (sandbox()->has_journal()) write_journal(now, /*with_counters=*/false);
-  const TableSource source{.entries = sandbox()->fib_source(now),
+  const forwarding::FibSource entries = sandbox()->fib_source(now);
+  const sandbox::Summary summary = sandbox()->summary();
+  const Revision revision =
+      entries.table.has_work() ? summary.revision : sandbox()->config().outline().revision;
+  const TableSource source{.entries = entries,
                            .history = holding_.fib_history(),
                            .head = holding_.journal().head(),
-                           .is_recovering = sandbox()->summary().relearning,
+                           .revision = revision,
+                           .is_recovering = summary.relearning,
                            .may_change_gate = !is_running() || !hears_gate};
   Cost spent = 0;
   const Time poll_at = publication_->poll(now, source, spent);

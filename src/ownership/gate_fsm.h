@@ -137,6 +137,9 @@ class GateFsm {
   // When routes from before a fault must be out of use; kNever while a recovered owner is heard (rule 12).
   [[nodiscard]] Time routes_deadline() const { return routes_deadline_; }
 
+  // The owner of that epoch has the peers' tables, and this node's table has no route from before them.
+  void on_table_relearned(Epoch epoch) { relearned_in_ = epoch; }
+
   // A segment has given poll() something to do.
   [[nodiscard]] bool needs_poll() const { return poll_at_ == Time{}; }
 
@@ -273,6 +276,8 @@ class GateFsm {
   HeldGrants held_grants_;
   EarlierLeases earlier_leases_;
   Time routes_deadline_ = kNever;
+  Epoch relearned_in_{};
+  Time routes_live_at_ = Time::min();  // when a recovering owner that had relearned them was last heard
 
   Time revision_raised_at_{};
   Revision own_revision_{};

@@ -26,13 +26,16 @@ Time GateFsm::seek_lease(Time now) {
       held_grants_.poll(now, port_,
                         {active_ ? &active_->members() : nullptr, pending_ ? &pending_->members() : nullptr,
                          failover_ && failover_->is_wanted(now) ? &failover_->members() : nullptr});
-  // Rule 12: routes that no recovered owner stands behind grow stale.
-  const bool are_routes_stale =
-      active_ && (active_->is_recovering() || port_.liveness(active_->owner()) >= Liveness::down);
+  // Rule 12: routes that no recovered owner stands behind grow stale. One absent peer makes a recovery
+  // outlast the deadline, though the table has long had only live routes.
+  const bool has_relearned = active_ && active_->epoch() == relearned_in_;
+  if (has_relearned && active_->is_recovering()) routes_live_at_ = now - port_.silence(active_->owner());
+  const bool are_routes_stale = active_ && ((active_->is_recovering() && !has_relearned) ||
+                                            port_.liveness(active_->owner()) >= Liveness::down);
   if (!are_routes_stale) {
     routes_deadline_ = kNever;
   } else if (routes_deadline_ == kNever) {
-    routes_deadline_ = now - active_->outage(now) + kStaleRoutesForwardFor;
+    routes_deadline_ = std::max(now - active_->outage(now), routes_live_at_) + kStaleRoutesForwardFor;
   }
   update_lease();
   return ask_at;

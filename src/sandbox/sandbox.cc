@@ -1,5 +1,6 @@
 #include "sandbox/sandbox.h"
 
+#include "forwarding/publisher.h"
 #include "sandbox/copy.h"
 #include "sandbox/state.h"
 #include "tcp/mss_clamp.h"
@@ -37,7 +38,7 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
   const auto* change = std::get_if<input::Configure>(&input);
   if (change != nullptr &&
       !std::ranges::equal(change->config->route_targets(), control.config()->route_targets()))
-    fib_log.invalidate();
+    fib_log.add_route(forwarding::kEveryRoute);
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});

@@ -15,7 +15,6 @@ from world import eventually
 OLD, NEW = "10.60.0.1", "10.61.0.1"
 
 
-@pytest.mark.known_bug("G381", "still forwards")
 @pytest.mark.parametrize("removed", ["static_route", "import_target"])
 def test_a_route_that_the_config_lost_during_an_outage_stops_forwarding(world, removed):
     with closing(Backbone(world, Bird, hold_s=90, hosts=2)) as backbone:
@@ -63,7 +62,6 @@ def test_a_gate_with_no_host_forwards_for_a_sender_whose_neighbour_entry_has_age
 
 
 @full_form_only
-@pytest.mark.known_bug("G384", "needs its hosts")
 def test_a_replacements_table_stays_in_use_though_a_router_never_returns(world):
     with closing(Backbone(world, Bird, hold_s=90, hosts=4)) as backbone:
         site, acme = backbone.site, backbone.add_customer("acme")

@@ -46,12 +46,17 @@ class LostHosts : public SeatsTest {
 
   bool forwards_after(Duration wait) {
     timeline.run_for(wait);
+    return packets_in_a_second() > 900;
+  }
+
+  int packets_in_a_second(std::optional<Vni> only_on = {}) {
     int packets = 0;
     for (Machine* gate : site.io_nodes()) {
       gate->set_tap(
           [&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
             if (socket != runtime::Socket::outside || !sent) return;
-            std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
+            std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+              if (only_on && vni != only_on) return;
               const auto packet = wire::parse_ip(wire::parse_ethernet(frame).value());
               packets += packet && packet->protocol == wire::Protocol::udp && frame.size() > 128 ? 1 : 0;
             });
@@ -59,7 +64,7 @@ class LostHosts : public SeatsTest {
     }
     timeline.run_for(1s);
     for (Machine* gate : site.io_nodes()) gate->set_tap({});
-    return packets > 900;
+    return packets;
   }
 
   Site::Machines other_hosts() {
@@ -141,11 +146,12 @@ class LostHostsOfAGatesTable : public LostHosts {
   LostHostsOfAGatesTable() : LostHosts("gate") {}
 
   // In place of the filter on the fabric, which makes the owner's link look lossy.
-  void block_sessions_at_the_switches() {
-    underlay.set_filter([](Ipv4Address /*from*/, const Datagram& datagram) {
+  void block_sessions_at_the_switches(std::optional<Vni> only_on = {}) {
+    underlay.set_filter([only_on](Ipv4Address /*from*/, const Datagram& datagram) {
       bool has_segment = false;
       if (datagram.peer.port == kFabricPort) return false;
-      std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
+      std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+        if (only_on && vni != only_on) return;
         const auto packet = wire::parse_ip(wire::parse_ethernet(frame).value());
         has_segment |= packet && packet->protocol == wire::Protocol::tcp;
       });
@@ -196,6 +202,86 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesWithTheStandbyToo) {
   timeline.run_for(6s);
   holder_of("gate").power_off();
   EXPECT_TRUE(forwards_after(500ms));
+}
+
+// One router opens no session with the replacement, which waits 75 s for it. Only the gate has its routes.
+class LostHostsAndRouter : public LostHostsOfAGatesTable {
+ protected:
+  void lose_them() {
+    kill_both_hosts();
+    block_sessions_at_the_switches(circuit_);
+  }
+
+  int packets_to_the_router() { return packets_in_a_second(circuit_); }
+
+  void expect_that_the_change_ends_its_routes() {
+    lose_them();
+    timeline.run_for(6s);
+    ASSERT_GT(packets_to_the_router(), 0);
+    apply(changed);
+    timeline.run_for(200ms);
+    EXPECT_EQ(packets_to_the_router(), 0);
+    EXPECT_TRUE(becomes(customer, "/forwarding", "gate"));
+    holder_of("gate").kill();
+    EXPECT_EQ(packets_to_the_router(), 0);
+  }
+
+  Json changed = lab_config();
+
+ private:
+  Vni circuit_{changed["circuits"][0]["vni"].get<uint32_t>()};
+};
+
+TEST_F(LostHostsAndRouter, LeaveNoRoutesOfARemovedNeighbour) {
+  changed["neighbours"].erase(0);
+  expect_that_the_change_ends_its_routes();
+}
+
+TEST_F(LostHostsAndRouter, LeaveNoRoutesThatANewImportPolicyRejects) {
+  changed["policies"][0]["terms"] = Json::array({{{"action", "reject"}}});
+  expect_that_the_change_ends_its_routes();
+}
+
+TEST_F(LostHostsAndRouter, LeaveNoRoutesThatWereForbiddenWhileNoHostRan) {
+  const Site::Machines others = other_hosts();
+  for (Machine* host : others) host->kill();
+  lose_them();
+  changed["neighbours"][0]["shutdown"] = true;
+  changed["neighbours"][1]["md5_password"] = "so that the replacement waits for this one";
+  apply(changed);
+  ASSERT_GT(packets_to_the_router(), 0);
+  for (Machine* host : others) host->start();
+  ASSERT_TRUE(becomes(customer, "/state", "recovering"));
+  EXPECT_EQ(packets_to_the_router(), 0);
+}
+
+TEST_F(LostHostsAndRouter, LeaveTheLastRoutesThroughChangesThatForbidNoneOfThem) {
+  changed["neighbours"][1]["allowas_in"] = 1;
+  ASSERT_TRUE(becomes(customer, "/revision_in_effect", apply(changed)));
+  lose_them();
+  timeline.run_for(6s);
+  changed["static_routes"].push_back({{"prefix", "10.250.0.0/24"}});
+  changed["vpn"]["import_targets"].push_back("64500:77777");
+  apply(changed);
+  timeline.run_for(1s);
+  EXPECT_GT(packets_to_the_router(), 0);
+}
+
+TEST_F(LostHostsAndRouter, LeaveOnlyLiveRoutesAfterEndOfRibWhichTheDeadlineSpares) {
+  lose_them();
+  timeline.run_for(70s);
+  EXPECT_GT(packets_to_the_router(), 0);
+  timeline.run_for(5s);
+  EXPECT_EQ(packets_to_the_router(), 0);
+  timeline.run_for(34s);
+  ASSERT_EQ(get(customer)["state"], "recovering");
+
+  // Hosts would hide the loss of the table.
+  for (Machine* host : site.hosts()) {
+    if (host->is_up()) host->kill();
+  }
+  timeline.run_for(2s);
+  EXPECT_GT(packets_in_a_second(), 100);
 }
 
 }  // namespace

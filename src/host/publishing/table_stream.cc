@@ -96,7 +96,8 @@ fib::TableState TableStream::table_state(Time now, const TableSource& source) co
   const bool is_overdue = behind_since_ != kNever && now >= behind_since_ + kMaxTableLag;
   return {.version = version,
           .is_synchronous = is_to_gate_ && (has_all || (sent_.is_synchronous && !is_overdue)),
-          .is_recovering = source.is_recovering || (!has_all && sent_.is_recovering)};
+          .is_recovering = source.is_recovering || (!has_all && sent_.is_recovering),
+          .revision = has_all ? std::max(source.revision, sent_.revision) : sent_.revision};
 }
 
 // Nothing waits for a standby, so it gets the changes of all customers together, once in a heartbeat's time.

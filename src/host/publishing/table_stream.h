@@ -15,6 +15,7 @@ struct TableSource {
   forwarding::FibSource entries;
   const FibHistory& history;
   Position head;
+  Revision revision{};  // every entry has been through this config, or a later one
   bool is_recovering = false;
   bool may_change_gate = false;  // so every node should know at once that its table has reached `head`
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fib/rewrite.h"
+#include "io/tables/route_sources.h"
 #include "node/metrics.h"
 
 namespace perch::io {
@@ -54,6 +55,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
 
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
   const bool is_wanted = config.site.forwarding == config::Forwarding::gate;
+  note_route_sources(customer.table, config);
   if (!customer.vrf) {
     if (is_wanted) customer.vrf = fib::Vrf::create(fib, config);
   } else if (!is_wanted || !customer.vrf->configure(config)) {

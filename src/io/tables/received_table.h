@@ -39,6 +39,9 @@ struct ReceivedTable {
   fib::Version version;
   uint32_t groups = 0;       // the highest id that is defined
   bool is_overlaid = false;  // some entries are from before a restart, and yet to be swept
+  Revision revision{};       // every entry has been through this config, those from before a restart too
+  Revision narrowed_in{};    // the latest config that may forbid a route which the one before it allowed
+  std::vector<size_t> route_sources;  // of this node's config
   bool is_queued = false;
   bool owes_ack = false;
   std::optional<Overflow> overflow;
@@ -47,6 +50,9 @@ struct ReceivedTable {
   Epoch term{};                     // the latest that this node was seen to run
 
   [[nodiscard]] bool is_complete() const { return version.complete != Position{}; }
+
+  // An owner revises its own entries for a new config, but nobody can revise those from before a restart.
+  [[nodiscard]] bool may_have_forbidden_routes() const { return is_overlaid && revision < narrowed_in; }
 };
 
 }  // namespace perch::io

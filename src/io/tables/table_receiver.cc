@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "io/tables/route_sources.h"
 
 namespace perch::io {
 namespace {
@@ -41,6 +42,9 @@ void enter(Customer& customer, const fib::TableState& state) {
     table.is_overlaid = false;
     customer.vrf->sweep();
   }
+  const bool is_all_the_owners = table.is_complete() && !table.is_overlaid;
+  if (is_all_the_owners && state.revision != Revision{}) table.revision = state.revision;
+  if (is_all_the_owners && !state.is_recovering) customer.gate.on_table_relearned(table.stream->epoch);
   const bool is_gate = customer.gate.epoch() == table.stream->epoch;
   if (is_gate || !state.is_synchronous) set_usable(customer, state.is_synchronous);
 }
@@ -235,7 +239,8 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
   const Time deadline = gate.routes_deadline();
   const bool has_expired = now >= deadline && table.expired_at != deadline;
   if (has_expired) table.expired_at = deadline;
-  if (has_expired || !customer.vrf || (table.is_complete() && !customer.vrf->has_table()))
+  if (has_expired || table.may_have_forbidden_routes() || !customer.vrf ||
+      (table.is_complete() && !customer.vrf->has_table()))
     drop_table(customer);
   if (customer.vrf && !table.progress_at) table.progress_at = now;
 
