@@ -38,6 +38,8 @@ routing::Policy vpn_policy(const routing::Table& table, const std::string& name)
 
 std::vector<config::ExtendedCommunity> imported_targets(const config::Router& router) {
   std::vector<config::ExtendedCommunity> targets = router.customer.vpn.import_targets;
+  // Whatever a gateway imports, it announces to the Internet.
+  if (router.customer.internet == config::Internet::gateway) targets.clear();
   const auto internet = config::internet_import_target(router);
   if (internet && std::ranges::count(targets, *internet) == 0) targets.push_back(*internet);
   if (internet && router.customer.internet == config::Internet::full)

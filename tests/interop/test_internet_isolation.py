@@ -75,7 +75,6 @@ def test_a_customer_within_its_limits_costs_the_gateway_no_session(net):
     assert resets() == 0, "the gateway has closed a session"
 
 
-@pytest.mark.known_bug("G392", "a private route has reached the Internet")
 def test_a_gateway_imports_no_vpn(net):
     upstream = attach(net, "north", 3356, DEFAULTS, [], internet="gateway")
     office = attach(net, "acme", 65001, [PRIVATE], [], internet="default", public_prefixes=PUBLIC)

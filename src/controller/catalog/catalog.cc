@@ -75,6 +75,9 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
   if (config.vpn.import_targets.empty() && config.vpn.export_targets.empty()) {
     config.vpn.import_targets = config.vpn.export_targets = {record.own_target};
   }
+  if (config.internet == config::Internet::gateway &&
+      std::ranges::any_of(config.vpn.import_targets, [&](auto each) { return each != record.own_target; }))
+    return Problem{"vpn.import_targets", "`internet: gateway` cannot be in a VPN; remove its route targets"};
   // A backup or a rollback is complete, so there a list that is left out is an empty one.
   const bool keeps_extranets = before && !is_backup && !config.vpn.extranet_targets;
   const auto& extranets = (keeps_extranets ? before->config() : config).vpn.extranet_targets;
