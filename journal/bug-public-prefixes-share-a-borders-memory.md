@@ -1,6 +1,6 @@
 # A customer that fills the borders keeps the others' public prefixes off the Internet
 
-Bug G393. Open. Effect: isolation.
+Bug G393. Fixed. Effect: isolation.
 
 **Found by** a review, with BIRD on a running site.
 
@@ -8,6 +8,6 @@ Bug G393. Open. Effect: isolation.
 
 **Cause.** `Rib::has_room` shares memory out by route target. All customers' public routes have only the target `customers`, so they count as one VPN.
 
-**Test.** Expected to fail: `tests/interop/test_internet_isolation.py`: `test_a_customer_that_fills_the_borders_leaves_room_for_anothers_public_prefixes`.
+**Fix.** That of [G391](bug-more-specifics-reset-the-gateway.md): the config bounds the public routes. The rest of a flood is only in the customer's own VPN, which has its own share.
 
-**Until it is fixed.** Limit the prefixes that each Internet customer's neighbours may announce.
+**Test.** `tests/interop/test_internet_isolation.py`: `test_a_customer_that_fills_the_borders_leaves_room_for_anothers_public_prefixes`. It now sends 60,000 routes: stored once and not twice, its first 40,000 took 12.4 MB and no longer filled the borders.

@@ -38,6 +38,7 @@ void Peer::start_export_if_allowed(PeerContext& context) {
   if (context.recovery.deferring() && channel->graceful() && earlier_fault_ == kNever) return;
   context.table.set_export_view(id_, config_.export_view(context.table, *channel));
   exporting_ = true;
+  public_routes_ = {};
 }
 
 bool Peer::can_send_updates(const routing::Table& table) const {
@@ -106,6 +107,7 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
       !context.table.has_updates(id_))
     rd_choice_ = RdChoice::by_address;
   if (!context.table.has_updates(id_)) public_routes_.on_refreshed();
+  if (public_routes_.take_refresh_request()) refreshes_ = {true, true};
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);

@@ -10,6 +10,12 @@ namespace {
 
 using config::ExtendedCommunity;
 
+// Every gateway holds every customer's public routes, so the operator's config must bound their number. This
+// allows 511 for each listed prefix: the /24s of a /16, or the hosts of a /24.
+constexpr int kMostExtraBits = 8;
+// Besides those. A victim may be any host of an IPv6 prefix, so length cannot bound these.
+constexpr size_t kMostBlackholes = 100;
+
 std::optional<config::InternetTargets> targets_of(const config::Router& config) {
   return config.site.borders ? config.site.borders->internet_targets : std::nullopt;
 }
@@ -26,6 +32,20 @@ std::span<const Prefix> exported_space(const config::Router& config) {
 
 bool covers(std::span<const Prefix> space, const Prefix& prefix) {
   return std::ranges::any_of(space, [&](const Prefix& each) { return each.contains(prefix); });
+}
+
+bool is_short_enough(std::span<const Prefix> space, const Prefix& prefix) {
+  return std::ranges::any_of(space, [&](const Prefix& each) {
+    return prefix.length <= each.length + kMostExtraBits && each.contains(prefix);
+  });
+}
+
+bool is_blackholed_host(const Prefix& prefix, Bytes attributes) {
+  if (prefix.length != address_bits(prefix.family())) return false;
+  for (Reader list(find_attribute(attributes, AttributeType::communities)); !list.empty();) {
+    if (list.u32() == raw(routing::kBlackhole)) return true;
+  }
+  return false;
 }
 
 // With the targets in `communities` in place of the VPN's, and no tenant, as any may import them. A
@@ -66,18 +86,32 @@ bool PublicRoutes::configure(const config::Router& before, const config::Router&
   return true;
 }
 
-void PublicRoutes::write(const config::Router& config, const routing::Batch& batch, Buffer& out) const {
+bool PublicRoutes::admit_blackhole(const Prefix& host) {
+  const bool has_room = blackholes_.size() < kMostBlackholes;
+  if (has_room) blackholes_.push_back(host);
+  has_withheld_blackhole_ |= !has_room;
+  return has_room;
+}
+
+bool PublicRoutes::take_refresh_request() {
+  return blackholes_.size() < kMostBlackholes && std::exchange(has_withheld_blackhole_, false);
+}
+
+void PublicRoutes::write(const config::Router& config, const routing::Batch& batch, Buffer& out) {
   const std::span<const Prefix> space = exported_space(config);
   if (space.empty() && former_.empty()) return;
   Buffer announced;
   Buffer default_route;
   Buffer withdrawn;
   batch.for_each_prefix([&](const Prefix& prefix) {
-    const bool is_exported = covers(space, prefix);
+    const bool was_blackholed = std::erase(blackholes_, prefix) != 0;
+    const bool is_exported =
+        covers(space, prefix) && (is_gateway(config) || is_short_enough(space, prefix) ||
+                                  (is_blackholed_host(prefix, batch.attributes) && admit_blackhole(prefix)));
     if (is_exported && !batch.attributes.empty()) {
       Appender list(is_gateway(config) && prefix.length == 0 ? default_route : announced);
       routing::pack(list, prefix);
-    } else if (is_exported || covers(former_, prefix)) {
+    } else if (is_exported || was_blackholed || covers(former_, prefix)) {
       Appender list(withdrawn);
       routing::pack(list, prefix);
     }

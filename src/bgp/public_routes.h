@@ -16,22 +16,32 @@ class PublicRoutes {
  public:
   // Returns whether the table must be sent again, until on_refreshed().
   bool configure(const config::Router& before, const config::Router& after);
-  void on_refreshed() { *this = {}; }
+  void on_refreshed() {
+    former_.clear();
+    has_left_its_vpn_ = false;
+  }
+
+  // Whether the table must be sent again, as there is now room for a blackhole route that was withheld.
+  bool take_refresh_request();
 
   // It has become a gateway, which has no VPN of its own, and the peer may still hold routes of that.
   [[nodiscard]] bool has_left_its_vpn() const { return has_left_its_vpn_; }
 
   // Appends the UPDATEs that follow from `batch`.
-  void write(const config::Router& config, const routing::Batch& batch, Buffer& out) const;
+  void write(const config::Router& config, const routing::Batch& batch, Buffer& out);
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(former_, has_left_its_vpn_);
+    archive(former_, blackholes_, has_left_its_vpn_, has_withheld_blackhole_);
   }
 
  private:
-  std::vector<Prefix> former_;  // within these, the border may hold routes from an earlier config
+  bool admit_blackhole(const Prefix& host);
+
+  std::vector<Prefix> former_;      // within these, the border may hold routes from an earlier config
+  std::vector<Prefix> blackholes_;  // exported, though too long to be exported otherwise
   bool has_left_its_vpn_ = false;
+  bool has_withheld_blackhole_ = false;
 };
 
 }  // namespace perch::bgp

@@ -158,6 +158,53 @@ TEST_F(Internet, ABlackholeRouteReachesTheGatewaysOnlyForItsOwnAddresses) {
   EXPECT_EQ(routes_for("203.0.113.130/32").find("blackhole"), std::string::npos);
 }
 
+TEST_F(Internet, AGatewayImportsNoVpn) {
+  gateways[0]->configure(now, [&](config::Customer& customer) {
+    customer.tenant = west->config().customer.tenant_or_name();
+    customer.vpn = west->config().customer.vpn;
+  });
+  run_for(3s);
+  EXPECT_EQ(routes_at(gateways[0]), 3);
+}
+
+TEST_F(Internet, MoreSpecificsAreExportedUpToEightBitsBeyondAListedPrefix) {
+  west->configure(now, [](config::Customer& customer) {
+    for (const char* text : {"2001:db8:1::/56", "2001:db8:1::/57", "2001:db8:1::1/128"})
+      customer.static_routes.push_back({prefix(text)});
+  });
+  run_for(1s);
+  EXPECT_EQ(routes_at(gateways[0]), 3 + 1);
+  west->configure(
+      now, [](config::Customer& customer) { customer.public_prefixes.push_back(prefix("2001:db8:1::/52")); });
+  run_for(1s);
+  EXPECT_EQ(routes_at(gateways[0]), 3 + 2);
+  west->configure(now, [](config::Customer& customer) { customer.public_prefixes.pop_back(); });
+  run_for(1s);
+  EXPECT_EQ(routes_at(gateways[0]), 3 + 1);
+}
+
+TEST_F(Internet, AHundredMoreHostsAreBlackholedAndTheRestWaitForRoom) {
+  const std::vector<config::StaticRoute> others = west->config().customer.static_routes;
+  const auto exported_of_hosts = [&](int first, int end) {
+    west->configure(now, [&](config::Customer& customer) {
+      customer.static_routes = others;
+      for (int host = first; host < end; ++host)
+        customer.static_routes.push_back({prefix(fmt::format("2001:db8:1::{}/128", host))});
+      customer.vpn.export_policy = "tag";
+      customer.policies = {
+          {"tag", {{.name = "all", .set = {.add_communities = {.standard = {routing::kBlackhole}}}}}}};
+    });
+    run_for(1s);
+    return routes_at(gateways[0]) - 3;
+  };
+  EXPECT_EQ(exported_of_hosts(0, 100), 100);
+  give_shadow(west);
+  west->hand_over(now);
+  EXPECT_EQ(exported_of_hosts(0, 150), 100);
+  EXPECT_EQ(exported_of_hosts(80, 150), 70);
+  EXPECT_EQ(exported_of_hosts(0, 0), 0);
+}
+
 TEST_F(Internet, APrefixThatIsTakenAwayIsWithdrawnAndUnreachableAtOnce) {
   west->configure(now,
                   [](config::Customer& customer) { customer.public_prefixes = {prefix("2001:db8:1::/48")}; });

@@ -47,17 +47,16 @@ def overfill_the_borders(net):
     eventually(lambda: upstream.router.prefixes() == {OTHERS_PUBLIC})
     speaker, draw = Speaker(noisy.router.machine), random.Random(1)
     eventually(lambda: speaker.join(noisy))
-    for number in range(40_000):
+    for number in range(60_000):
         path = segment([65001, *draw.sample(range(100_000, 4_000_000_000), 45)])
         reach = mp_reach(IPV6, packed(noisy.theirs["ipv6"]), nlri(subnet(number)))
         speaker.send(update(encode_attributes({ORIGIN: b"\0", AS_PATH: path, MP_REACH: reach})))
-    eventually(lambda: net.customers[1].peer(noisy)["received"] == 40_000)
+    eventually(lambda: net.customers[1].peer(noisy)["received"] == 60_000)
     for border in "border:a", "border:b":
         eventually(lambda: bool(net.site.peers(border)[net.customers[1].address].get("incomplete_targets")))
     return upstream.router, quiet.router
 
 
-@pytest.mark.known_bug("G391", "the gateway has closed a session")
 def test_a_customer_within_its_limits_costs_the_gateway_no_session(net):
     upstream, noisy, quiet = add_three(net, limits={"routes": 1000})
     net.apply()
@@ -92,7 +91,6 @@ def test_a_gateway_imports_no_vpn(net):
     assert PRIVATE not in upstream.router.prefixes(), "a private route has reached the Internet"
 
 
-@pytest.mark.known_bug("G393", "the bystander's routes are dropped")
 def test_a_customer_that_fills_the_borders_leaves_room_for_anothers_public_prefixes(net):
     upstream, bystander = overfill_the_borders(net)
     routes = [Route(f"203.0.113.{host}/32", as_path=(host,)) for host in range(192, 256)]
