@@ -233,6 +233,13 @@ bool Border::has_taken_leave() const {
   });
 }
 
+bool Border::is_closing(Ipv4Address peer) const {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return false;
+  const bgp::Session& session = found->second.peer.session();
+  return (session.settings().shutdown || session.idle_until() == kNever) && session.has_connections();
+}
+
 void Border::fields(Saver& archive) { saved_fields(archive); }
 
 void Border::fields(Loader& archive) {

@@ -30,6 +30,9 @@ class Border {
   void shut_down(Time now);
   [[nodiscard]] bool has_taken_leave() const;
 
+  // Whether the session has been ended for good, and its connection has yet to close.
+  [[nodiscard]] bool is_closing(Ipv4Address peer) const;
+
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {

@@ -34,7 +34,7 @@ void Links::configure_bfd(Time now) {
     if (std::ranges::binary_search(std::span(wanted).first(configured), peer.address, AddressOrder{},
                                    &BfdPeer::address))
       continue;
-    peer.session.configure(now, std::nullopt);
+    peer.is_wanted = false;
     wanted.push_back(peer);
   }
   std::ranges::stable_sort(wanted, AddressOrder{}, &BfdPeer::address);
@@ -113,7 +113,9 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
 
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
-  for (auto& [address, session] : bfd_) {
+  for (auto& [address, session, is_wanted] : bfd_) {
+    // BIRD takes AdminDown for a failure. If that overtook our Cease, it would keep our routes as stale.
+    if (!is_wanted && !listener.is_closing_bgp(address)) session.configure(now, std::nullopt);
     report_bfd(now, session.expire(now), address, listener, /*by_packet=*/false);
     while (const auto packet = session.poll_output(now)) send_bfd(address, *packet, out);
     bfd_at_ = std::min(bfd_at_, session.next_deadline());
@@ -192,7 +194,7 @@ void Links::restart(Time now) {
 }
 
 void Links::shut_down(Time now) {
-  for (BfdPeer& peer : bfd_) peer.session.configure(now, std::nullopt);
+  for (BfdPeer& peer : bfd_) peer.is_wanted = false;
   bfd_at_ = now;
 }
 

@@ -19,6 +19,8 @@ class LinkListener {
   virtual void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) = 0;
   // Whether a BGP route has it as a third-party next hop.
   [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
+  // Whether we have ended the BGP session with it for good, and its connection has yet to close.
+  [[nodiscard]] virtual bool is_closing_bgp(const IpAddress& /*neighbour*/) const { return false; }
 };
 
 class Links {
@@ -79,6 +81,7 @@ class Links {
   struct BfdPeer {
     IpAddress address;
     BfdSession session;
+    bool is_wanted = true;
   };
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,

@@ -123,6 +123,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return plane_.table_.is_third_party_next_hop(adjacency);
   }
 
+  [[nodiscard]] bool is_closing_bgp(const IpAddress& neighbour) const override {
+    return plane_.border_ && plane_.border_->is_closing(neighbour.v4());
+  }
+
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
 
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
