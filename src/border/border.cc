@@ -330,7 +330,8 @@ void Border::update_status(Ipv4Address address) {
               .is_in_step = !peer.is_client() && peer.is_in_step(),
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = session.has_input(),
-              .can_write = can_send_updates(peer) || peer.can_send_end_of_rib(rib_, restart_)});
+              .can_write = can_send_updates(peer) || peer.can_send_end_of_rib(rib_, restart_),
+              .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address)});
 }
 
 void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& status) {
@@ -345,6 +346,7 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
   }
   keep_in(readers_, address, before.can_read, status.can_read);
   keep_in(writers_, address, before.can_write, status.can_write);
+  keep_in(incomplete_, address, before.is_incomplete, status.is_incomplete);
   buffered_bytes_ += uint64_t{status.buffered_bytes} - before.buffered_bytes;
   established_ = established_ + status.is_up - before.is_up;
   if (before.is_up && !status.is_up) ++sessions_lost_;

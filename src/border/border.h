@@ -64,6 +64,7 @@ class Border {
     bool is_stale = false;
     bool can_read = false;
     bool can_write = false;
+    bool is_incomplete = false;
   };
 
   struct Entry {
@@ -137,6 +138,7 @@ class Border {
   std::multiset<Time> stale_since_;
   std::set<Ipv4Address> readers_;
   std::set<Ipv4Address> writers_;
+  std::set<Ipv4Address> incomplete_;  // peers that are up, and some of whose wanted routes were not kept
   uint64_t buffered_bytes_ = 0;
   uint32_t established_ = 0;
   bool has_outside_changed_ = false;  // false between inputs

@@ -61,6 +61,13 @@ bgp::SessionStates Border::session_states() const {
       states.has_reflector_fallen |= session.resets() > 0;
     }
   }
+  for (const Ipv4Address address : incomplete_) {
+    if (!rib_.lacks_routes_of(address)) continue;
+    // A border remembers no prefix of the routes that it has refused, only their sender and targets.
+    states.refused = bgp::RefusedRoute{.next_hop = IpAddress::from(address),
+                                       .target = *rib_.lacking_targets(address).begin()};
+    break;
+  }
   return states;
 }
 

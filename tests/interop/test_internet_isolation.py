@@ -103,7 +103,6 @@ def test_a_customer_that_fills_the_borders_leaves_room_for_anothers_public_prefi
     eventually(have_arrived, within_s=5)
 
 
-@pytest.mark.known_bug("G394", "the status does not say so")
 def test_the_status_names_a_border_that_drops_routes(net):
     overfill_the_borders(net)
 

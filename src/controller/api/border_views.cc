@@ -1,5 +1,6 @@
 #include "controller/api/border_views.h"
 
+#include "config/text.h"
 #include "controller/api/handlers.h"
 
 namespace perch::controller {
@@ -28,6 +29,14 @@ std::vector<SessionFault> find_border_faults(const Cell& cell) {
     }
     if (!peers.empty())
       faults.push_back({"border_peer_down", fmt::format("{} has no session to {}", name, list_some(peers))});
+    const proto::ReplicaReport* report = cell.customers.at(id).owner_report();
+    if (report == nullptr || !report->session_states().has_refused()) continue;
+    const proto::ReplicaReport::RefusedRoute& route = report->session_states().refused();
+    faults.push_back(
+        {"border_lacks_routes",
+         fmt::format("{} has dropped routes, such as those with {} from {}, and will ask for them again once "
+                     "it has room; if this lasts, raise site.borders.memory_mb",
+                     name, config::to_string(config::ExtendedCommunity{route.target()}), route.next_hop())});
   }
   return faults;
 }
