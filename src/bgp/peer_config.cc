@@ -176,6 +176,9 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
     view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {
     view.policy = table.policy(neighbour.export_policy);
+    const auto customers = config::internet_import_target(router());
+    if (customers && router().customer.internet == config::Internet::gateway)
+      view.rewrite.targets = {*customers};
   }
   return view;
 }

@@ -82,6 +82,14 @@ void encode_for_old_speaker(Buffer& out, const Attributes& attributes) {
   }
 }
 
+// Outside the backbone, only an Internet gateway's sessions have a target: that of the customers' routes. Its
+// neighbours are the routers that are to discard the packets, and NO_EXPORT stays on the route for them to
+// obey.
+bool is_blackhole_for_upstream(const Rewrite& rewrite, const Attributes& attributes) {
+  return std::ranges::any_of(rewrite.targets, [&](auto target) { return attributes.has(target); }) &&
+         attributes.has(routing::kBlackhole);
+}
+
 // Judged before the export policy's edits, so that a policy can add NO_EXPORT for the peer to obey.
 const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
   const Attributes& attributes = offer.attributes;
@@ -90,7 +98,7 @@ const char* why_withheld(const Rewrite& rewrite, const routing::Offer& offer) {
   if (attributes.has(routing::kLlgrStale) && !rewrite.long_lived_stale) {  // RFC 9494, 4.3
     return "it is LLGR_STALE, which this peer does not know";
   }
-  if (rewrite.internal) return nullptr;
+  if (rewrite.internal || is_blackhole_for_upstream(rewrite, attributes)) return nullptr;
   if (attributes.has(routing::kNoExport)) return "it carries NO_EXPORT";
   return attributes.has(routing::kNoExportSubconfed) ? "it carries NO_EXPORT_SUBCONFED" : nullptr;
 }

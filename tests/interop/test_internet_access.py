@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from routers import Bird, Route
 from world import eventually
@@ -12,6 +13,8 @@ PUBLIC = ["203.0.113.0/25", "2001:db8:1::/48"]
 OTHERS_PUBLIC = "203.0.113.128/25"
 PRIVATE = "10.1.0.0/16"
 BLACKHOLE = "65535:666"
+NO_EXPORT = "65535:65281"
+TARGETS = {"table": "64500:901", "defaults": "64500:902", "customers": "64500:903"}
 
 
 def answers(link, source, destination):
@@ -26,8 +29,7 @@ def attach(net, name, asn, routes, addresses, **config):
 
 def test_customers_reach_the_internet_only_from_their_public_prefixes_through_moves(world):
     with closing(Backbone(world, Bird, hosts=4)) as net:
-        targets = {"table": "64500:901", "defaults": "64500:902", "customers": "64500:903"}
-        net.site_config = {"reflectors": [], "borders": {"internet_targets": targets}}
+        net.site_config = {"reflectors": [], "borders": {"internet_targets": TARGETS}}
         upstreams = [attach(net, name, 3356, TABLE + DEFAULTS, ["8.8.8.8", "2001:4860::8"], internet="gateway")
                      for name in ("north", "south")]
         small = attach(net, "small", 65001, [*PUBLIC, PRIVATE, "203.0.113.192/26"],
@@ -56,3 +58,34 @@ def test_customers_reach_the_internet_only_from_their_public_prefixes_through_mo
         small.router.announce(Route("203.0.113.7/32", communities=frozenset({BLACKHOLE})))
         eventually(lambda: all(BLACKHOLE in each.router.route("203.0.113.7/32").communities for each in upstreams))
         assert [link.router.connections() for link in net.links] == connections
+
+
+def test_only_a_blackhole_route_reaches_the_upstream_router_despite_no_export(world):
+    with closing(Backbone(world, Bird, hosts=4)) as net:
+        net.site_config = {"reflectors": [], "borders": {"internet_targets": TARGETS}}
+        upstream = attach(net, "north", 3356, DEFAULTS, [], internet="gateway").router
+        victim = attach(net, "small", 65001, PUBLIC, [], internet="default", public_prefixes=PUBLIC).router
+        net.apply()
+        for link in net.links:
+            link.router.serve(link.neighbour["asn"], [link.session], link.theirs, link.routes)
+        eventually(lambda: upstream.prefixes() == set(PUBLIC))
+        victim.announce(Route("203.0.113.8/32", communities=frozenset({NO_EXPORT})))
+        eventually(lambda: "203.0.113.8/32" in net.site.perch("show routes north"))
+
+        hosts = ["203.0.113.7/32", "2001:db8:1::7/128"]
+        victim.announce(*(Route(host, communities=frozenset({BLACKHOLE, NO_EXPORT})) for host in hosts))
+        eventually(lambda: upstream.prefixes() == {*PUBLIC, *hosts})
+        assert all({BLACKHOLE, NO_EXPORT} <= upstream.route(host).communities for host in hosts)
+
+
+def test_public_prefixes_that_are_private_or_overlap_the_core_are_refused(world):
+    with closing(Backbone(world, Bird, hosts=4)) as net:
+        net.site_config = {"reflectors": [], "borders": {"internet_targets": TARGETS}}
+        customer = net.add_customer("small", vpn={}, internet="default")
+        for prefix, conflict in [("10.1.0.0/16", "10.0.0.0/8"), ("172.0.0.0/8", "172.16.0.0/12"),
+                                 ("fd00:1::/48", "fc00::/7"), ("100.64.3.0/24", "the core subnet")]:
+            customer.config["public_prefixes"] = [prefix]
+            with pytest.raises(AssertionError, match=f"{prefix} overlaps {conflict}"):
+                net.apply()
+        customer.config["public_prefixes"] = PUBLIC
+        net.apply()

@@ -11,11 +11,27 @@
 namespace perch::controller {
 namespace {
 
+bool overlap(const Prefix& one, const Prefix& other) { return one.contains(other) || other.contains(one); }
+
+// Private, shared, loopback and link-local addresses (RFC 6890). Those for documentation are left to labs.
+std::optional<Prefix> private_space_overlapping(const Prefix& prefix) {
+  static const auto kPrivate = [] {
+    std::vector<Prefix> spaces;
+    for (const char* text : {"10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16", "172.16.0.0/12",
+                             "192.168.0.0/16", "fc00::/7", "fe80::/10"})
+      spaces.push_back(Prefix::parse(text).value());
+    return spaces;
+  }();
+  const auto found =
+      std::ranges::find_if(kPrivate, [&](const Prefix& each) { return overlap(each, prefix); });
+  return found == kPrivate.end() ? std::nullopt : std::optional(*found);
+}
+
 // The customers of a site, as far as Internet access concerns them.
 class InternetUsers {
  public:
   explicit InternetUsers(const config::Site& site)
-      : targets_(site.borders ? site.borders->internet_targets : std::nullopt) {}
+      : targets_(site.borders ? site.borders->internet_targets : std::nullopt), core_(site.core.subnet) {}
 
   std::optional<config::Problem> add(const config::Customer& customer) {
     if (!targets_) {
@@ -32,10 +48,9 @@ class InternetUsers {
     }
     for (size_t index = 0; index < customer.public_prefixes.size(); ++index) {
       const Prefix& prefix = customer.public_prefixes[index];
-      if (const config::Customer* other = stranger_at(prefix, customer.tenant_or_name())) {
+      if (const auto conflict = conflict_of(prefix, customer.tenant_or_name())) {
         return config::Problem{fmt::format("public_prefixes[{}]", index),
-                               fmt::format("{} overlaps a prefix of customer {}, which is of another tenant",
-                                           prefix, other->name)};
+                               fmt::format("{} overlaps {}", prefix, *conflict)};
       }
       holders_.emplace(std::pair(prefix.address, prefix.length), &customer);
     }
@@ -43,6 +58,16 @@ class InternetUsers {
   }
 
  private:
+  [[nodiscard]] std::optional<std::string> conflict_of(const Prefix& prefix,
+                                                       const std::string& tenant) const {
+    if (overlap(prefix, core_)) return fmt::format("the core subnet {}", core_);
+    if (const auto space = private_space_overlapping(prefix))
+      return fmt::format("{}, which is not routed on the Internet", *space);
+    if (const config::Customer* other = stranger_at(prefix, tenant))
+      return fmt::format("a prefix of customer {}, which is of another tenant", other->name);
+    return std::nullopt;
+  }
+
   [[nodiscard]] const config::Customer* stranger_at(const Prefix& prefix, const std::string& tenant) const {
     for (uint8_t length = 0; length < prefix.length; ++length) {
       const auto around = holders_.find({Prefix{prefix.address, length}.network().address, length});
@@ -56,6 +81,7 @@ class InternetUsers {
   }
 
   std::optional<config::InternetTargets> targets_;
+  Prefix core_;
   std::map<std::pair<IpAddress, uint8_t>, const config::Customer*> holders_;
 };
 
