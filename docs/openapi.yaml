@@ -587,7 +587,7 @@ components:
           properties: {ready: *count, desired: *count, protected: *count, in_effect: *count}
         routes: *count
         moving: *count
-        numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text}}
+        numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text, internet_targets: *names}}
         patch: {type: object, required: [by, note], properties: {by: *text, note: *text}}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
     Identities:
@@ -597,12 +597,12 @@ components:
         numbering: *numbering
         customers:
           type: array
-          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
+          items: {type: object, required: [name, address, mac, rd, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: &shared_with {type: object, additionalProperties: *names}}}
         has_tenants: {type: boolean, description: "Absent from a site of format 4, whose routes name no tenant"}
         held_numbering: *numbering
         held:
           type: array
-          items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, extranet_targets: *names, shared_with: *shared_with}}
+          items: {type: object, required: [name, targets], properties: {name: *text, address: *text, mac: *text, rd: *text, targets: *names, tenant: *text, public_prefixes: *names, extranet_targets: *names, shared_with: *shared_with}}
     Problem:
       type: object
       required: [kind, message, nodes, customers, count]

@@ -11,10 +11,10 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from typing import Any
 
-from harness import ROOT, Run, at_most, passage  # which puts tests/interop on the path
-from backbone import Backbone
-from routers import Bird
-from world import World, eventually
+from harness import ROOT, Run, at_most, passage  # type: ignore[import]  # which puts tests/interop on the path
+from backbone import Backbone  # type: ignore[import]
+from routers import Bird  # type: ignore[import]
+from world import World, eventually  # type: ignore[import]
 
 KEYS = {"watch_datagrams_per_s": at_most(1500), "watch_growth": at_most(1.2),
         "arp_per_router_per_s": at_most(50), "io_idle_share": at_most(0.1)}

@@ -54,7 +54,6 @@ def test_a_customer_reaches_the_internet_through_another_sites_gateway(net):
     assert check_fleet(net).endswith("exit 0\n")
 
 
-@pytest.mark.known_bug("G396", "no collision is found")
 def test_strangers_with_one_public_prefix_in_two_sites_collide(net):
     sell_internet(net.sites["fra"])
     add_bank(net, "ams")
@@ -63,7 +62,6 @@ def test_strangers_with_one_public_prefix_in_two_sites_collide(net):
     assert check_fleet(net).endswith("exit 1\n"), "no collision is found"
 
 
-@pytest.mark.known_bug("G396", "no collision is found")
 def test_a_vpn_with_another_sites_internet_target_collides(net):
     net.add("fra", "florist", vpn={"import_targets": [TARGETS["defaults"]], "export_targets": [TARGETS["defaults"]]})
     net.apply()

@@ -37,6 +37,11 @@ def test_every_process_of_two_sites_is_patched(tmp_path):
     assert all(site["moves"] > 0 for site in report["sites"])
 
 
+def test_two_sites_behind_borders_are_patched(tmp_path):
+    report = play(tmp_path, FILES / "patch.yaml", "--backbone", "borders")
+    assert report["violations"] == [] and outcomes(report) == ["done", "done"]
+
+
 def test_a_site_is_patched_a_rack_at_a_time(tmp_path):
     assert outcomes(held(tmp_path, "patch-by-rack")) == ["done"]
 

@@ -3,6 +3,7 @@
 #include "base/archive.h"
 #include "fib/stream.h"
 #include "kernel.h"
+#include "wire/bfd.h"
 #include "wire/ip_frame.h"
 
 namespace perch::sim {
@@ -97,8 +98,10 @@ void TableCheck::on_let_out(CustomerId id, MacAddress source, Position position)
 
 bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
-  if (!ethernet || !wire::parse_ip(*ethernet) || gate.kernel() == nullptr ||
-      !gate.kernel()->has_table(ethernet->source))
+  const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  // The load has neither TCP nor BFD, so only a host may send those.
+  if (!packet || packet->protocol == wire::Protocol::tcp || wire::parse_bfd(*packet) ||
+      gate.kernel() == nullptr || !gate.kernel()->has_table(ethernet->source))
     return false;
   for (auto& [id, customer] : customers_) {
     if (customer.mac != ethernet->source) continue;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "config/numbering.h"
+#include "config/numbering_json.h"
 #include "config/route_targets.h"
 #include "config/text.h"
 
@@ -18,6 +19,7 @@ struct Ranges {
   uint8_t number = 0;
   config::Asn asn = 0;
   Prefix pool;
+  std::set<std::string> internet_targets;
 };
 
 std::vector<Ranges> ranges_of(const Identities& fleet) {
@@ -28,7 +30,8 @@ std::vector<Ranges> ranges_of(const Identities& fleet) {
       const Json& numbering = identities.at(key);
       const auto pool = Prefix::parse(numbering.at("sandbox_addresses").get<std::string>());
       if (!pool) give_up(Cause::failed, "{} gives no prefix as its sandbox_addresses", site);
-      all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool});
+      all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool,
+                     numbering.value("internet_targets", std::set<std::string>())});
     }
   }
   return all;
@@ -63,6 +66,11 @@ void find_trespasses(const Ranges& own, const Json& customer, const std::vector<
     };
     if (address && other.pool.contains(*address) && !overlap(own.pool, other.pool)) note("address");
     if (rd && issuer_of(*rd, other.asn) == other.number && own.number != other.number) note("rd");
+    for (const std::string target : customer.value("targets", Json::array())) {
+      if (other.internet_targets.contains(target))
+        found.insert(fmt::format("{}/{} uses {}, one of the internet_targets of {}", own.site,
+                                 customer.value("name", ""), target, other.site));
+    }
   }
 }
 
@@ -80,6 +88,34 @@ void find_twins(const Identities& fleet, const char* key, std::set<std::string>&
   }
 }
 
+void find_public_overlaps(const Identities& fleet, std::set<std::string>& found) {
+  struct Claim {
+    Prefix prefix;
+    std::string site;
+    std::string tenant;
+    std::string customer;
+  };
+  std::vector<Claim> claims;
+  for (const auto& [site, identities] : fleet) {
+    for (const Json& customer : customers_in(identities)) {
+      const std::string name = customer.value("name", "");
+      for (const std::string text : customer.value("public_prefixes", Json::array())) {
+        if (const auto prefix = Prefix::parse(text))
+          claims.push_back({*prefix, site, customer.value("tenant", name), fmt::format("{}/{}", site, name)});
+      }
+    }
+  }
+  // In this order a prefix is followed by all that it covers.
+  std::ranges::stable_sort(claims, {}, &Claim::prefix);
+  for (auto outer = claims.begin(); outer != claims.end(); ++outer) {
+    for (auto inner = outer + 1; inner != claims.end() && outer->prefix.contains(inner->prefix); ++inner) {
+      if (inner->tenant != outer->tenant && inner->site != outer->site)
+        found.insert(fmt::format("the public_prefixes of {} ({}) and {} ({}) overlap", outer->customer,
+                                 outer->prefix, inner->customer, inner->prefix));
+    }
+  }
+}
+
 // Only what is written out.
 Json identity_in(const config::Customer& customer) {
   const config::Identity& identity = customer.identity;
@@ -90,6 +126,7 @@ Json identity_in(const config::Customer& customer) {
   std::set<std::string> targets;
   for (const auto& use : config::targets_used_by(customer)) targets.insert(config::to_string(use.target));
   if (!targets.empty()) view["targets"] = targets;
+  for (const Prefix& prefix : customer.public_prefixes) view["public_prefixes"].push_back(to_string(prefix));
   return view;
 }
 
@@ -129,6 +166,7 @@ std::set<std::string> find_collisions(const Identities& fleet) {
     for (const Json& customer : customers_in(fleet.at(own.site))) find_trespasses(own, customer, all, found);
   }
   for (const char* key : {"address", "mac", "rd"}) find_twins(fleet, key, found);
+  find_public_overlaps(fleet, found);
   return found;
 }
 
@@ -206,11 +244,7 @@ Identities with_held(Identities fleet) {
 }
 
 void overlay(Json& identities, const config::Document& document) {
-  if (const auto& site = document.site) {
-    identities["numbering"] = {{"number", site->number},
-                               {"asn", site->asn},
-                               {"sandbox_addresses", to_string(site->core.sandbox_addresses.network())}};
-  }
+  if (document.site) identities["numbering"] = config::numbering_json(*document.site);
   Json& customers = identities["customers"];
   std::map<std::string, size_t> places;
   for (size_t i = 0; i < customers.size(); ++i) places[customers[i].at("name")] = i;
@@ -219,8 +253,9 @@ void overlay(Json& identities, const config::Document& document) {
     if (const auto place = places.find(customer.name); place != places.end()) {
       Json& view = customers[place->second];
       const Json stored = view;
+      view.erase("public_prefixes");
       view.update(written);
-      if (view != stored) overlay_sharing(view, customer);
+      if (view != stored || view.contains("public_prefixes")) overlay_sharing(view, customer);
     } else if (written.size() > 1) {
       overlay_sharing(customers.emplace_back(written), customer);
     }

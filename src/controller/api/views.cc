@@ -1,5 +1,6 @@
 #include "controller/api/views.h"
 
+#include "config/numbering_json.h"
 #include "config/route_targets.h"
 #include "config/secrets.h"
 #include "config/text.h"
@@ -166,11 +167,7 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
   return [facts = std::move(facts), with_config] { return to_json(facts, with_config); };
 }
 
-Json numbering_view(const config::Site& site) {
-  return {{"number", site.number},
-          {"asn", site.asn},
-          {"sandbox_addresses", to_string(site.core.sandbox_addresses.network())}};
-}
+Json numbering_view(const config::Site& site) { return config::numbering_json(site); }
 
 Json identity_view(const config::Customer& customer) {
   const config::Identity& identity = customer.identity;
@@ -180,6 +177,7 @@ Json identity_view(const config::Customer& customer) {
             {"mac", to_string(identity.mac.value_or(MacAddress{}))},
             {"rd", config::to_string(identity.rd.value_or(config::RouteDistinguisher{}))},
             {"targets", targets_view(config::targets_used_by(customer))}};
+  for (const Prefix& prefix : customer.public_prefixes) view["public_prefixes"].push_back(to_string(prefix));
   for (const auto& [target, with] : customer.vpn.shared_targets)
     view["shared_with"][config::to_string(target)] = with;
   if (!customer.vpn.extranet_targets) return view;
