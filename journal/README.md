@@ -16,6 +16,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [flooded-unicast](flooded-unicast.md) | Every I/O node notes which switches flood, and a new gate drops second copies from those alone. |
 | [forged-refusals](forged-refusals.md) | A refused connection is only a hint. To count it as proof gave two owners behind a firewall. |
 | [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
+| [leases](leases.md) | A gate forwards by its table only while its owner, or two of shadow, standby and leader, renew a lease. A member's lasts 70 ms, costs nothing for each customer, and makes a failover take 77 ms in place of 50. |
 | [make-before-break](make-before-break.md) | A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch. |
 | [standby-gate](standby-gate.md) | A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it. |
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
@@ -25,12 +26,16 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [borders-and-the-120-seconds](borders-and-the-120-seconds.md) | Border A waits 70 s for a lost sandbox and offers 40 s, and B waits 25 and offers 85. A replacement is told whom to wait for, and since when. |
 | [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
 | [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
 | [path-mtu](path-mtu.md) | Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles. |
+| [probes-on-a-budget](probes-on-a-budget.md) | Each router and each node has a budget of probes. A gate leaves a path only when a standby has matched its probes and done better beyond chance, and the leader has all nodes look again before it blames one. |
 | [quarantine](quarantine.md) | A crashed host names the customer at fault, which then gets processes of its own. |
 | [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
+| [replay-before-new-work](replay-before-new-work.md) | A host replays batches that have no long work as they arrive, and gives the others three times the time of its own routing. A shortage of CPU then makes routes late, and leaves customers protected. |
+| [reserves-without-a-table](reserves-without-a-table.md) | A customer whose gate forwards by a table has no reserve. Reserves were not deleted, because under `forwarding: host` packets are lost without them. |
 | [second-loss](second-loss.md) | A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
 | [testing-paths](testing-paths.md) | Every I/O node probes a few routers behind each switch, and "reached" and "lost" have a gap between them. |
@@ -39,12 +44,16 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-borders-table](a-borders-table.md) | Each RD's routes are a log in which every peer has a cursor, so a border keeps no Adj-RIB-Out and no queue of announcements. |
+| [a-faster-drain](a-faster-drain.md) | A table's pools are copied in the order in which they lie in memory, and copies are bounded by a window that they share, not by a fixed pace. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
+| [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
+| [internet-access](internet-access.md) | Public prefixes are copies of a customer's UPDATEs under a second RD and label, and two checks on packets keep its private addresses private. |
 | [next-hop-tracking](next-hop-tracking.md) | When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder. |
 | [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
@@ -60,14 +69,18 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
 | [counting-at-the-gate](counting-at-the-gate.md) | The gate keeps the counters of `perch show circuits`, and the leader relays them to the next gate. If a gate's counts are lost, they start again under a new time of discontinuity. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
+| [forwarding-in-the-kernel](forwarding-in-the-kernel.md) | An I/O node runs the one text of its fast path in XDP or at tc ingress, on tables that it maps together with the kernel. It takes the fastest hook that it may use and that suits its device, and says why. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
 | [outer-headers](outer-headers.md) | Tunnels copy the traffic class outward and congestion marks inward, and plain VXLAN uses 16 source ports, which costs a gate a sixth to a third of its rate. |
 | [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
+| [parking-stays](parking-stays.md) | A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
 | [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
 | [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
+| [table-stream](table-stream.md) | The owner sends the keys that changed, with their present values, as records of the fabric; it holds its segments until the gate has applied them; and tables are known by journal positions, so a move of hosts needs no whole table. |
+| [tables-at-the-gate](tables-at-the-gate.md) | A gate keeps its customers' tables in one flat block of memory, in tries that store each prefix once, and one text decides a packet by them in the kernel and in user space. |
 | [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 
 ## Controllers
@@ -75,6 +88,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [a-busy-site](a-busy-site.md) | Six reactions to a silent node each added to the load that had silenced it. Each now backs off. |
+| [a-leader-that-follows-changes](a-leader-that-follows-changes.md) | Nodes report only the entries that have changed, and the leader plans each second only the customers that are not at rest. A resync once a minute counts what that has missed. |
 | [answers-from-newer-reports](answers-from-newer-reports.md) | A reader of "protected" or "safe" waits for reports that are newer than its question. |
 | [eras](eras.md) | When etcd loses writes, all numbers skip ahead, and lost terms are taken back from their gates. |
 | [etcd-membership](etcd-membership.md) | An etcd member resumes on its disk unless that is empty, unreadable or shown to be old. A lost voter is removed only while enough others remain. |
@@ -83,14 +97,18 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [making-room](making-room.md) | A drain that is short of room is packed as a whole before it begins, and may move other customers aside. |
 | [one-way-to-recover](one-way-to-recover.md) | After a majority of the disks is lost, `perchd export` turns any one disk into an ordinary backup. It reads etcd's files itself, and changes nothing. |
 | [patching-a-busy-site](patching-a-busy-site.md) | Placement spreads sessions too, a handover gets longer where hops are slow, and a copy leaves a shadow that crawls. |
+| [placement-groups](placement-groups.md) | A large site is dealt into groups of about 16 nodes that span its racks, and a customer's members are kept in one while that costs little. It cuts a node's peers from 46 to 14, and narrows the spread of a failover. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
+| [planning-for-the-failure](planning-for-the-failure.md) | Each shadow and standby is charged with what it would take on, by rack. Placement keeps that even and within `capacity_pps`, and a drain says what would be short. |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
+| [tagged-records](tagged-records.md) | etcd's records are written in the wire format of protocol buffers, with tags taken from the order of a structure's fields, so that the next release and the last can read them. A checksum follows each. |
 
 ## Operating
 
 | entry | summary |
 | --- | --- |
 | [a-flood-at-the-api](a-flood-at-the-api.md) | Bounding handshakes did not end the collapse. A token over its limit must be refused before the leader is asked. |
+| [a-rack-in-one-handover](a-rack-in-one-handover.md) | All of a customer's members leave a drained rack in one handover, each wave goes to the racks that are patched, and only large tables are copied ahead. |
 | [a-short-manual](a-short-manual.md) | `docs/` holds only what an operator needs. Runs are in the journal, developers' detail is beside the code, and the lists of entries and bugs are generated. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
@@ -100,6 +118,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
+| [patching-by-rack](patching-by-rack.md) | `perch patch --by rack` takes every role of a rack in one wave, after asking whether the rest could lose another. It waits out failures that it cannot have caused, and goes on past resets that routers chose. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
@@ -128,6 +147,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [backbone](backbone.md) | Each site of a VPN is checked against what that site knows, so that a partition between sites really cuts the lab's backbone. |
 | [judging-a-run](judging-a-run.md) | A fault excuses only the customers that it hit, until they are served again. |
 | [lab-model](lab-model.md) | The lab computes every table from a seed, and keeps only a few bits a route. |
+| [lab-xdp-port](lab-xdp-port.md) | Under `port: xdp` the lab's data packets cross a veth as XDP frames that go round, and the same ledger as before checks every one of them. |
 | [late-packets-and-churn](late-packets-and-churn.md) | A rare misdelivery was the lab's: its model forgot a route change that had overtaken a late packet. |
 | [mixed-scenarios](mixed-scenarios.md) | Ten scenarios that mix every key and step, and the five faults in Perch that they and random ones found. |
 | [planted-faults](planted-faults.md) | Faults are kept as patches, and each must be caught for the reason that it names. |
@@ -146,6 +166,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
+| [five-scenarios-behind-borders](five-scenarios-behind-borders.md) | Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time. |
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
@@ -172,6 +193,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C3 | [An owner's stolen key could send packets under another customer's label](bug-owner-sends-any-label.md) | fixed |
 | F15 | [Whoever reached a sandbox's core address could send into its VPN](bug-tunnels-from-anybody.md) | fixed |
 | G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
+| G348 | [Private addresses and the core subnet were accepted as public prefixes](bug-private-prefix-accepted-as-public.md) | fixed |
+| G381 | [A removed static route or import target went on forwarding while a sandbox recovered](bug-removed-route-forwards-in-recovery.md) | fixed |
+| G391 | [One customer's more-specifics take the Internet from all the others](bug-more-specifics-reset-the-gateway.md) | fixed |
+| G392 | [An Internet gateway that is given a VPN's target opens that VPN to the Internet](bug-gateway-imports-a-vpn.md) | fixed |
+| G393 | [A customer that fills the borders keeps the others' public prefixes off the Internet](bug-public-prefixes-share-a-borders-memory.md) | fixed |
+| G396 | [A customer in another site can be given a stranger's public prefix, and `perch check` finds nothing](bug-internet-collisions-between-sites.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
 | H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
 | H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
@@ -334,7 +361,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B36 | [After a stall, the gate dropped the owner's ARP request along with a packet that it had reclaimed](bug-request-dropped-with-a-reclaimed-packet.md) | fixed |
 | B37 | [During a stall of the owner, a stream to a dead host cost other offices their first packets](bug-dead-host-takes-the-deferred-room.md) | fixed |
 | B38 | [A flood of long pings, or of UDP, at a circuit's address reset that circuit's sessions](bug-other-floods-use-up-control.md) | fixed |
-| B39 | [Packets that wait for a neighbour's answer are lost if their owner fails with its standby, or just after a move or a promotion](bug-crash-loses-waiting-packets.md) | open |
+| B39 | [Packets that wait for a neighbour's answer are lost if their owner fails with its standby, or just after a move or a promotion](bug-crash-loses-waiting-packets.md) | fixed |
 | B40 | [A flood of TCP at a closed port of a circuit's address reset that circuit's sessions](bug-tcp-flood-uses-up-control.md) | fixed |
 | B41 | [A packet to a new host could leave twice if the network between nodes reordered datagrams](bug-recalled-packet-leaves-twice.md) | fixed |
 | B42 | [A stranger's flood at the port of BGP or BFD reset that circuit's sessions](bug-syn-flood-at-bgp-port.md) | fixed |
@@ -361,7 +388,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F12 | [ACL rules for IPv6's extension headers were accepted, but matched nothing](bug-acl-extension-headers.md) | fixed |
 | F13 | [Packets that waited for a neighbour were sent when their host became the owner again, however much later](bug-old-waiting-packets.md) | fixed |
 | F14 | [A policer that was raised kept its debt from the old rate](bug-raised-policer.md) | fixed |
-| F15b | [A new export target costs a customer all its routes at an FRR or GoBGP reflector](bug-new-export-target-withdraws-all-routes.md) | open |
+| F15b | [A new export target costs a customer all its routes at an FRR or GoBGP reflector](bug-new-export-target-withdraws-all-routes.md) | fixed |
 | F22 | [A route kept a next hop that had stopped answering](bug-dead-next-hop.md) | fixed |
 | F22b | [Static routes were withdrawn as a short partition healed](bug-cut-off-sandbox-withdraws-static-routes.md) | fixed |
 | F23 | [VPN routes that Perch could not use reset sessions, invented prefixes and beat usable ones](bug-unusable-vpn-routes.md) | fixed |
@@ -371,6 +398,16 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F27 | [Over equal-cost paths, ICMP errors missed the machine whose packet they quoted](bug-icmp-errors-miss-their-flow.md) | fixed |
 | F29 | [A neighbour in the site's own AS was accepted, and discarded every route](bug-neighbour-in-our-as.md) | fixed |
 | F31b | [One lucky answer let a standby take over from a gate whose switch faltered for every node](bug-lucky-standby-vouches.md) | fixed |
+| G301 | [Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails](bug-new-gate-lacks-waiting-packets.md) | open |
+| G302 | [Sessions that had just opened were reset when both hosts stalled for two seconds](bug-stalled-hosts-of-new-sessions.md) | fixed |
+| G304 | [After the loss of both hosts, a few packets took a route that the peers had seen withdrawn](bug-gate-sweeps-after-the-peers.md) | fixed |
+| G310 | [Where hosts forward, packets are lost when owner and shadow fail together](bug-hosts-lost-without-a-table.md) | limit |
+| G349 | [A blackhole route with NO_EXPORT never reached the upstream router](bug-blackhole-stops-at-the-gateway.md) | fixed |
+| G351 | [A hand-written RD that a stranger has too hides routes at FRR and GoBGP](bug-shared-rd-hides-routes-at-frr-and-gobgp.md) | fixed |
+| G361 | [Routes were withdrawn because Perch's own limit dropped their next hops' ARP replies](bug-policed-replies-kill-next-hops.md) | fixed |
+| G383 | [With no host left, traffic stops after half a minute, though the gate has the routes](bug-no-host-answers-arp.md) | open |
+| G395 | [A border's peer that is shut down keeps the site's routes if it has BFD](bug-shut-down-peer-keeps-routes.md) | fixed |
+| G397 | [A drained Internet gateway gets traffic from a sandbox that starts afterwards](bug-drained-gateway-gets-traffic-again.md) | open |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
@@ -410,8 +447,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
 | T11 | [A sandbox that had never heard a PE of another site did not find out that it was dead](bug-pe-never-heard.md) | fixed |
-| T14 | [With no copy left, not even a reserve, packets are dropped while the replacement rebuilds](bug-no-reserve-drops-packets.md) | open |
-| T16 | [With owner and shadow lost together, nothing forwards until the leader has named a replacement](bug-gap-before-the-replacement.md) | open |
+| T14 | [With no copy left, not even a reserve, packets are dropped while the replacement rebuilds](bug-no-reserve-drops-packets.md) | fixed |
+| T16 | [With owner and shadow lost together, nothing forwards until the leader has named a replacement](bug-gap-before-the-replacement.md) | fixed |
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
@@ -442,13 +479,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
 | B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
-| F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | open |
+| F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | fixed |
 | F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
 | F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
 | F34 | [Builds that could not work together looked alike, and the site looked healthy](bug-builds-identify-alike.md) | fixed |
 | F35b | [A peer's last error had no time and outlived its cause, and its BFD had no state](bug-stale-last-error.md) | fixed |
 | F36 | [A site was called healthy with no host, or with none of its customers protected](bug-healthy-with-nobody-protected.md) | fixed |
 | F37 | [Nodes without a rack were taken to fail apart, and nothing said so](bug-no-rack-is-taken-for-its-own.md) | fixed |
+| G371 | [An I/O node was called safe to switch off while a switch still sent a customer's packets to it](bug-drained-while-a-switch-still-sends-there.md) | fixed |
+| G394 | [The status says healthy while the borders drop routes for lack of memory](bug-full-border-is-called-healthy.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
@@ -570,6 +609,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
 | G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
 | G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
+| G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
 | S12 | [A large apply that was not confirmed was never rolled back](bug-large-trial.md) | fixed |
@@ -598,7 +638,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F37c | [Each host on a machine claimed all of its memory, whatever its cgroup allowed](bug-each-host-claims-the-machines-memory.md) | fixed |
 | F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |
 | F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
-| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | open |
+| G384 | [If one router stayed away after the loss of both hosts, the gate stopped forwarding at 108 s](bug-live-table-dropped-at-the-deadline.md) | fixed |
+| I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
 | L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
@@ -634,6 +675,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
 | C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
+| G352 | [Behind borders, the lab takes a slow sandbox for a second owner](bug-lab-convicts-a-slow-sandbox-behind-borders.md) | open |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

@@ -7,9 +7,10 @@ Bug Z22b. Open. Effect: overload.
 **How it showed.** In `perch-sim 3 --scenario scenarios/flood-at-slow-gates.yaml --slowdown 2`, the gates have 4% of a core of half the usual speed.
 The light customers lost 227 packets, or 0.38%, where 0.1% is allowed. The longest losses were in the flood's first 0.3 s. No session was reset.
 The other seeds from 1 to 8 lost 0.04% at most.
+That run now passes, as do seeds 1 to 3 at a slowdown of 2.3. At 2.6, with `forwarding: host`, two of the three still lose 0.16 and 0.27%.
 
 **Cause.** Not traced. The moment, and delays of 0.72 s, fit a remainder of [Z22](bug-flood-begins-at-slow-gate.md): packets grow stale behind what the flooder queued before it was diverted.
 
-**Test.** Expected to fail: `tests/twins/twins_test.cc`: `AFloodAtSlowGatesHarmsNobodyElseWithAnotherSeed`. Its mark excuses only a loss of under 1%.
+**Test.** Expected to fail: `tests/twins/twins_test.cc`: `AFloodAtSlowerGatesHarmsNobodyElse`. Its mark excuses only a loss of under 1%.
 
 **Until it is fixed.** Give I/O nodes cores of their own, and room for a flood.

@@ -81,8 +81,12 @@ TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElse) {
 }
 
 TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElseWithAnotherSeed) {
-  const KnownBug bug("Z22b", "groups.light.loss_percent is 0[.]");
   play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3, "host");
+}
+
+TEST_F(Twin, AFloodAtSlowerGatesHarmsNobodyElse) {
+  const KnownBug bug("Z22b", "groups.light.loss_percent is 0[.]");
+  play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2.6}, /*seed=*/1, "host");
 }
 
 // The two loads above do not overload gates that forward by their tables.
