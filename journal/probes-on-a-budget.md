@@ -26,6 +26,11 @@ The standby's replies clock the rounds. So a stalled switch or standby ends no r
 
 A gate leaves a path that loses half each way after 250 ms on average, as the API shows it. `watch_datagrams_per_s` and `watch_growth` of `scripts/bench` have not been measured yet.
 
+**The leader discounts what chance alone would show.** It first blamed a node at a fixed evidence of 8, which suits one comparison. But it compares every doubted node, looks again after each sample, and compares with the nodes that are still graded clean, which under shared loss are just the lucky ones.
+With 27 nodes that all lost 10%, the evidence came to 8 with 5 seeds of 150, and to 12.8 at most, so the leader said `path_lossy` and moved gates. Now it subtracts the logarithms of the number of nodes, of the number of ways to choose the clean ones, and of the square root of the samples, and needs 7 beyond that.
+The most that was left with those 150 seeds was 0.5. The price is a later verdict: a spare node that alone loses 5% is named within the time of the `SharedLoss` tests in 71 runs of 80, where it was 73. A margin of 10 was tried and gave only 21 of 26.
+Where half of 27 nodes are truly lossy, the verdict needs an evidence of about 29, so by calculation between three and four times as many samples as before. A gate's own comparison with its standby is unchanged.
+
 ## What failed
 
 | tried | result |

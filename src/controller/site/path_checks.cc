@@ -1,5 +1,7 @@
 #include "controller/site/path_checks.h"
 
+#include <cmath>
+
 #include "controller/site/dispatch.h"
 #include "node/link_verdict.h"
 
@@ -10,8 +12,8 @@ namespace {
 constexpr uint64_t kTicksToConfirm = 10;
 constexpr uint64_t kTicksPerRepeat = 20;
 
-// Less than a gate needs, as the leader seldom tests and its moves are planned ones.
-constexpr double kConclusive = 8;
+// The evidence that a verdict needs beyond evidence_by_chance(). More would be slow to find a light loss.
+constexpr double kConclusive = 7;
 
 // Of the nodes that are up.
 void for_each_report(const Cell& cell, Ipv4Address address, auto visit) {
@@ -24,6 +26,15 @@ void for_each_report(const Cell& cell, Ipv4Address address, auto visit) {
 node::ProbeCount count_in(const proto::SwitchPath& path) {
   const uint64_t sent = std::min<uint64_t>(path.probes_sent(), 1 << 24);
   return {static_cast<int64_t>(sent), static_cast<int64_t>(std::min(path.probes_lost(), sent))};
+}
+
+// The best of n comparisons gains up to log(n) of evidence by chance. Any of the `nodes` may be the suspect.
+// Any of the rest may be among the `clean` ones, since grades come from the very probes that are compared.
+// And the leader looks after each of the `samples`, which costs only their square root, as the looks overlap.
+double evidence_by_chance(int nodes, int clean, int64_t samples) {
+  double evidence = std::log(nodes) + std::log1p(samples) / 2;
+  for (int chosen = 1; chosen <= clean; ++chosen) evidence += std::log(nodes - chosen) - std::log(chosen);
+  return evidence;
 }
 
 }  // namespace
@@ -85,11 +96,17 @@ bool PathChecks::loses_more(const Node& node, Ipv4Address address) const {
   const proto::SwitchPath& own = node.paths.reported.at(address);
   if (!is_ripe(measurements_, address) || own.measurement() != measurements_.at(address).id) return false;
   node::ProbeCount others;
+  int nodes = 0;
+  int clean = 0;
   for_each_report(cell_, address, [&](const proto::SwitchPath& path) {
-    if (path.measurement() != own.measurement() || path.grade() != proto::GRADE_CLEAN) return;
+    if (path.measurement() != own.measurement()) return;
+    ++nodes;
+    if (path.grade() != proto::GRADE_CLEAN) return;
+    ++clean;
     others = {others.sent + count_in(path).sent, others.lost + count_in(path).lost};
   });
-  return node::evidence_of_worse_link(count_in(own), others) >= kConclusive;
+  return node::evidence_of_worse_link(count_in(own), others) >=
+         kConclusive + evidence_by_chance(nodes, clean, count_in(own).sent);
 }
 
 }  // namespace perch::controller
