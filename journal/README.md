@@ -167,6 +167,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | --- | --- |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
 | [five-scenarios-behind-borders](five-scenarios-behind-borders.md) | Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time. |
+| [main-job-with-tables-at-the-gate](main-job-with-tables-at-the-gate.md) | Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` still failed one run in three. |
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
@@ -639,6 +640,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |
 | F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
 | G384 | [If one router stayed away after the loss of both hosts, the gate stopped forwarding at 108 s](bug-live-table-dropped-at-the-deadline.md) | fixed |
+| G385 | [On a site that was short of CPU, a new customer failed over as it started](bug-owner-leaves-gate-it-has-just-met.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |

@@ -29,7 +29,9 @@ e2c92d8 has tables at the gate, the faster copy and placement groups, but not ye
 ## What is not understood
 
 - **The failed run** lost packets from 0.26 s, before any step, and its last losses were around moves at 4.5 s.
-  That fits heavy customers who began on one gate, before the leader knew their traffic. It is a guess.
+  That fits heavy customers who began on one gate, before the leader knew their traffic. A replay of that seed on ab9aca8 bore out a part: 15 of the 25 full tables began
+  on one of six gates, and the leader had to move 17. Another gate was marked as overloaded for 24 s. That run lost nothing at the start, but failed too: it lost 159,978
+  packets at 12.6 s, while other work ran on the machine.
 - **Hosts still take three quarters of their CPU,** though no packet visits them. They have not been profiled at this size.
 - **Reordering is new.** Packets that wait for a neighbour can be overtaken now; whether that is all of it was not checked.
 - **`full-site-plain` did not start** on that machine, whose gates could not have XDP. The reason was cut from the output. It starts on another.

@@ -138,6 +138,12 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
     link.unread_older_ = std::exchange(link.unread_newer_, 0);
     link.window_at_ = now;
   }
+  // A peer may write, and start a term, before it has read anything of ours. Until it knew of us it could
+  // send no notice that it is busy, so its silence begins now.
+  if (!link.stamped_at_ && header.stamp > link.stamp_ && link.heard_at_ < now - doubt_after()) {
+    link.heard_at_ = now - doubt_after();
+    link.false_alarm_until_ = std::max(link.false_alarm_until_, now + ownership::kFailOverAfterFalseAlarm);
+  }
   if (header.stamp > link.stamp_) {
     link.stamp_ = header.stamp;
     link.stamped_at_ = link.worked_at_ = now;
