@@ -108,6 +108,8 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
   left_.leave_below(started_);
   retries_ = {};
   report_paths_at_ = {};
+  // It graded those before it was the gate. A gate complains only of paths that it has compared.
+  if (!was_gate) paths_.poor.clear();
   active_.emplace(now, port_, std::move(members), serve, std::move(pledges));
   enter(State::active);
   held_grants_.on_start(*latest_, active_->members());

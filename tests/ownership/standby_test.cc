@@ -319,6 +319,21 @@ class GateOfALaterTerm : public GateTest {
   const Term move{{Epoch{6}, kOtherGate, kTarget}, {kProtected}};
 };
 
+TEST_F(GateOfALaterTerm, ComplainsOnlyOfLossThatItHasFoundAsTheGate) {
+  const SwitchPaths paths{.reached = {kSwitch}, .poor = {kSwitch}};
+  Term first{{Epoch{2}, kOtherGate, kTarget}};
+  first.members.standby = kStandby;
+  gate.set_paths(paths);
+  propose(first);
+  tell(kTarget, Ready{.term = Epoch{2}});
+  ASSERT_EQ(gate.epoch(), Epoch{2});
+  wait(kRepeat);
+  EXPECT_TRUE(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).paths.poor.empty());
+  gate.set_paths(paths);
+  wait(kRepeat);
+  EXPECT_EQ(peers.take<StandbyCheck>(kStandby).value_or(StandbyCheck{}).paths.poor, paths.poor);
+}
+
 TEST_F(GateOfALaterTerm, StillFencesTheParentWhenTheStandbyTermTookItsMarkAlong) {
   for (const Process& member : {kGate, kOwner, kShadow}) peers.set(member, Liveness::long_down);
   peers.set(kStandby, Liveness::gone);
