@@ -29,7 +29,7 @@ def test_counters_outlive_hosts_and_mark_a_gates_crash(tmp_path):
             for node in nodes:
                 site.start(node)
             eventually(lambda: west.reaches(east.address["ipv4"], "-W 1"))
-            return before, west.counters()
+            return before, eventually(west.counters)  # the gate forwards before there is an owner to ask
 
         for seats in (["owner"], ["owner", "shadow"]):
             before, after = send_and_crash(*seats)

@@ -5,13 +5,14 @@ kernel ends the rest. Real root is used if we have it; otherwise a user namespac
 """
 
 import os
+import select
 import shlex
 import signal
 import socket
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from ipaddress import ip_network
 from pathlib import Path
 
@@ -46,6 +47,8 @@ class Process:
         with open(log, "ab") as output:
             self._child = subprocess.Popen(command, env=ENVIRONMENT, stdin=subprocess.DEVNULL, stdout=output,
                                            stderr=output, start_new_session=True)
+        self.log = log
+        self._killed_pid = None
 
     def pid(self):
         """The program's own, as seen from here. Entering the namespaces made it a child of what we started."""
@@ -62,8 +65,19 @@ class Process:
 
     def kill(self):
         if self.running():
+            with suppress(OSError, ValueError):  # it has ended, or has yet to start
+                self._killed_pid = self.pid()
             self.signal(signal.SIGKILL)
         self.wait()
+
+    def wait_until_released(self):
+        """A killed program can hold its ports for seconds after what started it has ended."""
+        pid, self._killed_pid = self._killed_pid, None
+        if pid:
+            with suppress(OSError), open(os.pidfd_open(pid), "rb", buffering=0) as program:
+                ended = select.poll()
+                ended.register(program, select.POLLIN)
+                ended.poll(10_000)
 
 
 class Namespace:
@@ -85,6 +99,9 @@ class Namespace:
         return result.stdout
 
     def start(self, name, program):
+        for earlier in self._processes:
+            if earlier.log.name == f"{name}.log":
+                earlier.wait_until_released()
         self._processes.append(Process(self.command(f"exec {program}"), self.folder / f"{name}.log"))
         return self._processes[-1]
 
