@@ -322,6 +322,7 @@ class GateOfALaterTerm : public GateTest {
 TEST_F(GateOfALaterTerm, ComplainsOnlyOfLossThatItHasFoundAsTheGate) {
   const SwitchPaths paths{.reached = {kSwitch}, .poor = {kSwitch}};
   Term first{{Epoch{2}, kOtherGate, kTarget}};
+  first.members.shadow = kShadow;
   first.members.standby = kStandby;
   gate.set_paths(paths);
   propose(first);

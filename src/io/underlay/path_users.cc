@@ -122,7 +122,9 @@ ownership::SwitchPaths PathUsers::paths_of(CustomerId customer) const {
     const bool is_poor = is_outdone || found.is_lossy_for(customer);
     is_outdone_anywhere |= is_outdone;
     if (is_lost && (is_gate || !comparison_.has_gate_lost(address, partner))) paths.lost.push_back(address);
-    if (is_poor) paths.poor.push_back(address);
+    // Only the leader's comparison bars a move: a link that is congested for both may have cost one more
+    // probes.
+    if (is_poor && use.seat != Seat::next_gate) paths.poor.push_back(address);
     if (is_lost || !found.is_reached_for(customer)) continue;
     paths.reached.push_back(address);
     // A standby's grade may be from losses that are over. Its gate's comparison is of the present.
