@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/format.h"
 #include "base/ids.h"
 
 namespace perch::config {
@@ -65,7 +66,14 @@ struct Circuit {
   // to hold a customer to that. The gain was not measured; journal/bug-raised-policer.md has what a change
   // does.
   uint32_t rate_kbps = 0;
+  // Takes the circuit out of service, with its neighbours, and keeps its config and its VNI. Off, as a
+  // circuit is there to carry traffic. Turn it on for as long as one must carry none. See
+  // journal/operator-commands.md.
+  bool shutdown = false;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &shutdown ? kTenantFormat : Format{};
+  }
   bool operator==(const Circuit&) const = default;
 };
 

@@ -86,7 +86,11 @@ struct Neighbour {
   // it on if the customer has another path to go to. See journal/bug-uplink-resets-unwarned-bfd.md before you
   // choose faster timers.
   std::optional<Bfd> bfd;
+  std::string shutdown_message;  // told to the router as `shutdown` ends its session (RFC 9003)
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &shutdown_message ? kTenantFormat : Format{};
+  }
   bool operator==(const Neighbour&) const = default;
 };
 
