@@ -33,6 +33,7 @@ struct Arguments {
   double timeout_s = 900;
   double confirm_within_s = 0;
   bool force = false;
+  bool prune = false;
   bool replace = false;
   bool earlier = false;
   bool unchecked = false;

@@ -41,7 +41,11 @@ struct AclRule {
 struct Acl {
   std::string name;
   std::vector<AclRule> rules;
+  std::string description;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &description ? kTenantFormat : Format{};
+  }
   bool operator==(const Acl&) const = default;
 };
 
@@ -70,6 +74,7 @@ struct Circuit {
   // circuit is there to carry traffic. Turn it on for as long as one must carry none. See
   // journal/operator-commands.md.
   bool shutdown = false;
+  std::string description;
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &shutdown ? kTenantFormat : Format{};

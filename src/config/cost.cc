@@ -30,9 +30,7 @@ constexpr Cost kTermCost = 2500;
 constexpr Cost kCommunityCost = 100;
 constexpr Cost kRuleCost = 700;
 
-size_t count_of(const Communities& communities) {
-  return communities.standard.size() + communities.extended.size() + communities.large.size();
-}
+size_t count_of(const Communities& communities) { return communities.count(); }
 
 size_t edits_of(const Set& set) {
   return set.prepend.size() + count_of(set.remove_communities) + count_of(set.add_communities);
@@ -74,7 +72,7 @@ Cost acl_cost(const Acl& acl) { return kFilterCost + kRuleCost * acl.rules.size(
 
 double in_ms(Cost cost) { return static_cast<double>(cost) / kMillisecond; }
 
-void check_apply_cost(Checker& check, const Customer& customer) {
+void check_apply_cost(Checker& check, const Customer& customer, Cost shared) {
   using Part = std::pair<std::string_view, Cost>;
   const std::array<Part, 6> parts{
       {{"circuits", sum(customer.circuits, circuit_cost)},
@@ -90,6 +88,10 @@ void check_apply_cost(Checker& check, const Customer& customer) {
                 "the config is too large: applying it would hold up a host for {:.1f} ms, {:.1f} of them for "
                 "these, and the most is {:.0f}",
                 in_ms(total), in_ms(largest), in_ms(kMaxApplyCost));
+  check.require(total + shared <= kMaxApplyCost, "",
+                "the config is too large: applying it would hold up a host for {:.1f} ms, {:.1f} of them for "
+                "what it uses of site.shared, and the most is {:.0f}",
+                in_ms(total + shared), in_ms(shared), in_ms(kMaxApplyCost));
 }
 
 void check_route_cost(Checker& check, const Policy& policy) {
@@ -112,7 +114,7 @@ size_t allocated_bytes(const std::string& text) {
 
 size_t allocated_bytes(const Communities& communities) {
   return allocated_size_of(communities.standard) + allocated_size_of(communities.extended) +
-         allocated_size_of(communities.large);
+         allocated_size_of(communities.large) + allocated_size_of(communities.wildcards);
 }
 
 }  // namespace
@@ -129,11 +131,22 @@ PolicySize size_of(std::span<const Term> terms) {
   return size;
 }
 
-std::optional<Problem> check_cost(const Customer& customer) {
+Cost apply_cost(const PrefixList& list) { return list_cost(list); }
+Cost apply_cost(const Policy& policy) { return policy_cost(policy); }
+Cost apply_cost(const Acl& acl) { return acl_cost(acl); }
+
+std::optional<Problem> check_cost(const Shared& shared) {
+  Checker check;
+  check.each("policies", shared.policies, SIZE_MAX,
+             [&](const Policy& policy) { check_route_cost(check, policy); });
+  return check.problem();
+}
+
+std::optional<Problem> check_cost(const Customer& customer, Cost shared) {
   Checker check;
   check.each("policies", customer.policies, SIZE_MAX,
              [&](const Policy& policy) { check_route_cost(check, policy); });
-  check_apply_cost(check, customer);
+  check_apply_cost(check, customer, shared);
   return check.problem();
 }
 

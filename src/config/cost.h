@@ -6,8 +6,8 @@
 #include <span>
 
 #include "base/cost.h"
-#include "config/customer.h"
 #include "config/problem.h"
+#include "config/site.h"
 
 namespace perch::config {
 
@@ -21,7 +21,13 @@ PolicySize size_of(std::span<const Term> terms);
 
 // Refuses a valid customer if a host would take too long to apply its config, or to run one route through one
 // of its policies. A host does each of those in one step, while its other customers wait.
-[[nodiscard]] std::optional<Problem> check_cost(const Customer& customer);
+// `shared` is the apply_cost() of the site's objects that it uses.
+[[nodiscard]] std::optional<Problem> check_cost(const Customer& customer, Cost shared = 0);
+[[nodiscard]] std::optional<Problem> check_cost(const Shared& shared);
+
+[[nodiscard]] Cost apply_cost(const PrefixList& list);
+[[nodiscard]] Cost apply_cost(const Policy& policy);
+[[nodiscard]] Cost apply_cost(const Acl& acl);
 
 // What they hold on the heap.
 size_t allocated_bytes(const Set& set);

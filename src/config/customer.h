@@ -25,6 +25,14 @@ struct Bfd {
   bool operator==(const Bfd&) const = default;
 };
 
+// Written as the template's name.
+struct TemplateUse {
+  std::string name;
+  std::vector<std::string> own_keys;  // those that the neighbour gives itself, sorted
+
+  bool operator==(const TemplateUse&) const = default;
+};
+
 // An eBGP session to a customer router, on the circuit whose subnet holds its address.
 struct Neighbour {
   IpAddress address;
@@ -87,6 +95,8 @@ struct Neighbour {
   // choose faster timers.
   std::optional<Bfd> bfd;
   std::string shutdown_message;  // told to the router as `shutdown` ends its session (RFC 9003)
+  std::string description;
+  TemplateUse from_template;  // the key is `template`; see shared.h
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &shutdown_message ? kTenantFormat : Format{};
@@ -187,11 +197,10 @@ struct Customer {
 
   Internet internet = Internet::none;
   std::vector<Prefix> public_prefixes;  // all that it may announce to the Internet, and send from
+  std::string description;
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? name : tenant; }
-  [[nodiscard]] Format since(const void* field) const {
-    return field == &tenant || field == &internet || field == &public_prefixes ? kTenantFormat : Format{};
-  }
+  [[nodiscard]] Format since(const void* field) const { return field >= &tenant ? kTenantFormat : Format{}; }
   bool operator==(const Customer&) const = default;
 };
 

@@ -23,10 +23,18 @@ struct Form<std::string> {
 };
 
 template <>
-struct Form<bool> {
-  static std::optional<bool> parse(std::string_view text) {
-    return text == "true" || text == "false" ? std::optional(text == "true") : std::nullopt;
+struct Form<TemplateUse> {
+  static std::optional<TemplateUse> parse(std::string_view text) {
+    if (text.starts_with(kSharedPrefix)) text.remove_prefix(kSharedPrefix.size());
+    return TemplateUse{std::string(text)};
   }
+  static std::string print(const TemplateUse& value) { return value.name; }
+  static std::string expected() { return "the name of one of site.shared.neighbour_templates"; }
+};
+
+template <>
+struct Form<bool> {
+  static std::optional<bool> parse(std::string_view text) { return parse_truth(text); }
   static bool print(bool value) { return value; }
   static std::string expected() { return "true or false"; }
 };

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/format.h"
 #include "config/identifiers.h"
 
 namespace perch::config {
@@ -21,17 +22,44 @@ struct PrefixRange {
 struct PrefixList {
   std::string name;
   std::vector<PrefixRange> prefixes;
+  std::string description;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &description ? kTenantFormat : Format{};
+  }
   bool operator==(const PrefixList&) const = default;
 };
 
-// Written as one list in which the three kinds may be mixed.
+// A standard or a large community with `*` for some of its numbers: "64500:*", "*:666", "64500:*:7".
+struct CommunityWildcard {
+  bool is_large = false;
+  LargeCommunity value;  // a standard one is in `global`
+  LargeCommunity mask;   // likewise; zero where there is a `*`
+
+  [[nodiscard]] bool matches(Community c) const {
+    return !is_large && (raw(c) & mask.global) == value.global;
+  }
+  [[nodiscard]] bool matches(const LargeCommunity& c) const {
+    return is_large &&
+           LargeCommunity{c.global & mask.global, c.first & mask.first, c.second & mask.second} == value;
+  }
+  bool operator==(const CommunityWildcard&) const = default;
+};
+
+// Written as one list in which the kinds may be mixed.
 struct Communities {
   std::vector<Community> standard;
   std::vector<ExtendedCommunity> extended;
   std::vector<LargeCommunity> large;
+  std::vector<CommunityWildcard> wildcards;  // to match or to remove
 
-  [[nodiscard]] bool empty() const { return standard.empty() && extended.empty() && large.empty(); }
+  [[nodiscard]] size_t count() const {
+    return standard.size() + extended.size() + large.size() + wildcards.size();
+  }
+  [[nodiscard]] bool empty() const { return count() == 0; }
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &wildcards ? kTenantFormat : Format{};
+  }
   bool operator==(const Communities&) const = default;
 };
 
@@ -72,7 +100,11 @@ struct Term {
 struct Policy {
   std::string name;
   std::vector<Term> terms;
+  std::string description;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &description ? kTenantFormat : Format{};
+  }
   bool operator==(const Policy&) const = default;
 };
 

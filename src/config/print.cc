@@ -10,21 +10,11 @@ using Ordered = nlohmann::ordered_json;
 template <class Json, class Special = void, class T>
 Json print(const T& value);
 
-template <class Json>
-Json print_communities(const Communities& communities) {
-  Json list = Json::array();
-  for (const auto community : communities.standard) list.push_back(to_string(community));
-  for (const auto community : communities.extended) list.push_back(to_string(community));
-  for (const auto& community : communities.large) list.push_back(to_string(community));
-  return list;
-}
-
 template <class Json, class T>
 Json print_struct(const T& value) {
-  const T defaults{};
   Json object = Json::object();
   for_each_key<T>([&]<class K>(const K& key) {
-    if (key.presence != Presence::optional || value.*key.member != defaults.*key.member)
+    if (is_printed(value, key))
       object[std::string(key.name)] = print<Json, typename K::Form>(value.*key.member);
   });
   return object;
@@ -39,7 +29,7 @@ Json print(const T& value) {
     for (const auto& item : value) list.push_back(print<Json, Special>(item));
     return list;
   } else if constexpr (std::same_as<T, Communities>) {
-    return print_communities<Json>(value);
+    return to_strings(value);
   } else if constexpr (HasSchema<T>) {
     return print_struct<Json>(value);
   } else {

@@ -61,24 +61,25 @@ using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
   struct Schema<Struct> {                                                                                   \
     using T = Struct;                                                                                       \
     static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                             \
-    static_assert(std::tuple_size_v<decltype(kKeys)> == boost::pfr::tuple_size_v<T>, "a field has no key"); \
+    static_assert(std::tuple_size_v<decltype(kKeys)> <= boost::pfr::tuple_size_v<T>, "a field has no key"); \
   }
 
 SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, ProtocolForm),
        KEY(source_port), KEY(destination_port));
-SCHEMA(Acl, REQUIRED(name), KEY(rules));
-SCHEMA(Circuit, REQUIRED(name), REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(addresses),
-       KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
+SCHEMA(Acl, REQUIRED(name), KEY(description), KEY(rules));
+SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), REQUIRED(switches), KEY(framing),
+       REQUIRED(addresses), KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
 
-SCHEMA(PrefixList, REQUIRED(name), KEY(prefixes));
+SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
 SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
 SCHEMA(Set, KEY(local_pref), KEY(med), KEY(prepend), KEY(remove_communities), KEY(add_communities));
 SCHEMA(Term, KEY(name), KEY(match), KEY(set), SHOWN(action));
-SCHEMA(Policy, REQUIRED(name), KEY(terms));
+SCHEMA(Policy, REQUIRED(name), KEY(description), KEY(terms));
 
 SCHEMA(MaxPrefix, REQUIRED(limit), KEY(warn_percent), KEY(tear_down), KEY(retry_s));
 SCHEMA(Bfd, KEY(interval_ms), KEY(multiplier));
-SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(families), KEY(hold_s), KEY(import_policy),
+SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(description),
+       key("template", &T::from_template, Presence::optional), KEY(families), KEY(hold_s), KEY(import_policy),
        KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(graceful_restart),
        KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
        KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in), KEY(local_as), KEY(remove_private_as),
@@ -92,9 +93,10 @@ SCHEMA(Vpn, KEY_AS(import_targets, ExtendedForm<kTarget>), KEY_AS(export_targets
        KEY(import_policy), KEY(export_policy), KEY(hold_s), KEY(shared_targets), KEY(backbone_filter),
        KEY_AS(extranet_targets, AnyTargetForm), KEY(tunnel_sources), KEY(external));
 SCHEMA(Limits, KEY(routes), KEY(memory_mb), KEY(cpu_percent), KEY(control_pps), KEY(data_pps));
-SCHEMA(Customer, REQUIRED(name), KEY(tenant), KEY(identity), KEY(vpn), KEY(internet), KEY(public_prefixes),
-       KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(advertise_connected), KEY(max_paths),
-       KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits), KEY(expected_routes), KEY(preferred_host));
+SCHEMA(Customer, REQUIRED(name), KEY(description), KEY(tenant), KEY(identity), KEY(vpn), KEY(internet),
+       KEY(public_prefixes), KEY(circuits), KEY(neighbours), KEY(static_routes), KEY(advertise_connected),
+       KEY(max_paths), KEY(prefix_lists), KEY(policies), KEY(acls), KEY(limits), KEY(expected_routes),
+       KEY(preferred_host));
 
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu), KEY(remote_subnets));
@@ -105,8 +107,35 @@ SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence:
        key<ExtendedForm<kTarget>>("defaults", &T::defaults, Presence::required),
        key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));
 SCHEMA(Borders, KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb), KEY(client_password));
+
+// Whether a neighbour can have that key from a template.
+constexpr bool is_inherited(std::string_view key) {
+  return key != "address" && key != "asn" && key != "circuit" && key != "template" && key != "md5_password" &&
+         !key.starts_with("shutdown");
+}
+
+template <size_t index>
+constexpr auto neighbours_key_if_inherited() {
+  constexpr auto kKey = std::get<index>(Schema<Neighbour>::kKeys);
+  if constexpr (is_inherited(kKey.name)) {
+    return std::tuple(kKey);
+  } else {
+    return std::tuple();
+  }
+}
+
+template <>
+struct Schema<NeighbourTemplate> {
+  using T = NeighbourTemplate;
+  static constexpr auto kKeys = []<size_t... index>(std::index_sequence<index...>) {
+    return std::tuple_cat(std::tuple(REQUIRED(name)), neighbours_key_if_inherited<index>()...);
+  }
+  (std::make_index_sequence<std::tuple_size_v<decltype(Schema<Neighbour>::kKeys)>>());
+};
+
+SCHEMA(Shared, KEY(prefix_lists), KEY(policies), KEY(acls), KEY(neighbour_templates));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
-       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding));
+       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),
@@ -122,6 +151,18 @@ SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 template <HasSchema T>
 void for_each_key(auto&& visit) {
   std::apply([&](const auto&... keys) { (visit(keys), ...); }, Schema<T>::kKeys);
+}
+
+// A neighbour with a template shows the keys that it gives itself, even at their defaults, and no others.
+template <HasSchema T>
+bool is_printed(const T& value, const auto& key) {
+  static const T kDefaults{};
+  if (key.presence != Presence::optional) return true;
+  if constexpr (std::same_as<T, Neighbour>) {
+    if (!value.from_template.name.empty())
+      return std::ranges::count(value.from_template.own_keys, key.name) != 0;
+  }
+  return value.*key.member != kDefaults.*key.member;
 }
 
 }  // namespace perch::config

@@ -36,6 +36,27 @@ struct Collector {
 // The first is the default, also for a site that was stored before there was a choice.
 enum class Forwarding : uint8_t { gate, host };
 
+// A neighbour's options, without those that belong to one session alone, such as its address.
+struct NeighbourTemplate : Neighbour {
+  std::string name;
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(name, static_cast<Neighbour&>(*this));
+  }
+  bool operator==(const NeighbourTemplate&) const = default;
+};
+
+// What a site's customers may use by name, so that it is written and changed in one place. See shared.h.
+struct Shared {
+  std::vector<PrefixList> prefix_lists;
+  std::vector<Policy> policies;
+  std::vector<Acl> acls;
+  std::vector<NeighbourTemplate> neighbour_templates;
+
+  bool operator==(const Shared&) const = default;
+};
+
 struct Site {
   std::string name;
   uint8_t number = 0;  // keeps what the controller hands out apart from other sites'
@@ -52,13 +73,14 @@ struct Site {
   Forwarding forwarding{};
 
   std::optional<Borders> borders;  // beside `reflectors` only while a site changes from one to the other
+  Shared shared;
 
   // Those with which each customer's sandbox has a session: `reflectors`, and then the borders.
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;
   [[nodiscard]] std::optional<BorderId> border_at(Ipv4Address address) const;
 
   [[nodiscard]] Format since(const void* field) const {
-    return field == &forwarding || field == &borders ? kTenantFormat : Format{};
+    return field >= &forwarding ? kTenantFormat : Format{};
   }
   bool operator==(const Site&) const = default;
 };

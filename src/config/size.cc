@@ -34,17 +34,14 @@ class Ruler {
  private:
   void add_communities(const Communities& communities) {
     size += {3, kNodeWeight};
-    for (const auto community : communities.standard) add_scalar(to_string(community));
-    for (const auto community : communities.extended) add_scalar(to_string(community));
-    for (const auto& community : communities.large) add_scalar(to_string(community));
+    for (const std::string& community : to_strings(communities)) add_scalar(community);
   }
 
   template <class T>
   void add_struct(const T& value) {
-    const T defaults{};
     size += {3, kMapWeight};
     for_each_key<T>([&]<class K>(const K& key) {
-      if (key.presence == Presence::optional && value.*key.member == defaults.*key.member) return;
+      if (!is_printed(value, key)) return;
       size += {key.name.size() + 3, kNodeWeight + key.name.size()};
       add<typename K::Form>(value.*key.member);
     });
@@ -64,6 +61,12 @@ class Ruler {
 Size size_in_backup(const Customer& customer) {
   Ruler ruler;
   ruler.add(customer);
+  return ruler.size;
+}
+
+Size size_in_backup(const Shared& shared) {
+  Ruler ruler;
+  ruler.add(shared);
   return ruler.size;
 }
 

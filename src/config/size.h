@@ -2,7 +2,7 @@
 
 // How large config is as a document. A site may grow only as far as its backup can be read again.
 
-#include "config/customer.h"
+#include "config/site.h"
 
 namespace perch::config {
 
@@ -28,5 +28,6 @@ inline constexpr size_t kMaxCustomers = 50'000;
 
 // What the customer adds to a backup, at most.
 [[nodiscard]] Size size_in_backup(const Customer& customer);
+[[nodiscard]] Size size_in_backup(const Shared& shared);
 
 }  // namespace perch::config

@@ -154,6 +154,57 @@ std::string to_string(const LargeCommunity& community) {
   return fmt::format("{}:{}:{}", community.global, community.first, community.second);
 }
 
+std::optional<CommunityWildcard> parse_community_wildcard(std::string_view text) {
+  const auto fields = static_cast<size_t>(std::ranges::count(text, ':') + 1);
+  if (fields < 2 || fields > 3 || text.find('*') == std::string_view::npos) return std::nullopt;
+  const bool is_large = fields == 3;
+  const uint32_t all = is_large ? UINT32_MAX : UINT16_MAX;
+  std::array<uint32_t, 3> values{};
+  std::array<uint32_t, 3> masks{};
+  for (size_t i = 0; i < fields; ++i) {
+    const auto [field, rest] = cut(text, ':');
+    text = rest;
+    if (field == "*") continue;
+    const auto number = parse_number(field, all);
+    if (!number) return std::nullopt;
+    values[i] = static_cast<uint32_t>(*number);
+    masks[i] = all;
+  }
+  const auto pack = [&](const auto& n) {
+    return is_large ? LargeCommunity{n[0], n[1], n[2]} : LargeCommunity{n[0] << 16 | n[1]};
+  };
+  return CommunityWildcard{is_large, pack(values), pack(masks)};
+}
+
+std::string to_string(const CommunityWildcard& wildcard) {
+  const auto field = [](uint32_t value, uint32_t mask) { return mask == 0 ? "*" : fmt::to_string(value); };
+  const auto& [is_large, value, mask] = wildcard;
+  if (is_large) {
+    return fmt::format("{}:{}:{}", field(value.global, mask.global), field(value.first, mask.first),
+                       field(value.second, mask.second));
+  }
+  return fmt::format("{}:{}", field(value.global >> 16, mask.global >> 16),
+                     field(value.global & UINT16_MAX, mask.global & UINT16_MAX));
+}
+
+std::vector<std::string> to_strings(const Communities& communities) {
+  std::vector<std::string> all;
+  for (const auto community : communities.standard) all.push_back(to_string(community));
+  for (const auto community : communities.extended) all.push_back(to_string(community));
+  for (const auto& community : communities.large) all.push_back(to_string(community));
+  for (const auto& wildcard : communities.wildcards) all.push_back(to_string(wildcard));
+  return all;
+}
+
+std::optional<bool> parse_truth(std::string_view text) {
+  const auto is = [text](std::string_view word) {
+    return std::ranges::equal(text, word, [](unsigned char a, char b) { return std::tolower(a) == b; });
+  };
+  if (is("true") || is("yes") || is("on")) return true;
+  if (is("false") || is("no") || is("off")) return false;
+  return std::nullopt;
+}
+
 std::optional<RouteDistinguisher> parse_route_distinguisher(std::string_view text) {
   if (const auto value = parse_raw(text)) return RouteDistinguisher{*value};
   const auto assigned = parse_assigned(text);

@@ -31,4 +31,15 @@ std::string to_string(RouteDistinguisher rd);
 std::string to_string(const PrefixRange& range);
 std::string to_string(PortRange range);
 
+// Starts every reference to a policy, prefix list or ACL of the site's. No name of a customer's own has a
+// slash.
+inline constexpr std::string_view kSharedPrefix = "shared/";
+
+// True, yes or on, or their opposites, in any case.
+std::optional<bool> parse_truth(std::string_view text);
+
+std::optional<CommunityWildcard> parse_community_wildcard(std::string_view text);
+std::string to_string(const CommunityWildcard& wildcard);
+std::vector<std::string> to_strings(const Communities& communities);
+
 }  // namespace perch::config

@@ -17,6 +17,7 @@ struct Edit {
   std::vector<std::string> deletions;
   bool deletes_site = false;
   bool is_rollback = false;
+  bool may_change_site = true;
 
   // One customer may take what another has at present. It is then made anew, as is one whose identity
   // differs, and starts when the other's sandbox has let go.
@@ -35,7 +36,7 @@ struct Applied {
 };
 
 struct Rejection {
-  enum class Kind : uint8_t { invalid, conflict, not_free_yet };
+  enum class Kind : uint8_t { invalid, conflict, not_free_yet, forbidden };
 
   config::Problem problem;
   Kind kind = Kind::invalid;
@@ -90,6 +91,9 @@ class Catalog {
   [[nodiscard]] Result<config::Site, config::Problem> complete(config::Site site) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
+  // catalog_shared.cc
+  [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
+  void refill_templates();
 
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;

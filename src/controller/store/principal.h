@@ -6,11 +6,12 @@
 
 namespace perch::controller {
 
-// The roles of tokens. Each may do all that the one before it may.
+// The roles of tokens. They are stored by number.
 enum class Access : uint8_t {
-  customer,    // reads its own sandbox
-  operations,  // "operator": reads everything, drains, moves and fences
-  admin,       // changes config and tokens too
+  customer,      // reads its own sandbox
+  operations,    // "operator": reads everything, drains, moves and fences
+  admin,         // changes config and tokens too
+  provisioning,  // "provisioner": reads everything, and creates, changes and deletes customers
 };
 
 // Whose token came with a request.
