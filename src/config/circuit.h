@@ -49,6 +49,17 @@ struct Acl {
   bool operator==(const Acl&) const = default;
 };
 
+// RFC 4861, 6.2.1. Each IPv6 subnet of the circuit is advertised, and a /64 also for autoconfiguration.
+struct RouterAdvertisements {
+  uint16_t interval_s = 600;  // the longest; the router's lifetime is three of them
+  bool default_router = true;
+  bool managed = false;                // the M flag: hosts take their addresses from DHCPv6 alone
+  bool other_config = false;           // the O flag
+  std::vector<IpAddress> dns_servers;  // RFC 8106
+
+  bool operator==(const RouterAdvertisements&) const = default;
+};
+
 // An Ethernet segment that reaches the site as one VXLAN network.
 struct Circuit {
   std::string name;
@@ -75,6 +86,10 @@ struct Circuit {
   // journal/operator-commands.md.
   bool shutdown = false;
   std::string description;
+  std::vector<IpAddress> dhcp_relay;  // the servers, of either family, anywhere in the customer's network
+  // Lets hosts find their IPv6 router and addresses. Off, as they would then send us traffic that another
+  // router may be meant to carry. Turn it on for a circuit with hosts. See journal/hosts-on-circuits.md.
+  std::optional<RouterAdvertisements> router_advertisements;
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &shutdown ? kTenantFormat : Format{};

@@ -33,6 +33,9 @@ struct TemplateUse {
   bool operator==(const TemplateUse&) const = default;
 };
 
+// What becomes of a route's validity (RFC 6811). With `mark`, only the import policy acts on it.
+enum class OriginValidation : uint8_t { off, mark, reject_invalid };
+
 // An eBGP session to a customer router, on the circuit whose subnet holds its address.
 struct Neighbour {
   IpAddress address;
@@ -97,6 +100,15 @@ struct Neighbour {
   std::string shutdown_message;  // told to the router as `shutdown` ends its session (RFC 9003)
   std::string description;
   TemplateUse from_template;  // the key is `template`; see shared.h
+  std::string circuit;        // by name; needed if several circuits have the link-local subnet of `address`
+  // The most hops to a router that static routes lead to. Off (zero), as only a router on the circuit is
+  // known to be the customer's. Set it to peer with a loopback, or through a firewall. See
+  // journal/multihop-ebgp.md.
+  uint8_t multihop = 0;
+  std::optional<IpAddress> local_address;  // ours, for `multihop`; needed if we have several in the family
+  // Left out, these two follow from the customer's `internet`; see config/edge_checks.h.
+  std::optional<bool> enforce_first_as;
+  std::optional<OriginValidation> origin_validation;
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &shutdown_message ? kTenantFormat : Format{};
@@ -104,10 +116,24 @@ struct Neighbour {
   bool operator==(const Neighbour&) const = default;
 };
 
+// Administrative distances. For one prefix the lowest wins, and a static route wins a tie.
+inline constexpr uint8_t kStaticDistance = 1;
+inline constexpr uint8_t kEbgpDistance = 20;
+inline constexpr uint8_t kIbgpDistance = 200;
+
 struct StaticRoute {
   Prefix prefix;
-  std::vector<IpAddress> via;  // on the customer's circuits; with none, packets are discarded
+  std::vector<IpAddress> via;       // on the customer's circuits; with none, packets are discarded
+  std::optional<uint8_t> distance;  // kStaticDistance if it is left out
+  std::string circuit;              // as for a Neighbour
+  // Finds a dead next hop in 0.9 s at the default timers, where ARP takes up to 17 s. Off, as the route is
+  // not used unless the router runs BFD too. Turn it on if there is another path. See
+  // journal/floating-statics.md.
+  std::optional<Bfd> bfd;
 
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &distance ? kTenantFormat : Format{};
+  }
   bool operator==(const StaticRoute&) const = default;
 };
 

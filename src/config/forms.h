@@ -76,6 +76,10 @@ inline constexpr std::array kWords<Vpns>{"external", "all"};
 template <>
 inline constexpr std::array kWords<Internet>{"none", "default", "full", "gateway"};
 template <>
+inline constexpr std::array kWords<OriginValidation>{"off", "mark", "reject_invalid"};
+template <>
+inline constexpr std::array kWords<Validity>{"unverified", "not_found", "valid", "invalid"};
+template <>
 inline constexpr std::array kWords<AclAction>{"permit", "deny"};
 template <>
 inline constexpr std::array kWords<Action>{"accept", "reject", "next"};

@@ -63,14 +63,19 @@ struct Communities {
   bool operator==(const Communities&) const = default;
 };
 
+// A route's state by RFC 6811. It is `unverified` if its session is not validated, or there was no data.
+enum class Validity : uint8_t { unverified, not_found, valid, invalid };
+
 // Every condition that is given must hold. With none, every route matches.
 struct Match {
   std::optional<Family> family;
   std::string prefix_list;            // by name
   std::vector<PrefixRange> prefixes;  // any of them
-  std::string as_path;      // a regex, searched in "64500 64501 {1,2}"; `_` is a space or either end
-  Communities communities;  // any of them
+  std::string as_path;           // a regex, searched in "64500 64501 {1,2}"; `_` is a space or either end
+  Communities communities;       // any of them
+  std::optional<Validity> rpki;  // only in a neighbour's import policy
 
+  [[nodiscard]] Format since(const void* field) const { return field >= &rpki ? kTenantFormat : Format{}; }
   bool operator==(const Match&) const = default;
 };
 

@@ -32,6 +32,14 @@ struct Collector {
   bool operator==(const Collector&) const = default;
 };
 
+// Serves the RPKI's data (RFC 8210).
+struct RpkiCache {
+  Ipv4Address address;  // on the hosts' own network
+  uint16_t port = 323;
+
+  bool operator==(const RpkiCache&) const = default;
+};
+
 // Who forwards customers' packets: the gate, by a copy of the sandbox's table, or the sandbox on its host.
 // The first is the default, also for a site that was stored before there was a choice.
 enum class Forwarding : uint8_t { gate, host };
@@ -74,6 +82,8 @@ struct Site {
 
   std::optional<Borders> borders;  // beside `reflectors` only while a site changes from one to the other
   Shared shared;
+
+  std::vector<RpkiCache> rpki_caches;  // the preferred one first
 
   // Those with which each customer's sandbox has a session: `reflectors`, and then the borders.
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;

@@ -12,6 +12,10 @@
 #include "ownership/term.h"
 #include "security/identity.h"
 
+namespace perch::rpki {
+class Source;
+}  // namespace perch::rpki
+
 namespace perch::node {
 
 struct Crash {
@@ -31,6 +35,7 @@ struct Settings {
   uint64_t memory_bytes = uint64_t{4} << 30;  // hosts only
   uint64_t copy_bytes_per_s = 0;              // a host's limit each way, if any
   std::function<uint64_t()> resident_bytes;   // without it, a host is never full
+  std::shared_ptr<rpki::Source> rpki;         // hosts only; without it, no origin is verified
 
   // Hosts only; see controller/site/memory_shares.h.
   std::vector<MemoryPool> memory_pools;
