@@ -66,14 +66,16 @@ Port& Intake::port(Socket socket) const {
 
 void Intake::read(Node& node, Duration slice) {
   for (const size_t source : {kFabric, kControl, kData}) read_for(node, source, slice);
-  if (sources_[kExcess].has_more) read_excess(node);
+  if (sources_[kExcess].has_more) read_excess(node, slice);
 }
 
-// A little at a time, as the work that comes of it will be in the way of whatever arrives next.
-void Intake::read_excess(Node& node) {
-  if ((is_behind() || has_more_work_) && ++rounds_ % kRoundsPerExcessTurn != 0) return;
+// The heaviest senders are diverted even if they did nothing wrong, so they get all the time that is spare.
+// Its batches are small, so that the turn ends soon after the slice.
+void Intake::read_excess(Node& node, Duration slice) {
+  const bool has_time_to_spare = !is_behind();
+  if (!has_time_to_spare && ++rounds_ % kRoundsPerExcessTurn != 0) return;
   Source& excess = sources_[kExcess];
-  read_batch(node, kExcess);
+  read_for(node, kExcess, has_time_to_spare ? slice : Duration{});
   excess.port->set_batch_bytes(excess.wait > kLongestWait ? UdpSocket::kDefaultBatchBytes
                                                           : kExcessBatchBytes);
   if (excess.wait > kLongestBurst && is_overloaded()) excess.port->resize_receive_buffer(kShortExcessBytes);
@@ -161,7 +163,6 @@ void Intake::on_standing(Time now, size_t source) {
 }
 
 void Intake::end_round(Time now, bool more_work) {
-  has_more_work_ = more_work;
   if (!more_work && is_drained()) idle_at_ = now;
   if (!is_overloaded()) return;
   // An I/O node that sheds keeps its queues short, but has no time to spare. Nor has a host with long work.

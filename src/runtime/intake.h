@@ -80,7 +80,7 @@ class Intake {
   [[nodiscard]] bool is_overloaded() const { return overloaded_since_ != kNever; }
   [[nodiscard]] bool is_behind() const;
   void read_for(Node& node, size_t source, Duration slice);
-  void read_excess(Node& node);
+  void read_excess(Node& node, Duration slice);
   void read_batch(Node& node, size_t source);
   void pass_all_but_excess(Node& node, std::span<const Datagram> datagrams);
   void sample(const Node& node, Queue queue, std::span<const Datagram> datagrams);
@@ -91,7 +91,6 @@ class Intake {
   std::function<Time()> clock_;
   std::array<Source, kSources> sources_;
   size_t datagrams_read_ = 0;
-  bool has_more_work_ = false;
   uint64_t rounds_ = 0;
   Time overloaded_since_ = kNever;
   Time overloaded_at_{};  // the latest sign of it

@@ -1,0 +1,73 @@
+// How much of a round an overloaded I/O node gives to the senders that it has diverted.
+
+#include <gtest/gtest.h>
+
+#include "runtime/intake.h"
+
+namespace perch::runtime {
+namespace {
+
+// Gives one datagram at a time.
+class QueuePort : public Port {
+ public:
+  explicit QueuePort(size_t& waiting) : waiting_(waiting) {}
+
+  [[nodiscard]] int fd() const override { return -1; }
+  [[nodiscard]] bool is_readable() const override { return waiting_ > 0; }
+  std::span<const Datagram> receive() override {
+    const size_t count = std::min<size_t>(waiting_, 1);
+    waiting_ -= count;
+    return {&datagram_, count};
+  }
+  [[nodiscard]] bool drained() const override { return waiting_ == 0; }
+  [[nodiscard]] Duration waited(size_t /*datagram*/) const override { return {}; }
+  void set_batch_bytes(size_t /*bytes*/) override {}
+  void resize_receive_buffer(size_t /*bytes*/) override {}
+  bool sort_with(const BpfProgram& /*sorter*/) override { return true; }
+  size_t send(std::span<const Datagram> datagrams) override { return datagrams.size(); }
+  [[nodiscard]] uint64_t receive_drops() const override { return 0; }
+  [[nodiscard]] uint64_t send_drops() const override { return 0; }
+
+ private:
+  size_t& waiting_;
+  Datagram datagram_;
+};
+
+// A node that takes 10 µs for a datagram.
+class ExcessQueue : public testing::Test, public Node {
+ public:
+  void on_datagrams(Socket /*socket*/, std::span<const Datagram> /*datagrams*/) override { now_ += 10us; }
+  void on_message(StreamId /*stream*/, Bytes /*message*/) override {}
+  void on_closed(StreamId /*stream*/, CloseReason /*reason*/) override {}
+  Time poll() override { return kNever; }
+
+ protected:
+  // Returns how many of the excess queue's datagrams one round of 400 µs reads.
+  size_t read_beside(size_t others, bool is_timer_due) {
+    constexpr size_t kPlenty = 1000;
+    std::array<size_t, Intake::kSources> waiting{};
+    waiting[Intake::kData] = others;
+    waiting[Intake::kExcess] = kPlenty;
+    Intake::Ports ports;
+    for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i]);
+    Intake intake(std::move(ports), [this] { return now_; });
+    intake.end_round(now_, is_timer_due);
+    intake.note_readable(Intake::kData);
+    intake.note_readable(Intake::kExcess);
+    intake.read(*this, 400us);
+    return kPlenty - waiting[Intake::kExcess];
+  }
+
+ private:
+  Time now_;
+};
+
+TEST_F(ExcessQueue, GetsAWholeSliceOnceTheOtherQueuesAreEmpty) {
+  EXPECT_EQ(read_beside(5, /*is_timer_due=*/false), 40);
+  EXPECT_EQ(read_beside(5, /*is_timer_due=*/true), 40);
+}
+
+TEST_F(ExcessQueue, WaitsWhileOtherSendersDo) { EXPECT_EQ(read_beside(100, /*is_timer_due=*/false), 0); }
+
+}  // namespace
+}  // namespace perch::runtime
