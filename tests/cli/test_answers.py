@@ -114,6 +114,10 @@ def test_tries_again_however_late_the_first_try_fails(perch_for, controller):
     perch_for(controller(HANG_UP_LATE, DELETED))("delete", "site")
 
 
+def test_outlasts_an_election_that_follows_a_stall_of_the_leader(perch_for, controller):
+    perch_for(controller(HANG_UP_LATE, NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
+
+
 def test_refused_means_that_nothing_changed(perch_for, controller, nobody):
     said = perch_for(f"{nobody},{controller(NO_QUORUM)}")("delete", "site", exits=1).stderr
     assert said.startswith("perch: refused:") and "nothing was changed" in said

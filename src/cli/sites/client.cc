@@ -170,11 +170,12 @@ Json Client::status() {
 }
 
 Json Client::call(const Request& request) {
-  const auto end = std::chrono::steady_clock::now() + kElectionTime;
+  auto end = std::chrono::steady_clock::time_point::max();
   std::map<Endpoint, Failure> excuses;
   bool in_doubt = false;  // sticks: a later refusal says nothing of an earlier try
-  // The first round may have failed, and used up the time, only because this process was stopped.
-  for (int round = 0; round < 2 || std::chrono::steady_clock::now() < end; ++round) {
+  for (int round = 0; std::chrono::steady_clock::now() < end; ++round) {
+    // A leader that stalls keeps the first try waiting, and the election begins only when that has failed.
+    if (round == 1) end = std::chrono::steady_clock::now() + kElectionTime;
     if (round > 0) std::this_thread::sleep_for(kPauseBetweenRounds);
     for (size_t tried = 0; tried < controllers_.size(); ++tried, next_controller()) {
       auto [answer, failure] = try_within_limit(request);
