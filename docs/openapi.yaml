@@ -52,7 +52,7 @@ paths:
       description: >-
         A route target that another customer uses is refused with 400 unless each names the other in
         `vpn.shared_targets`. One that another gave up within the last 120 s is refused with 409.
-      x-role: admin
+      x-role: provisioner
       parameters:
         - &dry_run {name: dry_run, in: query, schema: &flag {type: boolean}}
         - &ticket {name: ticket, in: query, required: true, schema: {type: string}, description: From /v1/ticket. No try with it can undo a later change. A dry run may leave it out}
@@ -61,6 +61,7 @@ paths:
         - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer}
         - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
         - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
+        - {name: prune, in: query, schema: *flag, description: Also delete the customers that the document lacks}
       requestBody:
         required: true
         content:
@@ -127,7 +128,7 @@ paths:
   /v1/confirm:
     post:
       summary: Keeps a revision that awaits confirmation
-      x-role: admin
+      x-role: provisioner
       parameters: [*ticket]
       requestBody:
         content: &revision {application/json: {schema: {type: object, properties: {revision: *count}}}}
@@ -194,7 +195,7 @@ paths:
         default: *error
     delete:
       summary: Deletes a customer
-      x-role: admin
+      x-role: provisioner
       parameters: [*ticket]
       responses: *deleted
   /v1/customers/{name}/move:
@@ -474,7 +475,7 @@ paths:
               required: [name, role, sha256]
               properties:
                 name: *text
-                role: &role {enum: [admin, operator, customer]}
+                role: &role {enum: [admin, provisioner, operator, customer]}
                 customer: *text
                 sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
       responses: *principal

@@ -79,9 +79,11 @@ class Syntax : public CommandLine {
     // Applies a file that is out of date. Off, as that undoes others' changes. Give it once `perch diff`
     // shows only what you want. Nothing was measured; see journal/bug-stale-file.md.
     applying.add_flag("--force", arguments_.force, "Overwrite what has changed since the file's `based_on`");
-    add("diff", diff, "Show what applying a file would change", "diff -f customers.yaml")
-        .add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")
-        ->required();
+    applying.add_flag("--prune", arguments_.prune, "Also delete the site's customers that the file lacks");
+    CLI::App& comparing =
+        add("diff", diff, "Show what applying a file would change", "diff -f customers.yaml");
+    comparing.add_flag("--prune", arguments_.prune, "As for apply");
+    comparing.add_option("-f,--file", arguments_.file, "YAML or JSON; - is standard input")->required();
     add("confirm", confirm, "Keep a change that was made with --confirm-within", "confirm")
         .add_option("revision", arguments_.revision, "By default the latest such");
     add("history", history, "The latest revisions of the config, or what one of them changed", "history 12")
@@ -320,9 +322,10 @@ class Syntax : public CommandLine {
     create.add_option("name", arguments_.name, "What the audit log will call its holder")->required();
     create
         .add_option("--role", arguments_.role,
-                    "An operator reads, drains, moves and fences; a customer reads its own sandbox")
+                    "A provisioner changes customers; an operator reads, drains, moves and fences; a "
+                    "customer reads its own sandbox")
         ->required()
-        ->check(CLI::IsMember({"admin", "operator", "customer"}));
+        ->check(CLI::IsMember({"admin", "provisioner", "operator", "customer"}));
     create.add_option("--customer", arguments_.customer, "For the role customer");
     create.add_option("-o,--out", arguments_.file, "A new file")->required()->type_name("FILE");
     add(token, "list", list_tokens, "The tokens that are not revoked", "token list");

@@ -10,6 +10,8 @@
 
 namespace perch::config {
 
+inline constexpr size_t kMaxFilters = 1024;  // prefix lists, policies or ACLs
+
 // Keeps the first problem that it is told of, and the path to what is being checked.
 class Checker {
  public:
@@ -40,7 +42,8 @@ class Checker {
 
   void range(std::string_view key, uint64_t value, uint64_t least, uint64_t most);
   void name(std::string_view key, std::string_view name);
-  // An empty name refers to nothing.
+  void description(std::string_view text);
+  // An empty name refers to nothing. One of the site's is left to SharedChecker.
   void reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,
                  std::string_view list);
   void asn(std::string_view key, Asn asn);
@@ -55,6 +58,8 @@ class Checker {
 
   [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }
 
+  bool allows_copies_of_shared = false;  // as router_of() adds them
+
  private:
   std::optional<Problem> problem_;
 };
@@ -65,7 +70,10 @@ struct Filters {
   std::set<std::string_view> acls;
 };
 
+std::optional<Problem> check_customer(Checker check, const Customer& customer);
 Filters check_filters(Checker& check, const Customer& customer);
+void check_shared(Checker& check, const Shared& shared);
+void check_session_options(Checker& check, const Neighbour& neighbour);
 void check_shared_targets(Checker& check, const Customer& customer);
 void check_borders(Checker& check, const Site& site);
 void check_backbone_filter(Checker& check, const BackboneFilter& filter);

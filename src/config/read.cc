@@ -23,7 +23,11 @@ class TreeReader {
 
   template <class Special = void, class T>
   Outcome read(const Node& node, T& value) const {
-    if constexpr (kIsOptional<T>) {
+    if constexpr (std::same_as<T, std::optional<Bfd>>) {
+      const auto is_on = node.kind == Kind::scalar ? parse_truth(tree_.text(node)) : std::nullopt;
+      if (is_on.value_or(true)) value.emplace();
+      return is_on.has_value() ? std::nullopt : read(node, *value);
+    } else if constexpr (kIsOptional<T>) {
       return read<Special>(node, value.emplace());
     } else if constexpr (kIsList<T>) {
       return read_list(node, [&](const Node& item) { return read<Special>(item, value.emplace_back()); });
@@ -57,8 +61,11 @@ class TreeReader {
       communities.extended.push_back(*extended);
     } else if (const auto large = parse_large_community(text)) {
       communities.large.push_back(*large);
+    } else if (const auto wildcard = parse_community_wildcard(text)) {
+      communities.wildcards.push_back(*wildcard);
     } else {
-      return unexpected(node, "a community such as 64500:100, no-export, target:64500:7 or 64500:1:2");
+      return unexpected(node,
+                        "a community such as 64500:100, 64500:*, no-export, target:64500:7 or 64500:1:2");
     }
     return std::nullopt;
   }
@@ -68,17 +75,24 @@ class TreeReader {
     if (node.kind != Kind::map) return unexpected(node, "keys and values");
     const auto entries = tree_.children(node);
     for (size_t i = 0; i < entries.size(); i += 2) {
-      const std::string_view name = tree_.text(entries[i]);
+      const std::string_view name = tree_.key(entries[i]);
       if (has_key(entries.first(i), name)) return Problem{std::string(name), "given twice", entries[i].line};
       if (const Outcome problem = read_entry(entries[i], entries[i + 1], value))
         return problem->under(quotable(name, i == 0 ? "" : tree_.text(entries[i - 2]), entries[i + 1]));
     }
+    if constexpr (std::same_as<T, Neighbour>) note_own_keys(entries, value.from_template);
     Outcome missing;
     for_each_key<T>([&](const auto& key) {
       if (missing || key.presence != Presence::required) return;
       if (!has_key(entries, key.name)) missing = {std::string(key.name), "is required", node.line};
     });
     return missing;
+  }
+
+  void note_own_keys(std::span<const Node> entries, TemplateUse& use) const {
+    if (!has_key(entries, "template")) return;
+    for (size_t i = 0; i < entries.size(); i += 2) use.own_keys.emplace_back(tree_.key(entries[i]));
+    std::ranges::sort(use.own_keys);
   }
 
   // A missing colon or space makes a password part of its key, and a comma makes the rest of it the next key.
@@ -92,7 +106,7 @@ class TreeReader {
   Outcome read_entry(const Node& name, const Node& node, T& value) const {
     Outcome problem;
     bool known = false;
-    for_each_key<T>([&, text = tree_.text(name)]<class K>(const K& key) {
+    for_each_key<T>([&, text = tree_.key(name)]<class K>(const K& key) {
       if (key.name != text) return;
       known = true;
       problem = read<typename K::Form>(node, value.*key.member);
@@ -114,7 +128,7 @@ class TreeReader {
 
   [[nodiscard]] bool has_key(std::span<const Node> entries, std::string_view name) const {
     for (size_t i = 0; i < entries.size(); i += 2) {
-      if (tree_.text(entries[i]) == name) return true;
+      if (tree_.key(entries[i]) == name) return true;
     }
     return false;
   }
@@ -133,6 +147,8 @@ class TreeReader {
 Outcome validate(const Document& document) {
   if (const Outcome problem = document.site ? validate(*document.site) : std::nullopt)
     return problem->under("site");
+  if (const Outcome problem = document.site ? check_cost(document.site->shared) : std::nullopt)
+    return problem->under("site.shared");
   std::set<std::string_view> names;
   for (size_t i = 0; i < document.customers.size(); ++i) {
     const Customer& customer = document.customers[i];
@@ -145,9 +161,32 @@ Outcome validate(const Document& document) {
   return std::nullopt;
 }
 
-}  // namespace
+// Editors show these as spaces, and YAML takes them for something else. The parser stumbles on that line or
+// on one beside it, for a reason that means nothing to the reader.
+Problem with_unseen_cause(std::string_view text, Problem problem) {
+  constexpr std::array<std::pair<std::string_view, std::string_view>, 3> kUnseen{
+      {{"\u00a0", "a no-break space (U+00A0)"},
+       {"\u202f", "a narrow no-break space (U+202F)"},
+       {"\u200b", "a zero-width space (U+200B)"}}};
+  const bool is_syntax = problem.path.empty();
+  for (uint32_t number = 1; !text.empty() && number <= problem.line + 1; ++number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+    if (number + 1 < problem.line) continue;
+    // They do no harm in comments and descriptions.
+    const std::string_view code = line.substr(0, std::min(line.find('#'), line.find("description")));
+    if (is_syntax && number >= problem.line &&
+        code.substr(0, code.find_first_not_of(" -\t")).find('\t') != std::string_view::npos)
+      return {"", "this line is indented with a tab; YAML takes only spaces", number};
+    for (const auto& [bytes, name] : kUnseen) {
+      if (code.find(bytes) != std::string_view::npos)
+        return {"", fmt::format("this line has {}; type it again with plain spaces", name), number};
+    }
+  }
+  return problem;
+}
 
-Result<Document, Problem> parse_document(std::string_view text) {
+Result<Document, Problem> read_document(std::string_view text) {
   const auto tree = Tree::parse(text);
   if (!tree) return tree.error();
   Document document;
@@ -160,6 +199,14 @@ Result<Document, Problem> parse_document(std::string_view text) {
     std::ranges::for_each(document.customers, upgrade_to_tenants);
     document.backup->has_tenants = true;
   }
+  return document;
+}
+
+}  // namespace
+
+Result<Document, Problem> parse_document(std::string_view text) {
+  auto document = read_document(text);
+  if (!document) return with_unseen_cause(text, document.error());
   return document;
 }
 

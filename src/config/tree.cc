@@ -44,6 +44,8 @@ class Events {
     if (parser_.error == YAML_READER_ERROR)
       problem.line =
           1 + static_cast<uint32_t>(std::ranges::count(text_.substr(0, parser_.problem_offset), '\n'));
+    if (parser_.context != nullptr && std::string_view(parser_.context).ends_with("an alias"))
+      return {"", "a value that starts with * needs quotes", problem.line};
     if (parser_.context)
       problem.message += fmt::format(" {} from line {}", parser_.context, line_at(parser_.context_mark));
     return problem;
@@ -165,7 +167,7 @@ class Tree::Builder {
   void merge(std::span<const Node> source, size_t first) {
     for (size_t from = 0; from < source.size(); from += 2) {
       size_t i = first;
-      while (i < done_.size() && tree_.text(done_[i]) != tree_.text(source[from])) i += 2;
+      while (i < done_.size() && tree_.key(done_[i]) != tree_.key(source[from])) i += 2;
       if (i == done_.size()) done_.insert(done_.end(), {source[from], source[from + 1]});
     }
   }
@@ -200,7 +202,7 @@ uint32_t Tree::line_of(std::string_view path) const {
     if (node.kind == Kind::list) {
       i = parse_number(step, within.size()).value_or(within.size());
     } else {
-      while (i < within.size() && text(within[i]) != step) i += 2;
+      while (i < within.size() && key(within[i]) != step) i += 2;
     }
     if (i == within.size()) break;
     line = within[i].line;

@@ -28,6 +28,12 @@ class Tree {
   [[nodiscard]] std::string_view text(const Node& scalar) const {
     return std::string_view(text_).substr(scalar.first, scalar.size);
   }
+  // As the schema spells it.
+  [[nodiscard]] std::string_view key(const Node& scalar) const {
+    const std::string_view written = text(scalar);
+    if (written == "neighbors") return "neighbours";
+    return written == "neighbor_templates" ? "neighbour_templates" : written;
+  }
   // A map's are keys and values in turn. Its keys are scalars, and merge keys ("<<") have been resolved.
   [[nodiscard]] std::span<const Node> children(const Node& parent) const {
     return std::span(children_).subspan(parent.first, parent.size);

@@ -18,11 +18,12 @@ constexpr size_t kMaxPublicPrefixes = 64;
 
 class CustomerChecker {
  public:
-  explicit CustomerChecker(const Customer& customer) : customer_(customer) {}
+  CustomerChecker(const Customer& customer, Checker check) : customer_(customer), check_(std::move(check)) {}
 
   std::optional<Problem> run() {
     const Customer& c = customer_;
     check_.name("name", c.name);
+    check_.description(c.description);
     if (!c.tenant.empty()) check_.name("tenant", c.tenant);
     filters_ = check_filters(check_, c);
     check_.within("identity", [&] { check_identity(c.identity); });
@@ -87,6 +88,7 @@ class CustomerChecker {
 
   void check_circuit(const Circuit& circuit) {
     check_.name("name", circuit.name);
+    check_.description(circuit.description);
     check_.unique("name", circuit_names_, circuit.name);
     check_.range("vni", raw(circuit.vni), 1, kMaxVni);
     check_.unique("vni", vnis_, raw(circuit.vni));
@@ -147,20 +149,9 @@ class CustomerChecker {
                      circuit->name, family);
     });
     check_policies(neighbour);
-    check_.range("allowas_in", neighbour.allowas_in, 0, 10);
-    check_protection(neighbour);
-  }
-
-  void check_protection(const Neighbour& neighbour) {
-    check_.hold_time("hold_s", neighbour.hold_s);
-    check_.require(neighbour.send_hold_s == 0 || neighbour.send_hold_s > neighbour.hold_s, "send_hold_s",
-                   "must be more than hold_s, which is {}", neighbour.hold_s);  // RFC 9687
-    check_.password("md5_password", neighbour.md5_password);
-    if (neighbour.max_prefix) {
-      check_.range("max_prefix.limit", neighbour.max_prefix->limit, 1, UINT32_MAX);
-      check_.range("max_prefix.warn_percent", neighbour.max_prefix->warn_percent, 1, 100);
-    }
-    check_.bfd(neighbour.bfd);
+    check_session_options(check_, neighbour);
+    check_.description(neighbour.description);
+    if (neighbour.from_template != TemplateUse{}) check_.name("template", neighbour.from_template.name);
   }
 
   void check_route(const StaticRoute& route) {
@@ -197,6 +188,23 @@ class CustomerChecker {
 
 }  // namespace
 
-std::optional<Problem> validate(const Customer& customer) { return CustomerChecker(customer).run(); }
+void check_session_options(Checker& check, const Neighbour& neighbour) {
+  check.range("allowas_in", neighbour.allowas_in, 0, 10);
+  check.hold_time("hold_s", neighbour.hold_s);
+  check.require(neighbour.send_hold_s == 0 || neighbour.send_hold_s > neighbour.hold_s, "send_hold_s",
+                "must be more than hold_s, which is {}", neighbour.hold_s);  // RFC 9687
+  check.password("md5_password", neighbour.md5_password);
+  if (neighbour.max_prefix) {
+    check.range("max_prefix.limit", neighbour.max_prefix->limit, 1, UINT32_MAX);
+    check.range("max_prefix.warn_percent", neighbour.max_prefix->warn_percent, 1, 100);
+  }
+  check.bfd(neighbour.bfd);
+}
+
+std::optional<Problem> check_customer(Checker check, const Customer& customer) {
+  return CustomerChecker(customer, std::move(check)).run();
+}
+
+std::optional<Problem> validate(const Customer& customer) { return check_customer({}, customer); }
 
 }  // namespace perch::config

@@ -2,11 +2,11 @@
 
 #include "config/as_path_pattern.h"
 #include "config/checker.h"
+#include "config/size.h"
 
 namespace perch::config {
 namespace {
 
-constexpr size_t kMaxFilters = 1024;  // of each kind
 constexpr size_t kMaxTerms = 1024;
 constexpr size_t kMaxRules = 1024;
 constexpr size_t kMaxPrefixes = 50'000;
@@ -25,8 +25,8 @@ void check_ranges(Checker& check, const std::vector<PrefixRange>& ranges) {
 }
 
 void check_communities(Checker& check, std::string_view key, const Communities& communities) {
-  check.require(std::max({communities.standard.size(), communities.extended.size(),
-                          communities.large.size()}) <= kMaxCommunities,
+  check.require(std::max({communities.standard.size(), communities.extended.size(), communities.large.size(),
+                          communities.wildcards.size()}) <= kMaxCommunities,
                 key, "may have at most {} communities of each kind", kMaxCommunities);
 }
 
@@ -50,6 +50,8 @@ void check_term(Checker& check, const Term& term, const std::set<std::string_vie
     check.each("prepend", term.set.prepend, kMaxPrepends, [&](Asn asn) { check.asn("", asn); });
     check_communities(check, "remove_communities", term.set.remove_communities);
     check_communities(check, "add_communities", term.set.add_communities);
+    check.require(term.set.add_communities.wildcards.empty(), "add_communities",
+                  "a * can be matched or removed, but not added");
   });
 }
 
@@ -75,28 +77,70 @@ void check_rule(Checker& check, const AclRule& rule) {
                 "protocol", "has no ports");
 }
 
+void check_rules(Checker& check, const Acl& acl) {
+  check.each("rules", acl.rules, kMaxRules, [&](const AclRule& rule) { check_rule(check, rule); });
+}
+
 template <class T>
 std::set<std::string_view> check_named(Checker& check, std::string_view key, const std::vector<T>& items,
                                        auto&& check_item) {
   std::set<std::string_view> names;
   check.each(key, items, kMaxFilters, [&](const T& item) {
-    check.name("name", item.name);
+    const bool is_copy = check.allows_copies_of_shared && item.name.starts_with(kSharedPrefix);
+    check.name("name", std::string_view(item.name).substr(is_copy ? kSharedPrefix.size() : 0));
     check.unique("name", names, item.name);
+    check.description(item.description);
     check_item(item);
   });
   return names;
 }
 
+void check_shared_reference(Checker& check, std::string_view key, std::string_view name,
+                            const std::set<std::string_view>& names) {
+  if (name.empty()) return;
+  check.require(name.starts_with(kSharedPrefix), key, "here too, write it as {}{}", kSharedPrefix,
+                abridged(name));
+  check.require(names.contains(name.substr(std::min(name.size(), kSharedPrefix.size()))), key,
+                "there is no {}", abridged(name));
+}
+
+void check_shared_policy(Checker& check, const Policy& policy,
+                         const std::set<std::string_view>& prefix_lists) {
+  check.each("terms", policy.terms, kMaxTerms, [&](const Term& term) {
+    check_shared_reference(check, "match.prefix_list", term.match.prefix_list, prefix_lists);
+    const auto is_target = [](ExtendedCommunity added) { return is_route_target(type_of(added)); };
+    check.require(std::ranges::none_of(term.set.add_communities.extended, is_target), "set.add_communities",
+                  "a route target here would join the VPNs of all who use the policy");
+  });
+  check_terms(check, policy, {});
+}
+
 }  // namespace
+
+void check_shared(Checker& check, const Shared& shared) {
+  constexpr Size kMost{1 << 20, 8 << 20};  // within what kMaxSiteSize leaves
+  const Size size = size_in_backup(shared);
+  check.require(size.bytes <= kMost.bytes && size.weight <= kMost.weight, "",
+                "is too large; the most is about 1 MiB as JSON");
+  const auto prefix_lists = check_named(check, "prefix_lists", shared.prefix_lists,
+                                        [&](const PrefixList& list) { check_ranges(check, list.prefixes); });
+  const auto policies = check_named(check, "policies", shared.policies, [&](const Policy& policy) {
+    check_shared_policy(check, policy, prefix_lists);
+  });
+  check_named(check, "acls", shared.acls, [&](const Acl& acl) { check_rules(check, acl); });
+  check_named(check, "neighbour_templates", shared.neighbour_templates, [&](const Neighbour& options) {
+    check_shared_reference(check, "import_policy", options.import_policy, policies);
+    check_shared_reference(check, "export_policy", options.export_policy, policies);
+    check_session_options(check, options);
+  });
+}
 
 Filters check_filters(Checker& check, const Customer& customer) {
   const auto prefix_lists = check_named(check, "prefix_lists", customer.prefix_lists,
                                         [&](const PrefixList& list) { check_ranges(check, list.prefixes); });
   return {check_named(check, "policies", customer.policies,
                       [&](const Policy& policy) { check_terms(check, policy, prefix_lists); }),
-          check_named(check, "acls", customer.acls, [&](const Acl& acl) {
-            check.each("rules", acl.rules, kMaxRules, [&](const AclRule& rule) { check_rule(check, rule); });
-          })};
+          check_named(check, "acls", customer.acls, [&](const Acl& acl) { check_rules(check, acl); })};
 }
 
 }  // namespace perch::config

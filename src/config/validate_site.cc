@@ -47,6 +47,7 @@ std::optional<Problem> validate(const Site& site) {
   if (site.borders) check_borders(check, site);
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
+  check.within("shared", [&] { check_shared(check, site.shared); });
   if (site.bmp) {
     check.within("bmp", [&] {
       check_core_address(check, "address", site.bmp->address, site.core);
@@ -58,7 +59,9 @@ std::optional<Problem> validate(const Site& site) {
 
 std::optional<Problem> validate(const Router& router) {
   if (auto problem = validate(router.site)) return problem;
-  if (!router.border()) return validate(router.customer);
+  Checker check;
+  check.allows_copies_of_shared = true;
+  if (!router.border()) return check_customer(check, router.customer);
   if (router.site.border_at(router.customer.identity.address.value_or(Ipv4Address{})) != router.border())
     return Problem{"identity.address", "is not the one that the site gives this border"};
   Customer unnamed = router.customer;

@@ -228,7 +228,8 @@ std::optional<Response> ApiServer::check_sender(const controller::Request& reque
     return response.body.find(fmt::format(R"("role":"{}")", role)) != std::string::npos;
   };
   // The leader refuses the request, which has no body yet, and records that.
-  if (has_role("customer") || (has_role("operator") && controller::carries_config(request)))
+  if (has_role("customer") || (has_role("operator") && controller::carries_config(request)) ||
+      (has_role("provisioner") && request.path == "/v1/restore"))
     return answer(request, http);
   return std::nullopt;
 }

@@ -16,6 +16,19 @@ void edit_list(auto& list, const auto& removed, const auto& added) {
   for (const auto& value : added) add_once(list, value);
 }
 
+bool is_swept(const config::Set& edit, const auto& community) {
+  return std::ranges::any_of(edit.remove_communities.wildcards,
+                             [&](const auto& wildcard) { return wildcard.matches(community); });
+}
+
+// Removes what the edit's wildcards match.
+void sweep(const config::Set& edit, auto& standard, auto& large) {
+  if (edit.remove_communities.wildcards.empty()) return;
+  const auto goes = [&](const auto& community) { return is_swept(edit, community); };
+  standard.erase(std::remove_if(standard.begin(), standard.end(), goes), standard.end());
+  large.erase(std::remove_if(large.begin(), large.end(), goes), large.end());
+}
+
 }  // namespace
 
 void AsPath::prepend(Asn asn) {
@@ -55,6 +68,7 @@ void Attributes::apply(const config::Set& edit) {
   if (edit.local_pref) local_pref = edit.local_pref;
   if (edit.med) med = edit.med;
   for (auto asn = edit.prepend.rbegin(); asn != edit.prepend.rend(); ++asn) as_path.prepend(*asn);
+  sweep(edit, communities, large_communities);
   edit_list(communities, edit.remove_communities.standard, edit.add_communities.standard);
   edit_list(extended_communities, edit.remove_communities.extended, edit.add_communities.extended);
   edit_list(large_communities, edit.remove_communities.large, edit.add_communities.large);
@@ -68,6 +82,8 @@ void compose(config::Set& edit, const config::Set& then) {
     for (const auto& value : then.remove_communities.*kind) add_once(edit.remove_communities.*kind, value);
     edit_list(edit.add_communities.*kind, then.remove_communities.*kind, then.add_communities.*kind);
   };
+  sweep(then, edit.add_communities.standard, edit.add_communities.large);
+  compose_list(&config::Communities::wildcards);
   compose_list(&config::Communities::standard);
   compose_list(&config::Communities::extended);
   compose_list(&config::Communities::large);
@@ -75,7 +91,8 @@ void compose(config::Set& edit, const config::Set& then) {
 
 bool carries(const Attributes& attributes, const config::Set& edit, Community community) {
   return contains(edit.add_communities.standard, community) ||
-         (attributes.has(community) && !contains(edit.remove_communities.standard, community));
+         (attributes.has(community) && !contains(edit.remove_communities.standard, community) &&
+          !is_swept(edit, community));
 }
 
 std::string to_string(const AsPath& path) {

@@ -191,10 +191,7 @@ size_t Paths::imported_weight(PathId path) const {
   const size_t received = (*this)[(*this)[path].received].bytes().size();
   if ((*this)[path].edit == EditId{}) return received;
   const config::Set& edit = edit_of(path);
-  const config::Communities& added = edit.add_communities;
-  const config::Communities& removed = edit.remove_communities;
-  const size_t communities = added.standard.size() + added.extended.size() + added.large.size() +
-                             removed.standard.size() + removed.extended.size() + removed.large.size();
+  const size_t communities = edit.add_communities.count() + edit.remove_communities.count();
   return received + 4 * edit.prepend.size() + communities * (12 + received / 32);
 }
 

@@ -37,7 +37,13 @@ bool matches(const config::Communities& wanted, const Attributes& attributes) {
   const auto any = [&](const auto& list) {
     return std::ranges::any_of(list, [&](const auto& community) { return attributes.has(community); });
   };
-  return wanted.empty() || any(wanted.standard) || any(wanted.extended) || any(wanted.large);
+  const auto fits = [&](const config::CommunityWildcard& wildcard) {
+    const auto is_match = [&](const auto& community) { return wildcard.matches(community); };
+    return std::ranges::any_of(attributes.communities, is_match) ||
+           std::ranges::any_of(attributes.large_communities, is_match);
+  };
+  return wanted.empty() || any(wanted.standard) || any(wanted.extended) || any(wanted.large) ||
+         std::ranges::any_of(wanted.wildcards, fits);
 }
 
 }  // namespace

@@ -13,6 +13,13 @@ void warn_of_fast_bfd(const ConfigFile& file) {
   for (const config::Customer& customer : file.document.customers) {
     if (config::bfd_silence(customer) < ownership::kShortestBfdSilence) names.push_back(customer.name);
   }
+  if (const auto& site = file.document.site) {
+    for (const config::NeighbourTemplate& each : site->shared.neighbour_templates) {
+      if (config::bfd_silence(config::Customer{.neighbours = {{.bfd = each.bfd}}}) <
+          ownership::kShortestBfdSilence)
+        names.push_back("template " + each.name);
+    }
+  }
   if (names.empty()) return;
   const size_t unnamed = names.size() - std::min(names.size(), kMostNamed);
   names.resize(names.size() - unnamed);

@@ -187,6 +187,11 @@ void deliver(const Arguments& arguments, const std::vector<std::string>& files, 
   report(client, arguments, submit_file(client, arguments, path, file, query), &file.document);
 }
 
+Query with_prune(const Arguments& arguments, Query query) {
+  if (arguments.prune) query["prune"] = "true";
+  return query;
+}
+
 std::string summary_of(const Json& revision) {
   std::vector<std::string> parts;
   if (revision.at("site") != "unchanged") parts.push_back("site " + text_at(revision, "site"));
@@ -214,14 +219,15 @@ uint64_t before_latest(const Json& revisions, const std::string& site_option) {
 }  // namespace
 
 void apply(const Arguments& arguments) {
-  deliver(arguments, arguments.files, "/v1/apply", arguments.force ? Query{{"force", "true"}} : Query{});
+  deliver(arguments, arguments.files, "/v1/apply",
+          with_prune(arguments, arguments.force ? Query{{"force", "true"}} : Query{}));
 }
 
 void diff(const Arguments& arguments) {
   auto [file, client] = address(arguments.api, arguments.file);
   // It is also how to see what a conflict is about, so it shows what --force would do.
-  const Json answer =
-      submit_file(client, {.dry_run = true}, "/v1/apply", file, {{"diff", "true"}, {"force", "true"}});
+  const Json answer = submit_file(client, {.dry_run = true}, "/v1/apply", file,
+                                  with_prune(arguments, {{"diff", "true"}, {"force", "true"}}));
   if (arguments.json) return print_json(answer);
   print_diff(answer.at("diff"));
   fmt::print(stderr, "{} from revision {}\n", answer.at("diff").empty() ? "no difference" : "differs",

@@ -42,7 +42,7 @@ Answer create_token(const Call& call) {
   const auto access = parse_access(text("role"));
   if (!security::is_name(text("name")))
     return invalid({"name", fmt::format("must be {}", security::kNameRule)});
-  if (!access) return invalid({"role", "must be admin, operator or customer"});
+  if (!access) return invalid({"role", "must be admin, provisioner, operator or customer"});
   if (!security::is_token_hash(text("sha256")))
     return invalid({"sha256", "must be 64 lower-case hexadecimal digits"});
   if ((*access == Access::customer) == text("customer").empty())

@@ -22,10 +22,12 @@ Signature signature_of(const Call& call, const char* action) {
           call.argument("request_id")};
 }
 
+using Flags = std::initializer_list<std::string_view>;
+
 // A misspelt dry_run must not be taken for a real one.
-std::optional<Response> check_arguments(const Call& call, std::string_view own_flag) {
+std::optional<Response> check_arguments(const Call& call, Flags own_flags = {}) {
   for (const auto& [key, value] : call.request.query) {
-    if (key == "dry_run" || key == "diff" || key == own_flag) {
+    if (key == "dry_run" || key == "diff" || std::ranges::count(own_flags, key) != 0) {
       if (value != "true" && value != "false") return invalid({key, "must be true or false"});
     } else if (key == "comment" || key == "request_id") {
       if (value.size() > kMaxNoteBytes || !config::is_printable(value))
@@ -76,6 +78,7 @@ Answer submit(const Call& call, Edit edit, const char* action) {
   }
   const auto& [problem, kind] = applied.error();
   if (kind == Rejection::Kind::not_free_yet && call.waited < kWaitUntilFree) return std::nullopt;
+  if (kind == Rejection::Kind::forbidden) return forbidden(to_string(problem));
   if (kind != Rejection::Kind::invalid) return conflict(to_string(problem));
   return edit.is_rollback ? cannot_roll_back(edit, problem) : invalid_in(call.request.body, problem);
 }
@@ -88,8 +91,8 @@ Answer submit_deletion(const Call& call, Edit edit) {
   return ok({{"deleted", !applied->record.deleted.empty() || applied->record.site == "deleted"}});
 }
 
-Result<Edit, Response> edit_in(const Call& call, std::string_view own_flag = "diff") {
-  if (auto refusal = check_arguments(call, own_flag)) return *refusal;
+Result<Edit, Response> edit_in(const Call& call, Flags own_flags) {
+  if (auto refusal = check_arguments(call, own_flags)) return *refusal;
   const auto& parsed = call.request.parsed;
   if (!parsed->document) return invalid(parsed->document.error());
   return Edit{.document = {parsed, &*parsed->document}};
@@ -136,6 +139,14 @@ void restore_records(LeaderState& leader, const config::Document& document, Stor
   leader.catalog.history().restore(std::move(records), Revision{*document.based_on});
 }
 
+std::vector<std::string> customers_not_in(const config::Document& document, const Cell& cell) {
+  std::map<std::string, CustomerId> others = cell.ids;
+  for (const config::Customer& customer : document.customers) others.erase(customer.name);
+  std::vector<std::string> names;
+  for (const auto& [name, id] : others) names.push_back(name);
+  return names;
+}
+
 bool is_backup(const config::Document& document) {
   if (!document.site || !document.backup || !document.based_on) return false;
   const config::Backup& backup = *document.backup;
@@ -155,11 +166,18 @@ bool is_backup(const config::Document& document) {
 }  // namespace
 
 Answer apply(const Call& call) {
-  auto edit = edit_in(call, "force");
+  auto edit = edit_in(call, {"force", "prune"});
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
   if (document.backup) return invalid({"backup", "this is a backup; give it to `perch restore`"});
   if (document.based_on && !call.flag("force")) edit->based_on = Revision{*document.based_on};
+  if (call.flag("prune")) {
+    // A generator that fails tends to leave an empty list.
+    if (document.customers.empty())
+      return invalid({"customers", "is empty, so pruning would delete every customer"});
+    edit->deletions = customers_not_in(document, call.cell());
+  }
+  edit->may_change_site = call.request.caller.access == Access::admin;
   return submit(call, std::move(*edit), "apply");
 }
 
@@ -239,7 +257,7 @@ Answer get_revision(const Call& call) {
 }
 
 Answer rollback(const Call& call) {
-  if (auto refusal = check_arguments(call, "diff")) return refusal;
+  if (auto refusal = check_arguments(call)) return refusal;
   const auto body = object_in(call.request, {"to", "based_on"});
   if (!body) return body.error();
   const auto to = revision_in(*body, "to");
@@ -270,6 +288,9 @@ Answer confirm(const Call& call) {
     if (record.trial != Trial::none && named->value_or(revision) == revision) trial = &record;
   }
   if (!trial) return conflict("no such revision awaits confirmation; see `perch history`");
+  const Principal& caller = call.request.caller;
+  if (caller.access != Access::admin && trial->signature.author != caller.name)
+    return forbidden(fmt::format("token {} may confirm only its own revisions", caller.name));
   if (trial == history.open_trial()) history.end_trial(Trial::confirmed);
   if (trial->trial == Trial::confirmed) return ok({{"revision", raw(trial->revision)}});
   return conflict(fmt::format("revision {} has been rolled back; apply it again", raw(trial->revision)));
@@ -283,7 +304,7 @@ Answer get_backup(const Call& call) {
 }
 
 Answer restore(const Call& call) {
-  auto edit = edit_in(call, "replace");
+  auto edit = edit_in(call, {"replace"});
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
   if (!is_backup(document)) return invalid({"backup", "this is not what `perch backup` wrote"});
@@ -303,9 +324,7 @@ Answer restore(const Call& call) {
   if (!call.flag("dry_run")) call.leader.eras.check_backup(Revision{*document.based_on});
   if (cell.ledger.is_resigning()) return std::nullopt;  // the next leader gets the client's next try
 
-  std::map<std::string, CustomerId> others = cell.ids;
-  for (const config::Customer& customer : document.customers) others.erase(customer.name);
-  for (const auto& [name, id] : others) edit->deletions.push_back(name);
+  edit->deletions = customers_not_in(document, cell);
   edit->replaces = true;
   const bool was_blank = cell.is_blank();
   Answer answer = submit(call, std::move(*edit), "restore");

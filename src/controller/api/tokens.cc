@@ -9,7 +9,7 @@
 namespace perch::controller {
 namespace {
 
-constexpr std::array<std::string_view, 3> kAccessNames{"customer", "operator", "admin"};
+constexpr std::array<std::string_view, 4> kAccessNames{"customer", "operator", "admin", "provisioner"};
 constexpr size_t kMaxRecords = 100'000;  // revoked ones too
 constexpr char kFirstName[] = "admin";
 constexpr std::string_view kMintedPrefix = "admin@";  // and a controller's name; no client can choose that
@@ -150,7 +150,8 @@ Result<Principal> Tokens::authenticate(std::string_view token) const {
 
 // By id, so that a new customer with an old one's name is not open to the old one's token.
 bool Tokens::allows(const Principal& caller, Access needed, const std::string& customer) const {
-  if (caller.access != Access::customer) return caller.access >= needed;
+  if (caller.access != Access::customer)
+    return caller.access == Access::admin || needed == caller.access || needed == Access::customer;
   const Customer* asked = cell_.find(customer);
   return needed == Access::customer && asked != nullptr && asked->id == caller.customer;
 }

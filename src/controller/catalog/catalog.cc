@@ -1,6 +1,7 @@
 #include "controller/catalog/catalog.h"
 
 #include "config/secrets.h"
+#include "config/shared.h"
 #include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
@@ -128,6 +129,9 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (const RevisionRecord* done = history_.made_by(edit.signature)) return Applied{*done};
   auto plan = plan_for(edit);
   if (!plan) return Rejection{plan.error()};
+  if (plan->changes_site && !edit.may_change_site)
+    return Rejection{{"site", "differs from the stored one, and only an admin may change it"},
+                     Rejection::Kind::forbidden};
   Applied applied = describe(edit, *plan);
   if (auto rejection = check_trial(edit, *plan)) return *rejection;
   if (plan->empty()) return applied;
@@ -176,6 +180,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
+  if (auto problem = check_shared(plan)) return *problem;
   if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
@@ -215,7 +220,8 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
                                                                                : own_target(id, *plan.site),
                                                         .config = document.customers[i]});
     if (const auto problem = inherit(*record, before, backup.has_value())) return problem->under(path_of(i));
-    if (!before || record->config != before->config())
+    config::fill_templates(record->config, plan.site->shared);
+    if (!before || record->config != with_templates(before->stored, *plan.site)->config)
       plan.changes.push_back({id, i, before, record, replaced});
   }
   return std::nullopt;
@@ -275,13 +281,15 @@ std::optional<Problem> Catalog::check_sessions_are_ebgp(const Edit& edit, const 
       return change.locate(*problem);
     edited.insert(change.before);
   }
-  if (!cell_.site || cell_.site->asn == plan.site->asn) return std::nullopt;
+  if (!cell_.site || !plan.changes_site) return std::nullopt;
+  const char* cause = cell_.site->asn != plan.site->asn ? "site.asn" : "site.shared";
   for (const auto& [name, id] : cell_.ids) {
     const Customer& customer = cell_.customers.at(id);
     if (edited.contains(&customer)) continue;
+    const Record next = with_templates(customer.stored, *plan.site);
     if (const auto problem =
-            find_new_ibgp_neighbour({&customer.config(), &customer.config()}, cell_.site.get(), *plan.site))
-      return Problem{"site.asn", fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
+            find_new_ibgp_neighbour({&customer.config(), &next->config}, cell_.site.get(), *plan.site))
+      return Problem{cause, fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
   }
   return std::nullopt;
 }
@@ -349,6 +357,11 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
   }
   if (plan.changes_site && !cell_.site && cell_.site_revision > base) {
     return overtaken("the site was deleted", cell_.site_revision);
+  }
+  for (const Customer* pruned : plan.deletions) {
+    if (!pruned->is_border() && is_later(pruned->stored->revision))
+      return overtaken(fmt::format("customer {} would be deleted, but was stored", pruned->name()),
+                       pruned->stored->revision);
   }
   const std::map<std::string, Revision> deleted = history_.deleted_after(base);
   for (const Change& change : plan.changes) {
@@ -463,6 +476,7 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   if (plan.changes_site) cell_.site_revision = revision_;
   for (Customer* customer : plan.deletions) remove(*customer);
   for (Change& change : plan.changes) store(change);
+  if (plan.changes_site) refill_templates();
   store_catalog(plan.changes_site);
   edit.replaces || vacated_.holds_unknown() ? vacated_.hold_back_heirs() : vacated_.review_heirs();
 }

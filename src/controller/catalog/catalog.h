@@ -94,6 +94,8 @@ class Catalog {
   // catalog_shared.cc
   [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
   void refill_templates();
+  using Record = std::shared_ptr<const CustomerRecord>;
+  static Record with_templates(const Record& stored, const config::Site& site);  // the same, if that is equal
 
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;

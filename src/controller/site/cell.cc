@@ -1,5 +1,6 @@
 #include "controller/site/cell.h"
 
+#include "config/shared.h"
 #include "controller/site/leases.h"
 #include "controller/site/usage.h"
 #include "ownership/solo.h"
@@ -50,7 +51,9 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       era(stored.era) {
   switches.set_site(site.get());
   for (const auto& [id, record] : stored.customers) {
-    Customer& customer = customers[id] = {.id = id, .stored = std::make_shared<CustomerRecord>(record)};
+    const auto filled = std::make_shared<CustomerRecord>(record);
+    if (site) config::fill_templates(filled->config, site->shared);
+    Customer& customer = customers[id] = {.id = id, .stored = filled};
     if (const auto found = stored.terms.find(id); found != stored.terms.end())
       customer.record = found->second;
     customer.active = std::max(customer.record.started, customer.record.proposed_over);

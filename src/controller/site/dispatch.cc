@@ -1,5 +1,6 @@
 #include "controller/site/dispatch.h"
 
+#include "config/shared.h"
 #include "controller/site/leases.h"
 #include "controller/site/outages.h"
 #include "controller/site/reserves.h"
@@ -187,7 +188,8 @@ class Dispatcher {
   void add_config(proto::Assign& assign) {
     if (config_.empty()) {
       const Customer::Committed& committed = customer_.committed;
-      config::Router router{customer_.id, committed.revision, *committed.site, committed.stored->config};
+      config::Router router =
+          config::router_of(customer_.id, committed.revision, *committed.site, committed.stored->config);
       // Only a border needs its peers, and their passwords.
       if (router.site.borders && !router.border()) router.site.borders->peers.clear();
       config_format_ =
