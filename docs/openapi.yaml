@@ -65,8 +65,8 @@ paths:
       requestBody:
         required: true
         content:
-          application/json: {schema: {$ref: "#/components/schemas/Document"}}
-          application/yaml: {schema: {$ref: "#/components/schemas/Document"}}
+          application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}
+          application/yaml: {schema: {$ref: "#/components/schemas/DocumentConfig"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
@@ -75,7 +75,7 @@ paths:
       summary: The whole site as one document
       x-role: operator
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}}
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}}}
         default: *error
   /v1/identities:
     get:
@@ -140,7 +140,7 @@ paths:
       summary: The whole site, with its passwords
       x-role: admin
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}}
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}}}
         default: *error
   /v1/restore:
     post:
@@ -149,7 +149,7 @@ paths:
       parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/Document"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
@@ -525,14 +525,6 @@ components:
             line: *count
     Deleted: {type: object, required: [deleted], properties: {deleted: *flag, in_node_file: *flag}}
 
-    Config: {type: object, description: A site or a customer, externalDocs: {url: config.md}}
-    Document:
-      type: object
-      properties:
-        site: &config {$ref: "#/components/schemas/Config"}
-        customers: {type: array, items: *config}
-        based_on: *count
-        backup: {type: object}
     Revision:
       type: object
       required: [revision, site, created, changed, deleted, unchanged]
@@ -564,7 +556,7 @@ components:
     Site:
       type: object
       required: [revision, customers_behind, config]
-      properties: {revision: *count, customers_behind: *count, config: *config}
+      properties: {revision: *count, customers_behind: *count, config: {$ref: "#/components/schemas/SiteConfig"}}
 
     Status:
       type: object
@@ -696,7 +688,7 @@ components:
         pause_s: {type: number}
         move: {$ref: "#/components/schemas/Move"}
         problem: *text
-        config: *config
+        config: {$ref: "#/components/schemas/CustomerConfig"}
 
     Placements:
       type: object

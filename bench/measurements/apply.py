@@ -9,7 +9,7 @@ import time
 from harness import BIN, Invalid, at_most
 
 KEYS = {"apply_2500_s": at_most(10), "apply_2500_in_effect_s": None, "change_2500_s": at_most(10),
-        "rollback_2500_s": None, "leader_changes": None}
+        "rollback_2500_s": None, "shared_policy_2500_s": at_most(30), "leader_changes": None}
 CUSTOMERS = 2500
 SESSIONS = 30
 SCENARIO = {"name": "apply", "fleet": {"sites": 1, "controllers": 3, "io_nodes": 2, "hosts": 6},
@@ -23,7 +23,7 @@ def customer(number, hold_s):
             "circuits": [{"name": f"site-{i}", "vni": 1_000_000 + number * SESSIONS + i, "switches": ["127.0.0.1"],
                           "addresses": [f"10.0.{i}.1/30"]} for i in sessions],
             "neighbours": [{"address": f"10.0.{i}.2", "asn": 65001, "hold_s": hold_s, "passive": True,
-                            "import_policy": "all", "export_policy": "all"} for i in sessions]}
+                            "import_policy": "shared/in", "export_policy": "all"} for i in sessions]}
 
 
 def figures(folder, context):
@@ -40,6 +40,15 @@ def figures(folder, context):
                 each["revision_in_effect"] < each["revision"] for each in customers):
             time.sleep(0.2)
 
+    def share(prefixes):
+        site = perch("get", "site")[1]["config"]
+        site["shared"] = {
+            "prefix_lists": [{"name": "bogons", "prefixes": [f"11.{i // 256}.{i % 256}.0/24" for i in range(prefixes)]}],
+            "policies": [{"name": "in", "terms": [{"match": {"prefix_list": "shared/bogons"}, "action": "reject"}, {}]}]}
+        (folder / "site.json").write_text(json.dumps({"site": site}))
+        return perch("apply", "-f", folder / "site.json", "--wait")[0]
+
+    share(1000)
     files = [folder / f"customers-{hold_s}.json" for hold_s in (30, 60)]
     for file, hold_s in zip(files, (30, 60)):
         file.write_text(json.dumps({"customers": [customer(number, hold_s) for number in range(CUSTOMERS)]}))
@@ -51,6 +60,8 @@ def figures(folder, context):
     found["change_2500_s"] = perch("apply", "-f", files[1])[0]
     wait_until_in_effect()
     found["rollback_2500_s"] = perch("rollback")[0]
+    wait_until_in_effect()
+    found["shared_policy_2500_s"] = share(1001)
     return found | {"leader_changes": perch("events")[1]["generation"] - generation}
 
 

@@ -23,7 +23,7 @@ Json print_struct(const T& value) {
 template <class Json, class Special, class T>
 Json print(const T& value) {
   if constexpr (kIsOptional<T>) {
-    return print<Json, Special>(*value);
+    return value ? print<Json, Special>(*value) : Json(false);
   } else if constexpr (kIsList<T>) {
     Json list = Json::array();
     for (const auto& item : value) list.push_back(print<Json, Special>(item));

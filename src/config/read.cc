@@ -23,7 +23,7 @@ class TreeReader {
 
   template <class Special = void, class T>
   Outcome read(const Node& node, T& value) const {
-    if constexpr (std::same_as<T, std::optional<Bfd>>) {
+    if constexpr (kIsSwitch<T>) {
       const auto is_on = node.kind == Kind::scalar ? parse_truth(tree_.text(node)) : std::nullopt;
       if (is_on.value_or(true)) value.emplace();
       return is_on.has_value() ? std::nullopt : read(node, *value);

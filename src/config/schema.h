@@ -49,6 +49,10 @@ inline constexpr bool kIsList = false;
 template <class T>
 inline constexpr bool kIsList<std::vector<T>> = true;
 
+// May also be written `true`, for its defaults, or `false`.
+template <class T>
+inline constexpr bool kIsSwitch = std::same_as<T, std::optional<Bfd>>;
+
 template <class T, class Special>
 using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
 
@@ -60,6 +64,7 @@ using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
   template <>                                                                                               \
   struct Schema<Struct> {                                                                                   \
     using T = Struct;                                                                                       \
+    static constexpr std::string_view kName = #Struct;                                                      \
     static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                             \
     static_assert(std::tuple_size_v<decltype(kKeys)> <= boost::pfr::tuple_size_v<T>, "a field has no key"); \
   }
@@ -127,6 +132,7 @@ constexpr auto neighbours_key_if_inherited() {
 template <>
 struct Schema<NeighbourTemplate> {
   using T = NeighbourTemplate;
+  static constexpr std::string_view kName = "NeighbourTemplate";
   static constexpr auto kKeys = []<size_t... index>(std::index_sequence<index...>) {
     return std::tuple_cat(std::tuple(REQUIRED(name)), neighbours_key_if_inherited<index>()...);
   }

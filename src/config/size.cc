@@ -16,7 +16,7 @@ class Ruler {
   template <class Special = void, class T>
   void add(const T& value) {
     if constexpr (kIsOptional<T>) {
-      add<Special>(*value);
+      value ? add<Special>(*value) : add_scalar(false);
     } else if constexpr (kIsList<T>) {
       size += {value.empty() ? 3u : 2u, kNodeWeight};
       for (const auto& item : value) add<Special>(item);

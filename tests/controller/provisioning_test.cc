@@ -67,7 +67,7 @@ TEST(Prune, DeletesWhatTheDocumentLacksButNothingThatItsAuthorHasNotSeen) {
 TEST(Provisioner, ChangesCustomersAndNothingElse) {
   TestSite site({.io_nodes = 0, .hosts = 1, .admin_token = "first"});
   site.token = "first";
-  const Json holder{{"name", "oss"}, {"role", "provisioner"}, {"sha256", security::token_hash("second")}};
+  const Json holder{{"name", "oss"}, {"role", "provisioner"}, {"sha256", security::hash_token("second")}};
   ASSERT_EQ(site.call("POST", "/v1/tokens", holder).status, 200);
   const Json trial{{"customers", Json::array({customer_config("acme", 1000)})}};
   ASSERT_EQ(site.call("POST", "/v1/apply?confirm_within_s=5", trial).status, 200);

@@ -11,7 +11,7 @@ from running_site import ROOT, running_fleet
 API = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 OPERATIONS = {(method.upper(), path): operation for path, item in API["paths"].items()
               for method, operation in item.items() if method != "parameters"}
-ROLES = ["customer", "operator", "admin"]
+ROLES = ["customer", "operator", "provisioner", "admin"]
 BAKERY = {"name": "bakery", "circuits": [{"name": "shop", "vni": 999999, "switches": ["127.0.0.1"], "addresses": ["10.0.0.1/30"]}]}
 
 # The method, the path, the body, and the status that is expected. They are made in this order.
@@ -119,6 +119,14 @@ def test_each_operation_takes_the_role_that_is_described(site):
             assert (status == 403) == (ROLES.index(role) < ROLES.index(operation["x-role"])), (role, method, path, answer)
             if status == 403:
                 validate(answer, operation["responses"]["default"])
+
+
+def test_a_provisioner_reads_as_an_operator_and_changes_only_what_is_described(site):
+    token = site.new_token("provisioner", "provisioner")
+    for (method, path), operation in OPERATIONS.items():
+        status, answer = site.ask(method, re.sub(r"\{\w+}", "nobody", path) + ("" if method == "GET" else "?no=1"), token=token)
+        is_allowed = operation["x-role"] == "provisioner" or (method == "GET" and operation["x-role"] != "admin")
+        assert (status == 403 and "has the role" in answer["error"]["message"]) != is_allowed, (method, path, answer)
 
 
 def test_exactly_the_operations_that_are_described_with_a_ticket_are_refused_without_one(site):
