@@ -9,11 +9,11 @@
 
 namespace perch::bgp {
 
-// The kinds of route that Perch exchanges (RFC 4760).
-enum class AfiSafi : uint8_t { ipv4, ipv6, vpnv4, vpnv6, rt_constraint };
+// The kinds of route that Perch exchanges (RFC 4760). Only I/O nodes offer `evpn`; see src/evpn.
+enum class AfiSafi : uint8_t { ipv4, ipv6, vpnv4, vpnv6, rt_constraint, evpn };
 
-inline constexpr std::array kAfiSafis{AfiSafi::ipv4, AfiSafi::ipv6, AfiSafi::vpnv4, AfiSafi::vpnv6,
-                                      AfiSafi::rt_constraint};
+inline constexpr std::array kAfiSafis{AfiSafi::ipv4,  AfiSafi::ipv6,          AfiSafi::vpnv4,
+                                      AfiSafi::vpnv6, AfiSafi::rt_constraint, AfiSafi::evpn};
 
 constexpr bool is_vpn(AfiSafi kind) { return kind == AfiSafi::vpnv4 || kind == AfiSafi::vpnv6; }
 
@@ -24,9 +24,13 @@ constexpr Family family_of(AfiSafi kind) {
 constexpr AfiSafi unicast(Family family) { return family == Family::ipv4 ? AfiSafi::ipv4 : AfiSafi::ipv6; }
 constexpr AfiSafi vpn(Family family) { return family == Family::ipv4 ? AfiSafi::vpnv4 : AfiSafi::vpnv6; }
 
-constexpr uint16_t afi_number(AfiSafi kind) { return family_of(kind) == Family::ipv4 ? 1 : 2; }
+constexpr uint16_t afi_number(AfiSafi kind) {
+  if (kind == AfiSafi::evpn) return 25;
+  return family_of(kind) == Family::ipv4 ? 1 : 2;
+}
 constexpr uint8_t safi_number(AfiSafi kind) {
   if (kind == AfiSafi::rt_constraint) return 132;
+  if (kind == AfiSafi::evpn) return 70;
   return is_vpn(kind) ? 128 : 1;
 }
 
@@ -38,7 +42,7 @@ constexpr std::optional<AfiSafi> afi_safi(uint16_t afi, uint8_t safi) {
 }
 
 constexpr std::string_view name_of(AfiSafi kind) {
-  constexpr std::array kNames{"ipv4", "ipv6", "vpnv4", "vpnv6", "rt-constraint"};
+  constexpr std::array kNames{"ipv4", "ipv6", "vpnv4", "vpnv6", "rt-constraint", "evpn"};
   return kNames[static_cast<size_t>(kind)];
 }
 

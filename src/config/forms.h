@@ -72,6 +72,8 @@ inline constexpr std::array kWords<BorderId>{"a", "b"};
 template <>
 inline constexpr std::array kWords<PeerRole>{"reflector", "site", "internet"};
 template <>
+inline constexpr std::array kWords<TargetForm>{"vni", "rfc8365"};
+template <>
 inline constexpr std::array kWords<Vpns>{"external", "all"};
 template <>
 inline constexpr std::array kWords<Internet>{"none", "default", "full", "gateway"};

@@ -112,6 +112,9 @@ SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence:
        key<ExtendedForm<kTarget>>("defaults", &T::defaults, Presence::required),
        key<ExtendedForm<kTarget>>("customers", &T::customers, Presence::required));
 SCHEMA(Borders, KEY(addresses), KEY(peers), KEY(internet_targets), KEY(memory_mb), KEY(client_password));
+SCHEMA(EvpnPeer, REQUIRED(address), REQUIRED(asn), KEY(rack), KEY(md5_password));
+SCHEMA(EvpnTarget, KEY(first_vni), KEY(last_vni), KEY_AS(target, ExtendedForm<kTarget>), KEY(asn), KEY(form));
+SCHEMA(Evpn, REQUIRED(asn), REQUIRED(peers), KEY(route_targets), KEY(learning_switches), KEY(hold_s));
 
 // Whether a neighbour can have that key from a template.
 constexpr bool is_inherited(std::string_view key) {
@@ -141,7 +144,7 @@ struct Schema<NeighbourTemplate> {
 
 SCHEMA(Shared, KEY(prefix_lists), KEY(policies), KEY(acls), KEY(neighbour_templates));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
-       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared));
+       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared), KEY(evpn));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),

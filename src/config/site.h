@@ -2,6 +2,7 @@
 
 #include "base/format.h"
 #include "config/borders.h"
+#include "config/evpn.h"
 
 namespace perch::config {
 
@@ -84,6 +85,7 @@ struct Site {
   Shared shared;
 
   std::vector<RpkiCache> rpki_caches;  // the preferred one first
+  std::optional<Evpn> evpn;            // for switches that do not learn from VXLAN
 
   // Those with which each customer's sandbox has a session: `reflectors`, and then the borders.
   [[nodiscard]] std::vector<Ipv4Address> reflectors_and_borders() const;

@@ -107,6 +107,10 @@ class Network {
   virtual void send(StreamId stream, Bytes message) = 0;  // ignored on a closed stream
   virtual void close(StreamId stream) = 0;                // drops what is unsent; no on_closed() follows
 
+  // A stream to a router: bare TCP, signed if there is a password (RFC 2385). Its messages have no framing,
+  // so they arrive cut and joined anyhow.
+  virtual StreamId connect_to_router(Endpoint to, std::string_view /*md5_password*/) { return connect(to); }
+
   // The machine at the other end has taken the connection, though its process may have yet to.
   [[nodiscard]] virtual bool is_connected(StreamId /*stream*/) const { return true; }
 

@@ -39,6 +39,7 @@ struct NodePaths {
   std::map<Ipv4Address, proto::SwitchPath> reported;
   std::map<Incarnation, size_t> narrow_peers;       // the longest datagram, where that is less than a bundle
   std::map<Incarnation, proto::Grade> peer_grades;  // all but the clean ones
+  proto::Vtep vtep;
   bool has_new_grades = false;
   bool has_news = false;  // for PathReview, which keeps the rest
 

@@ -3,6 +3,7 @@
 #include "controller/site/divergences.h"
 #include "controller/site/failed_targets.h"
 #include "controller/site/fleet.h"
+#include "controller/site/mac_moves.h"
 #include "controller/site/shadow_lag.h"
 
 namespace perch::controller {
@@ -107,6 +108,7 @@ struct PlannerState {
   bool had_slow_copy = false;  // which was given up for another, since its last move
   Divergences divergences;
   ShadowLag shadow_lag;
+  MacMoves mac_moves;
   std::vector<Charge> charges;
 };
 

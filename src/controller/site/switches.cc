@@ -39,6 +39,9 @@ std::set<Ipv4Address> routers_on_core(const config::Site& site) {
 }  // namespace
 
 void Switches::set_site(const config::Site* site) {
+  const std::optional<config::Evpn> evpn = site != nullptr ? site->evpn : std::nullopt;
+  if (evpn != evpn_) ++version_;
+  evpn_ = evpn;
   const std::vector<Ipv4Address> before = std::exchange(of_core_, {});
   for (const Ipv4Address address : before) switches_[address].on_core.clear();
   if (site != nullptr) {
@@ -163,6 +166,13 @@ bool Switches::disregard(Ipv4Address address, CustomerId customer) {
 bool Switches::has_named_router(Ipv4Address address) const {
   const auto found = switches_.find(address);
   return found != switches_.end() && !(found->second.on_core.empty() && found->second.on_circuits.empty());
+}
+
+std::set<Ipv4Address> Switches::evpn_leaves() const {
+  std::set<Ipv4Address> leaves(of_core_.begin(), of_core_.end());
+  for (const auto& [address, customers] : customers_at_) leaves.insert(address);
+  std::erase_if(leaves, [this](Ipv4Address address) { return !is_evpn_leaf(address); });
+  return leaves;
 }
 
 void Switches::choose_routers(Ipv4Address address) {

@@ -65,6 +65,10 @@ class Switches {
   [[nodiscard]] bool has_named_router(Ipv4Address address) const;
   [[nodiscard]] bool is_core(Ipv4Address address) const { return std::ranges::count(of_core_, address) != 0; }
 
+  // The switches of the EVPN fabric. They include those that cannot be tested.
+  [[nodiscard]] bool is_evpn_leaf(Ipv4Address address) const { return evpn_ && evpn_->has_leaf(address); }
+  [[nodiscard]] std::set<Ipv4Address> evpn_leaves() const;
+
   // As the operator is told of it.
   [[nodiscard]] std::string name_of(Ipv4Address address) const {
     return fmt::format("{}switch {}", is_core(address) ? "core " : "", address);
@@ -109,6 +113,7 @@ class Switches {
   std::map<CustomerId, std::vector<Ipv4Address>> of_customer_;
   std::map<Ipv4Address, uint32_t> customers_at_;
   std::vector<Ipv4Address> of_core_;
+  std::optional<config::Evpn> evpn_;
   uint64_t version_ = 1;
 };
 

@@ -31,6 +31,11 @@ struct HandoverState {
   absl::flat_hash_map<uint64_t, Straggling> straggling;  // by VNI and switch
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
+
+  // See fabric_routes.h.
+  uint32_t mac_sequence = 0;   // zero while this node does not announce the sandbox's MAC address
+  Ipv4Address rival_vtep;      // whose route for that address beats this node's
+  bool awaits_fabric = false;  // this gate has left, and has not seen the next one's routes for all circuits
 };
 
 }  // namespace perch::io

@@ -1,0 +1,39 @@
+#pragma once
+
+// When a sandbox's MAC address has lately moved in the EVPN fabric. A leaf may take five moves in 180 s for a
+// duplicate address, and then stop following it (RFC 7432, 15.1).
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.h"
+
+namespace perch::controller {
+
+class MacMoves {
+ public:
+  // For the mobility sequence in any gate's report.
+  void note(Time now, uint32_t sequence) {
+    if (sequence <= sequence_) return;
+    if (sequence_ != 0) *std::ranges::min_element(counts_until_) = now + kWindow;
+    sequence_ = sequence;
+  }
+
+  [[nodiscard]] bool allows_drain(Time now) const { return count(now) < kMostInWindow; }
+
+  // A move that can wait leaves half of them for drains and failures.
+  [[nodiscard]] bool allows_optional_move(Time now) const { return count(now) < kMostInWindow / 2; }
+
+ private:
+  static constexpr Duration kWindow = 180s;
+  static constexpr size_t kMostInWindow = 4;
+
+  [[nodiscard]] size_t count(Time now) const {
+    return std::ranges::count_if(counts_until_, [now](Time until) { return now <= until; });
+  }
+
+  uint32_t sequence_ = 0;
+  std::array<Time, kMostInWindow> counts_until_{Time::min(), Time::min(), Time::min(), Time::min()};
+};
+
+}  // namespace perch::controller
