@@ -21,7 +21,7 @@ REQUESTS = [
     ("GET", "/v1/history/1", None, 200),
     ("POST", "/v1/rollback?dry_run=true", {"to": 1}, 200),
     ("POST", "/v1/restore", {"customers": []}, 400),
-    ("POST", "/v1/apply?dry_run=true", {"customers": [{"name": "no circuits", "colour": 1}]}, 400),
+    ("POST", "/v1/apply?dry_run=true", {"customers": [{"name": "no name"}]}, 400),
     ("POST", "/v1/customers/bakery/pardon", None, 200),
     ("DELETE", "/v1/customers/bakery", None, 200),
     ("GET", "/v1/customers/bakery", None, 404),
