@@ -141,10 +141,9 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
     return false;
   Entry& entry = entries_[circuit.vni];
   if (entry.record == 0) {
-    entry.record = account_.add(CircuitRecord{.vni = raw(circuit.vni),
-                                              .vrf = vrf_,
-                                              .traffic = fib_.add_traffic(),
-                                              .is_core = circuit.vni == core_vni_});
+    entry.traffic = fib_.add_traffic();
+    entry.record = account_.add(CircuitRecord{
+        .vni = raw(circuit.vni), .vrf = vrf_, .traffic = entry.traffic, .is_core = circuit.vni == core_vni_});
   }
   CircuitRecord& record = account_.at<CircuitRecord>(entry.record);
   if (entry.switches != circuit.switches) {
@@ -197,9 +196,10 @@ void Circuits::set_index(Ref ref, bool is_present) {
 }
 
 void Circuits::free_removed() {
+  used_lanes_ |= once(account_.at<VrfRecord>(vrf_).counting_lanes);
   for (Entry& entry : removed_) {
-    last_counts_.push_back(take_counts(entry));
     CircuitRecord& circuit = account_.at<CircuitRecord>(entry.record);
+    last_counts_.push_back(take_counts(Vni{circuit.vni}, entry, /*with_drops=*/true));
     fib_.remove_traffic(circuit.traffic);
     TrieWriter(account_, circuit.switches).replace(0);
     account_.retire(entry.record, sizeof(CircuitRecord));
@@ -219,21 +219,33 @@ void Circuits::take_counts(absl::FunctionRef<void(const Counts&)> add) {
   };
   std::ranges::for_each(last_counts_, add_if_any);
   last_counts_.clear();
-  for (auto& [vni, entry] : entries_) add_if_any(take_counts(entry));
+
+  VrfRecord& vrf = account_.at<VrfRecord>(vrf_);
+  if (once(vrf.counting_lanes) == 0 && once(vrf.has_dropped) == 0) return;
+  used_lanes_ |= __atomic_exchange_n(&vrf.counting_lanes, 0, __ATOMIC_RELAXED);
+  const bool has_dropped = __atomic_exchange_n(&vrf.has_dropped, 0, __ATOMIC_RELAXED) != 0;
+  fib_.arena_.wait_for_lanes();  // for those that saw the flags still set, and have yet to count
+  for (auto& [vni, entry] : entries_) add_if_any(take_counts(vni, entry, has_dropped));
 }
 
-Counts Circuits::take_counts(Entry& entry) {
-  CircuitRecord& circuit = account_.at<CircuitRecord>(entry.record);
-  Counts counts{Vni{circuit.vni}};
-  for (const auto counter :
-       {&Traffic::received_packets, &Traffic::received_bytes, &Traffic::sent_packets, &Traffic::sent_bytes}) {
-    uint64_t sum = 0;
-    for (uint32_t lane = 0; lane < fib_.arena_.lanes(); ++lane)
-      sum += once(account_.at<Traffic>(circuit.traffic + lane * kLaneStride).*counter);
-    counts.traffic.*counter = sum - entry.taken.*counter;
-    fib_.totals_.traffic.*counter += counts.traffic.*counter;
-    entry.taken.*counter = sum;
+Counts Circuits::take_counts(Vni vni, Entry& entry, bool with_drops) {
+  static constexpr std::array kCounters{&Traffic::received_packets, &Traffic::received_bytes,
+                                        &Traffic::sent_packets, &Traffic::sent_bytes};
+  Traffic sum{};
+  for (uint64_t bits = used_lanes_; bits != 0; bits &= bits - 1) {
+    for (uint32_t lane = std::countr_zero(bits); lane < fib_.arena_.lanes(); lane += 64) {
+      const Traffic& traffic = account_.at<Traffic>(entry.traffic + lane * kLaneStride);
+      for (const auto counter : kCounters) sum.*counter += once(traffic.*counter);
+    }
   }
+  Counts counts{vni};
+  for (const auto counter : kCounters) {
+    counts.traffic.*counter = sum.*counter - entry.taken.*counter;
+    fib_.totals_.traffic.*counter += counts.traffic.*counter;
+  }
+  entry.taken = sum;
+  if (!with_drops) return counts;
+  CircuitRecord& circuit = account_.at<CircuitRecord>(entry.record);
   for (size_t i = 0; i < kDropSlots; ++i) {
     if (once(circuit.drops[i]) != 0)
       counts.drops[i] = __atomic_exchange_n(&circuit.drops[i], 0, __ATOMIC_RELAXED);

@@ -41,6 +41,7 @@ class Circuits {
  private:
   struct Entry {
     Ref record = 0;
+    Ref traffic = 0;  // as in the record, which is seldom in the cache
     std::vector<Endpoint> switches;
     Traffic taken{};  // the sum of all lanes, when it was last read
   };
@@ -52,7 +53,7 @@ class Circuits {
   bool set_circuit(const config::Circuit& circuit, const Acls& acls);
   void remove_circuits(absl::FunctionRef<bool(Vni)> is_gone);
   void set_index(Ref ref, bool is_present);
-  Counts take_counts(Entry& entry);
+  Counts take_counts(Vni vni, Entry& entry, bool with_drops);
 
   Fib& fib_;
   Account account_;
@@ -60,6 +61,7 @@ class Circuits {
   absl::btree_map<Vni, Entry> entries_;
   std::vector<Entry> removed_;
   std::vector<Counts> last_counts_;  // of circuits that have been freed
+  uint64_t used_lanes_ = 0;          // all that have been VrfRecord::counting_lanes
   std::vector<Ref> acls_;
   std::vector<Ref> removed_acls_;
   Vni core_vni_{};

@@ -59,6 +59,8 @@ PERCH_FIB_INLINE void count(u64& counter, u64 more) {
 
 template <class Memory>
 PERCH_FIB_INLINE void count_received(const Memory& memory, const Packet& p) {
+  u64& lanes = memory.template at<VrfRecord>(p.vrf).counting_lanes;
+  if ((once(lanes) & lane_bit(p.lane)) == 0) __sync_fetch_and_or(&lanes, lane_bit(p.lane));
   Traffic& traffic = traffic_of(memory, memory.template at<CircuitRecord>(p.in), p);
   count(traffic.received_packets, 1 + p.more_segments);
   count(traffic.received_bytes, received_bytes(p));
@@ -67,6 +69,8 @@ PERCH_FIB_INLINE void count_received(const Memory& memory, const Packet& p) {
 template <class Memory>
 PERCH_FIB_INLINE Verdict drop(const Memory& memory, Packet& p, Drop reason) {
   count_received(memory, p);
+  u32& has_dropped = memory.template at<VrfRecord>(p.vrf).has_dropped;
+  if (once(has_dropped) == 0) __sync_fetch_and_or(&has_dropped, 1);
   const Ref drops = p.in + __builtin_offsetof(CircuitRecord, drops);
   __sync_fetch_and_add(
       &memory.template at<u64>(drops + (static_cast<u32>(reason) - kFirstDrop) * sizeof(u64)),

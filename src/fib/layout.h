@@ -56,6 +56,7 @@ inline constexpr Ref kLanesAt = kLeasesAt + kMaxGrantors * sizeof(Nanos);
 struct alignas(64) Lane {
   u64 sequence;  // odd while a packet is being decided
 };
+PERCH_FIB_INLINE u64 lane_bit(u32 lane) { return u64{1} << (lane & 63); }
 
 // --- What follows from a customer's config
 
@@ -276,6 +277,10 @@ struct alignas(64) VrfRecord {
   u32 circuits;  // how many
   u32 customer;
   u64 local_filter[kLocalFilterWords];
+
+  // What has been counted since the writer last read the counters, so that it need not read them all.
+  u64 counting_lanes;  // see lane_bit()
+  u32 has_dropped;
 
   // Written by all lanes.
   alignas(64) Bucket data;

@@ -47,6 +47,11 @@ struct ForwardingState {
     inspected_until = std::max(inspected_until, until);
     set_kernel_forwarding(false);
   }
+  // The same, unless the customer sends more than the I/O node's one thread can read.
+  void sample_frames(Time until) {
+    sampled_until = std::max(sampled_until, until);
+    set_kernel_forwarding(false);
+  }
   void set_kernel_forwarding(bool is_allowed) {
     if (std::exchange(may_use_kernel, is_allowed) != is_allowed && vrf) vrf->allow_kernel(is_allowed);
   }
@@ -95,6 +100,7 @@ struct ForwardingState {
   KnownSessions sessions;
   Backlog punted;  // see dispatcher.h
   Time inspected_until{};
+  Time sampled_until{};
 };
 
 }  // namespace perch::io
