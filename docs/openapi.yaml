@@ -312,6 +312,7 @@ paths:
         - {name: source_port, in: query, schema: *count}
         - {name: ttl, in: query, schema: *count}
         - {name: size, in: query, schema: *count}
+        - {name: dscp, in: query, schema: {type: string}}
         - {name: may_fragment, in: query, schema: *flag}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}}
@@ -888,7 +889,8 @@ components:
           items:
             type: object
             properties: {circuit: *text, source: *text, destination: *text, ttl: *count, size: *count, icmp: *text,
-                         mac: *text, switch: *text}
+                         mac: *text, switch: *text, dscp: *count, tunnel_dscp: *count, vni: *count, vlan: *count,
+                         inner_vlan: *count, vlan_protocol: *text}
     Echo:
       type: object
       required: [outcome]
@@ -901,7 +903,8 @@ components:
         gates: *names
         frames:
           type: array
-          items: {type: object, properties: {at_us: *count, direction: {enum: [in, out]}, vni: *count, data: *text}}
+          items: {type: object, properties: {at_us: *count, direction: {enum: [in, out]}, vni: *count, vlan: *count,
+                                             inner_vlan: *count, vlan_protocol: *text, data: *text}}
         next: *count
         more: *flag
         missed: *count
@@ -944,12 +947,17 @@ components:
       properties:
         name: *text
         vni: *count
+        vlan: *count
+        inner_vlan: *count
+        vlan_protocol: {enum: [dot1ad]}
         addresses: *names
         mtu: *count
         acl_in: *text
         acl_out: *text
         urpf: {enum: ["off", loose, strict]}
         rate_kbps: *count
+        rate_out_kbps: *count
+        priority: {type: object, properties: {dscp: {type: array, items: *count}, rate_kbps: *count}}
         received_packets: *count
         received_bytes: *count
         sent_packets: *count

@@ -9,6 +9,8 @@ namespace perch::lab {
 inline constexpr uint32_t kProviderAs = 64500;
 inline constexpr Vni kBackboneVni{1};  // between the sites' reflector switches
 inline constexpr Vni kCoreVni{100};
+inline constexpr uint32_t kQinqVni = 199;
+inline constexpr uint32_t kFirstVlanVni = 200;
 inline constexpr Vni kFirstCircuitVni{1000};
 
 // --- The core circuit: 100.(64 + site).0.0/16, with the sandboxes in its upper half.
@@ -88,8 +90,28 @@ inline IpAddress circuit_address(Family family, PeerIndex router, End end) {
   return address;
 }
 
+// A site's circuits are numbered from zero. Next ones differ in their innermost tag alone.
+inline constexpr uint32_t kVlansInTrunk = 4000;
+inline CircuitKey key_of_circuit(uint32_t number, uint32_t tags) {
+  const auto vlan = static_cast<uint16_t>(1 + number % kVlansInTrunk);
+  const auto trunk = static_cast<uint16_t>(number / kVlansInTrunk);
+  if (tags == 0) return CircuitKey{raw(kFirstCircuitVni) + number};
+  return tags == 1 ? circuit_key(kFirstVlanVni + trunk, vlan)
+                   : circuit_key(kQinqVni, 1 + trunk, vlan, VlanProtocol::dot1ad);
+}
+
+// UINT32_MAX if no number gives that key.
+inline uint32_t number_of_circuit(CircuitKey key) {
+  const uint32_t tags = tag_bytes_of(key) / kVlanTagBytes;
+  if (tags == 0) return raw(key) - raw(kFirstCircuitVni);
+  const uint32_t number = tags == 1 ? (perch::vni_of(key) - kFirstVlanVni) * kVlansInTrunk + vlan_of(key) - 1
+                                    : (vlan_of(key) - 1) * kVlansInTrunk + inner_vlan_of(key) - 1;
+  return key_of_circuit(number, tags) == key ? number : UINT32_MAX;
+}
+
 inline Vni vni_of(const CustomerPlan& customer, PeerIndex peer) {
-  return is_reflector(peer) ? kCoreVni : Vni{raw(customer.first_vni) + peer - kReflectors};
+  if (is_reflector(peer)) return kCoreVni;
+  return key_of_circuit(number_of_circuit(customer.first_vni) + peer - kReflectors, customer.tags);
 }
 
 // --- Sessions.

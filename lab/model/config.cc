@@ -31,12 +31,21 @@ json circuit(const Plan& plan, const CustomerPlan& customer, PeerIndex router, E
                          static_cast<uint8_t>(family == Family::ipv4 ? 24 : 64)};
     if (carries(customer, family)) addresses.push_back(to_string(address));
   }
-  return {{"name", fmt::format("circuit-{}", router - kReflectors)},
-          {"vni", raw(vni_of(customer, router))},
-          {"switches", json::array({to_string(its_switch)})},
-          {"framing", framing_of(plan)},
-          {"addresses", addresses},
-          {"mtu", circuit_mtu(plan)}};
+  json config{{"name", fmt::format("circuit-{}", router - kReflectors)},
+              {"switches", json::array({to_string(its_switch)})},
+              {"framing", framing_of(plan)},
+              {"addresses", addresses},
+              {"mtu", circuit_mtu(plan)}};
+  const CircuitKey key = vni_of(customer, router);
+  config["vni"] = perch::vni_of(key);
+  if (vlan_of(key) != 0) config["vlan"] = vlan_of(key);
+  if (inner_vlan_of(key) != 0) config["inner_vlan"] = inner_vlan_of(key);
+  if (vlan_protocol_of(key) == VlanProtocol::dot1ad) config["vlan_protocol"] = "dot1ad";
+  if (customer.rate_kbps != 0) {
+    config["rate_kbps"] = config["rate_out_kbps"] = customer.rate_kbps;
+    config["priority"] = {{"rate_kbps", customer.rate_kbps / 10}};
+  }
+  return config;
 }
 
 json neighbour(const CustomerPlan& customer, PeerIndex router) {

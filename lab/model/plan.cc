@@ -40,6 +40,8 @@ void draw_shape(CustomerPlan& customer, const Group& group) {
   customer.ipv6 = group.ipv6;
   customer.policy_terms = std::max(group.policy_terms, 1u);
   customer.hold_s = group.hold_s;
+  customer.tags = group.tags;
+  customer.rate_kbps = group.rate_kbps;
   customer.bfd_interval = group.bfd_ms * 1ms;
   const uint32_t usual_feeds = customer.routes <= kFullFeedsUpToRoutes ? customer.routers : 2;
   customer.full_feeds = std::min(group.full_feeds.value_or(usual_feeds), customer.routers);

@@ -28,7 +28,9 @@ struct CustomerPlan {
 
   uint32_t routes = 0;
   uint32_t routers = 0;
-  Vni first_vni{};  // of its first router's circuit; the others follow
+  Vni first_vni{};  // of its first router's circuit, were it untagged; the others follow
+  uint32_t tags = 0;
+  uint32_t rate_kbps = 0;
   double from_backbone = 0;
   // If those routes are the Internet's table: the site's first customer that has it. Behind borders, only
   // that one's reflectors announce it.

@@ -61,9 +61,11 @@ std::string parse_group_name(const Value& value, const Scenario& scenario) {
 }
 
 Group parse_group(const Value& value, const Scenario& scenario) {
-  const Fields fields(value, {"group", "count", "routes", "sessions", "full_feeds", "from_backbone",
-                              "internet", "ipv6", "graceful_restart", "slow_readers", "weight",
-                              "policy_terms", "md5", "bfd", "bfd_ms", "hold_s", "span_sites", "start_on"});
+  const Fields fields(
+      value, {"group",      "count",   "routes",           "sessions",     "full_feeds", "from_backbone",
+              "internet",   "ipv6",    "graceful_restart", "slow_readers", "weight",     "policy_terms",
+              "md5",        "bfd",     "bfd_ms",           "hold_s",       "tags",       "rate_kbps",
+              "span_sites", "start_on"});
   Group group{.name = parse_group_name(fields.required("group"), scenario), .hold_s = scenario.hold_s};
   fields.read("count", group.count, 0, 100'000);
   if (const Value* routes = fields.find("routes")) group.routes = parse_spread(*routes, 1, kMaxRoutes);
@@ -83,6 +85,8 @@ Group parse_group(const Value& value, const Scenario& scenario) {
   fields.read("bfd", group.bfd, 0, 1);
   fields.read("bfd_ms", group.bfd_ms, 10, 60'000);
   fields.read("hold_s", group.hold_s, kMinHoldS, UINT16_MAX);
+  fields.read("tags", group.tags, 0, 2);
+  fields.read("rate_kbps", group.rate_kbps, 0, UINT32_MAX);
   fields.read("span_sites", group.span_sites, 1, kMaxSites);
   group.span_sites = std::min(group.span_sites, scenario.fleet.sites);
   if (const Value* hosts = fields.find("start_on")) {

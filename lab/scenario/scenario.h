@@ -73,7 +73,9 @@ struct Group {
   double md5 = 0;
   double bfd = 0;
   uint32_t bfd_ms = 300;
-  uint16_t hold_s = 9;  // the parser has filled in bgp.hold_s where the file gives none
+  uint16_t hold_s = 9;     // the parser has filled in bgp.hold_s where the file gives none
+  uint32_t tags = 0;       // on each circuit; tagged circuits share their VNIs
+  uint32_t rate_kbps = 0;  // of each circuit, both ways, with a priority class of a tenth
   uint32_t span_sites = 1;
   std::vector<NodeName> start_on;  // hosts, in turn; their site is ignored
 

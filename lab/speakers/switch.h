@@ -5,6 +5,7 @@
 #include "lab/model/addresses.h"
 #include "tcp/segment.h"
 #include "wire/ip_frame.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::lab {
@@ -36,14 +37,26 @@ class Switch {
       : framing_(framing), batcher_(kBundleBytes, std::move(send)) {}
 
   MutableBytes add_frame(Endpoint to, Vni vni, size_t size) {
-    return framing_ == LoadFraming::bundled ? wire::add_bundled_frame(batcher_, to, vni, size)
-                                            : wire::add_plain_frame(batcher_, to, vni, size);
+    finish_frame();
+    const size_t tagged_size = tag_bytes_of(vni) + size;
+    last_circuit_ = vni;
+    last_frame_ = framing_ == LoadFraming::bundled ? wire::add_bundled_frame(batcher_, to, vni, tagged_size)
+                                                   : wire::add_plain_frame(batcher_, to, vni, tagged_size);
+    return last_frame_.last(size);
   }
-  void flush() { batcher_.flush(); }
+  void flush() {
+    finish_frame();
+    batcher_.flush();
+  }
 
  private:
+  // A frame gets its tags once its room has been filled.
+  void finish_frame() { wire::insert_tags(last_frame_, std::exchange(last_circuit_, {})); }
+
   LoadFraming framing_;
   wire::Batcher batcher_;
+  MutableBytes last_frame_;
+  CircuitKey last_circuit_{};
 };
 
 // One peer's way to its sandbox. As in any VXLAN network, frames go to the I/O node from which the sandbox's

@@ -45,7 +45,7 @@ Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deq
   const bool at_reflector = is_reflector(raw(at.role));
   // Their tables are too large for the cache, so all the frames' entries are asked for first.
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
-    const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
+    const uint32_t circuit = number_of_circuit(wire::tags_in({{vni}, bytes}).circuit);
     if (circuit < circuits.size()) prefetch_line(&circuits[circuit]);
     const auto frame = wire::parse_ethernet(bytes);
     if (const Customer* sender = frame ? sender_of(*frame) : nullptr) prefetch_line(sender);
@@ -54,10 +54,12 @@ Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deq
   std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes bytes) {
     if (vni == kBackboneVni) return on_backbone_frame(delivery, bytes);
     if (at_reflector != (vni == kCoreVni)) return;
-    const auto frame = wire::parse_ethernet(bytes);
+    wire::Frame untagged{{vni}, bytes};
+    wire::remove_tags(untagged, untagged_bytes_);
+    const auto frame = wire::parse_ethernet(untagged.bytes);
     if (!frame) return;
-    const uint32_t circuit = raw(vni) - raw(kFirstCircuitVni);
-    if (at_reflector) on_core_frame(delivery, *frame);
+    const uint32_t circuit = number_of_circuit(untagged.port.vni);
+    if (untagged.port.vni == kCoreVni) on_core_frame(delivery, *frame);
     if (at.role == SwitchRole::customers && circuit < circuits.size())
       on_circuit_frame(delivery, circuits[circuit], *frame);
   });

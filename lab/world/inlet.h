@@ -36,7 +36,8 @@ class Inlet {
   std::deque<CoreRouter>& core_routers_;
   Traffic& traffic_;
   Recorder& recorder_;
-  std::vector<std::vector<Exit>> circuits_;  // by site and VNI
+  std::vector<std::vector<Exit>> circuits_;  // by site and number_of_circuit()
+  Buffer untagged_bytes_;
 };
 
 }  // namespace perch::lab

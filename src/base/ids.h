@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "base/circuit_key.h"
+
 namespace perch {
 
 // Unique in its site and never reused.
@@ -17,9 +19,6 @@ enum class Incarnation : uint64_t {};
 
 // Orders the versions of a customer's config.
 enum class Revision : uint64_t {};
-
-// The VXLAN network identifier of a circuit, unique in its site.
-enum class Vni : uint32_t {};
 
 template <class Id>
 requires std::is_enum_v<Id>

@@ -49,7 +49,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
   const routing::PeerCounts ipv6 = table.counts(id_, Family::ipv6);
   json row = describe_session(now, session_, counters_);
   row.update({{"role", is_reflector() ? "reflector" : "customer"},
-              {"vni", raw(circuit_)},
+              {"vni", vni_of(circuit_)},
               {"received", ipv4.received + ipv6.received},
               {"accepted", ipv4.accepted + ipv6.accepted},
               {"stale", ipv4.stale + ipv6.stale},

@@ -177,6 +177,7 @@ class Syntax : public CommandLine {
     add_filter(tracing, "--port", "The destination port; 443 unless given");
     add_filter(tracing, "--source-port", "49152 unless given");
     add_filter(tracing, "--ttl", "64 unless given");
+    add_filter(tracing, "--dscp", "A name such as ef, or a number; 0 unless given");
     add_filter(tracing, "--size", "In bytes, with the IP header; 100 unless given");
     tracing.add_flag_callback(
         "--may-fragment", [this] { arguments_.filters["may_fragment"] = "true"; }, "IPv4 without DF");

@@ -12,6 +12,9 @@ namespace perch::config {
 
 inline constexpr uint16_t kVxlanPort = 4789;  // RFC 7348
 inline constexpr uint32_t kMaxVni = (1 << 24) - 1;
+inline constexpr uint16_t kMaxVlan = 4094;
+inline constexpr uint8_t kMaxDscp = 63;
+inline constexpr uint8_t kEfDscp = 46;  // RFC 3246
 
 enum class Framing : uint8_t { plain, bundled };
 enum class Urpf : uint8_t { off, loose, strict };
@@ -60,10 +63,24 @@ struct RouterAdvertisements {
   bool operator==(const RouterAdvertisements&) const = default;
 };
 
-// An Ethernet segment that reaches the site as one VXLAN network.
+// A circuit's class for voice. In each direction, its packets pass whatever else is offered, up to their
+// share.
+struct Priority {
+  std::vector<uint8_t> dscp{kEfDscp};
+  uint32_t rate_kbps = 0;  // the share, which is part of the circuit's rate; zero is none
+
+  [[nodiscard]] uint64_t dscp_bits() const {
+    uint64_t bits = 0;
+    for (const uint8_t each : dscp) bits |= uint64_t{1} << (each & kMaxDscp);
+    return bits;
+  }
+  bool operator==(const Priority&) const = default;
+};
+
+// An Ethernet segment that reaches the site as one VXLAN network, or as a VLAN in one.
 struct Circuit {
   std::string name;
-  Vni vni{};
+  CircuitKey vni{};                // written as `vni`, `vlan`, `inner_vlan` and `vlan_protocol`
   std::vector<Endpoint> switches;  // frames are taken from these addresses only, and sent to these ports
   // With `bundled`, an I/O node held 1.8 to 2.0 million packets a second, against 250,000 to 300,000 (at
   // 2886437). Off, as no switch that we know of speaks it. Turn it on only toward one that does, such as the
@@ -90,6 +107,10 @@ struct Circuit {
   // Lets hosts find their IPv6 router and addresses. Off, as they would then send us traffic that another
   // router may be meant to carry. Turn it on for a circuit with hosts. See journal/hosts-on-circuits.md.
   std::optional<RouterAdvertisements> router_advertisements;
+  // As `rate_kbps` for what we send the circuit, and a class that neither rate drops. Both are off for the
+  // same reason. See journal/rates-and-priority.md.
+  uint32_t rate_out_kbps = 0;
+  std::optional<Priority> priority;
 
   [[nodiscard]] Format since(const void* field) const {
     return field >= &shutdown ? kTenantFormat : Format{};

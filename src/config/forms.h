@@ -52,7 +52,9 @@ struct NumberForm {
 template <std::unsigned_integral T>
 struct Form<T> : NumberForm<T, std::numeric_limits<T>::max()> {};
 template <>
-struct Form<Vni> : NumberForm<Vni, kMaxVni> {};
+struct Form<CircuitKey> : NumberForm<CircuitKey, kMaxVni> {
+  static uint64_t print(CircuitKey key) { return vni_of(key); }
+};
 template <>
 struct Form<Label> : NumberForm<Label, kMaxLabel> {};
 
@@ -63,6 +65,8 @@ template <>
 inline constexpr std::array kWords<Family>{"ipv4", "ipv6"};
 template <>
 inline constexpr std::array kWords<Framing>{"plain", "bundled"};
+template <>
+inline constexpr std::array kWords<VlanProtocol>{"dot1q", "dot1ad"};
 template <>
 inline constexpr std::array kWords<Forwarding>{"gate", "host"};
 template <>
@@ -122,6 +126,42 @@ struct Form<Endpoint> {
     return value.port == kVxlanPort ? to_string(value.address) : to_string(value);
   }
   static std::string expected() { return "an IPv4 address, with or without :PORT"; }
+};
+
+// A CircuitKey is written as several keys. Each of their forms parses to a CircuitKey that has only its part.
+template <class T>
+concept TagForm = T::kIsTag;
+
+template <bool is_inner>
+struct AnyVlanForm {
+  static constexpr bool kIsTag = true;
+
+  static std::optional<CircuitKey> parse(std::string_view text) {
+    const uint16_t vlan = NumberForm<uint16_t, kMaxVlan>::parse(text).value_or(0);
+    if (vlan == 0) return std::nullopt;
+    return is_inner ? circuit_key(0, 0, vlan) : circuit_key(0, vlan);
+  }
+  static uint64_t print(CircuitKey key) { return is_inner ? inner_vlan_of(key) : vlan_of(key); }
+  static std::string expected() { return fmt::format("a VLAN from 1 to {}", kMaxVlan); }
+};
+using VlanForm = AnyVlanForm<false>;
+using InnerVlanForm = AnyVlanForm<true>;
+
+struct VlanProtocolForm {
+  static constexpr bool kIsTag = true;
+
+  static std::optional<CircuitKey> parse(std::string_view text) {
+    const auto protocol = Form<VlanProtocol>::parse(text);
+    return protocol ? std::optional(circuit_key(0, 0, 0, *protocol)) : std::nullopt;
+  }
+  static std::string print(CircuitKey key) { return Form<VlanProtocol>::print(vlan_protocol_of(key)); }
+  static std::string expected() { return "dot1q (EtherType 0x8100) or dot1ad (0x88a8)"; }
+};
+
+struct DscpForm {
+  static std::optional<uint8_t> parse(std::string_view text) { return parse_dscp(text); }
+  static uint64_t print(uint8_t dscp) { return dscp; }
+  static std::string expected() { return "a DSCP such as ef, af41, cs5 or a number up to 63"; }
 };
 
 struct ProtocolForm {

@@ -38,6 +38,8 @@ class TreeReader {
     } else {
       auto parsed = node.kind == Kind::scalar ? FormOf<T, Special>::parse(tree_.text(node)) : std::nullopt;
       if (!parsed) return unexpected(node, FormOf<T, Special>::expected());
+      if constexpr (std::same_as<T, CircuitKey>)
+        parsed = CircuitKey{raw(value) | raw(*parsed)};  // see TagForm
       value = std::move(*parsed);
       return std::nullopt;
     }

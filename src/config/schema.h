@@ -27,6 +27,11 @@ struct Key {
   Presence presence = Presence::optional;
 };
 
+template <class... Keys>
+constexpr size_t members_with(const std::tuple<Keys...>& /*keys*/) {
+  return (size_t{!TagForm<typename Keys::Form>} + ...);
+}
+
 template <class Special = void, class Struct, class Member>
 constexpr Key<Struct, Member, Special> key(std::string_view name, Member Struct::*member, Presence presence) {
   return {name, member, presence};
@@ -60,20 +65,24 @@ using FormOf = std::conditional_t<std::is_void_v<Special>, Form<T>, Special>;
 #define KEY_AS(name, form) key<form>(#name, &T::name, Presence::optional)
 #define REQUIRED(name) key(#name, &T::name, Presence::required)
 #define SHOWN(name) key(#name, &T::name, Presence::shown)
-#define SCHEMA(Struct, ...)                                                                                 \
-  template <>                                                                                               \
-  struct Schema<Struct> {                                                                                   \
-    using T = Struct;                                                                                       \
-    static constexpr std::string_view kName = #Struct;                                                      \
-    static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                                             \
-    static_assert(std::tuple_size_v<decltype(kKeys)> <= boost::pfr::tuple_size_v<T>, "a field has no key"); \
+#define TAG(name, form) key<form>(#name, &T::vni, Presence::optional)
+#define SCHEMA(Struct, ...)                                                                  \
+  template <>                                                                                \
+  struct Schema<Struct> {                                                                    \
+    using T = Struct;                                                                        \
+    static constexpr std::string_view kName = #Struct;                                       \
+    static constexpr auto kKeys = std::make_tuple(__VA_ARGS__);                              \
+    static_assert(members_with(kKeys) <= boost::pfr::tuple_size_v<T>, "a field has no key"); \
   }
 
 SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, ProtocolForm),
        KEY(source_port), KEY(destination_port));
 SCHEMA(Acl, REQUIRED(name), KEY(description), KEY(rules));
-SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), REQUIRED(switches), KEY(framing),
-       REQUIRED(addresses), KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps));
+SCHEMA(Priority, KEY_AS(dscp, DscpForm), REQUIRED(rate_kbps));
+SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), TAG(vlan, VlanForm),
+       TAG(inner_vlan, InnerVlanForm), TAG(vlan_protocol, VlanProtocolForm), REQUIRED(switches), KEY(framing),
+       REQUIRED(addresses), KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps),
+       KEY(rate_out_kbps), KEY(priority));
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
 SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
@@ -155,6 +164,7 @@ SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));
 #undef KEY_AS
 #undef REQUIRED
 #undef SHOWN
+#undef TAG
 #undef SCHEMA
 
 template <HasSchema T>
@@ -163,8 +173,9 @@ void for_each_key(auto&& visit) {
 }
 
 // A neighbour with a template shows the keys that it gives itself, even at their defaults, and no others.
-template <HasSchema T>
-bool is_printed(const T& value, const auto& key) {
+template <HasSchema T, class K>
+bool is_printed(const T& value, const K& key) {
+  if constexpr (TagForm<typename K::Form>) return K::Form::print(value.*key.member) != K::Form::print({});
   static const T kDefaults{};
   if (key.presence != Presence::optional) return true;
   if constexpr (std::same_as<T, Neighbour>) {

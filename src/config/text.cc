@@ -238,6 +238,20 @@ std::string to_string(const PrefixRange& range) {
   return text;
 }
 
+// RFC 2474, 4.2.2 has the class selectors, and RFC 2597, 6 assured forwarding.
+std::optional<uint8_t> parse_dscp(std::string_view text) {
+  std::string name(text);
+  for (char& letter : name) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  if (name == "ef") return kEfDscp;
+  for (int precedence = 0; precedence < 8; ++precedence) {
+    if (name == fmt::format("cs{}", precedence)) return 8 * precedence;
+    for (int drop = 1; drop <= 3 && precedence >= 1 && precedence <= 4; ++drop) {
+      if (name == fmt::format("af{}{}", precedence, drop)) return 8 * precedence + 2 * drop;
+    }
+  }
+  return parse_number(text, kMaxDscp);
+}
+
 std::optional<PortRange> parse_port_range(std::string_view text) {
   const auto [left, right] = cut(text, '-');
   const auto first = parse_number(left, UINT16_MAX);

@@ -21,6 +21,7 @@ std::optional<LargeCommunity> parse_large_community(std::string_view text);
 std::optional<RouteDistinguisher> parse_route_distinguisher(std::string_view text);
 std::optional<PrefixRange> parse_prefix_range(std::string_view text);
 std::optional<PortRange> parse_port_range(std::string_view text);
+std::optional<uint8_t> parse_dscp(std::string_view text);  // a number, or a name such as EF, af41 or cs5
 
 // "64500L:7" has a four-byte AS field although two would do. Unknown types are written in hexadecimal.
 std::string to_string(Community community);

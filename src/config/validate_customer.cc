@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "config/checker.h"
+#include "config/circuit_key_text.h"
 #include "config/validate.h"
 
 namespace perch::config {
@@ -90,8 +91,7 @@ class CustomerChecker {
     check_.name("name", circuit.name);
     check_.description(circuit.description);
     check_.unique("name", circuit_names_, circuit.name);
-    check_.range("vni", raw(circuit.vni), 1, kMaxVni);
-    check_.unique("vni", vnis_, raw(circuit.vni));
+    check_key(circuit.vni);
     check_.switches(circuit.switches);
     check_.require(!circuit.addresses.empty(), "addresses", "needs at least one address");
     check_.each("addresses", circuit.addresses, kMaxAddresses, [&](const Prefix& ours) {
@@ -100,6 +100,32 @@ class CustomerChecker {
     check_.range("mtu", circuit.mtu, has_family(circuit, Family::ipv6) ? 1280 : 576, 9000);
     check_.reference("acl_in", circuit.acl_in, filters_.acls, "acls");
     check_.reference("acl_out", circuit.acl_out, filters_.acls, "acls");
+    if (circuit.priority) check_.within("priority", [&] { check_priority(circuit, *circuit.priority); });
+  }
+
+  // Many switches take both kinds of outer tag alike, so the kind tells no two circuits apart.
+  void check_key(CircuitKey key) {
+    check_.range("vni", vni_of(key), 1, kMaxVni);
+    if (vlan_of(key) == 0) {
+      check_.require(inner_vlan_of(key) == 0, "inner_vlan", "needs a vlan around it");
+      check_.require(vlan_protocol_of(key) == VlanProtocol::dot1q, "vlan_protocol", "needs a vlan");
+      return check_.unique("vni", untagged_vnis_, vni_of(key));
+    }
+    check_.unique(inner_vlan_of(key) == 0 ? "vlan" : "inner_vlan", vlans_,
+                  describe(circuit_key(vni_of(key), vlan_of(key), inner_vlan_of(key))));
+  }
+
+  void check_priority(const Circuit& circuit, const Priority& priority) {
+    std::set<unsigned> seen;
+    check_.require(!priority.dscp.empty(), "dscp", "needs at least one value");
+    check_.each("dscp", priority.dscp, kMaxDscp + 1, [&](uint8_t dscp) { check_.unique("", seen, dscp); });
+    const auto check_within = [&](std::string_view name, uint32_t kbps) {
+      check_.require(kbps == 0 || priority.rate_kbps <= kbps, "rate_kbps",
+                     "{} is more than the circuit's {}, {}, of which it is a share", priority.rate_kbps, name,
+                     kbps);
+    };
+    check_within("rate_kbps", circuit.rate_kbps);
+    check_within("rate_out_kbps", circuit.rate_out_kbps);
   }
 
   void add_subnet(const Subnet& subnet) {
@@ -181,7 +207,8 @@ class CustomerChecker {
   Filters filters_;
   std::map<IpAddress, Subnet> subnets_;  // by network address
   std::set<std::string_view> circuit_names_;
-  std::set<uint32_t> vnis_;
+  std::set<uint32_t> untagged_vnis_;
+  std::set<std::string> vlans_;
   std::set<IpAddress> neighbours_;
   absl::flat_hash_set<Prefix> static_routes_;
 };

@@ -16,7 +16,6 @@ Ref Adjacencies::hold(Hop::Kind kind, Vni circuit, const IpAddress& address) {
     wanted.address = KeyPrefix::of(address).key;
     wanted.is_ipv6 = address.family == Family::ipv6;
   }
-  if (kind == Hop::backbone) wanted.pe = address.v4().value;
   const auto [entry, is_new] = by_name_.try_emplace(name_of(wanted));
   if (is_new) entry->second = account_.add(wanted);
   const Ref ref = entry->second;
@@ -101,7 +100,7 @@ void Adjacencies::refresh(Adjacency& adjacency) {
   if (adjacency.kind == Hop::neighbour)
     publish(adjacency.way, circuits_.way_to(circuit, {adjacency.heard_via}));
   if (adjacency.kind == Hop::backbone) {
-    const Ipv4Address pe{adjacency.pe};
+    const Ipv4Address pe{adjacency.pe()};
     const Ref before = adjacency.link;
     publish(adjacency.link,
             circuits_.is_on_core(pe) ? hold(Hop::neighbour, circuit, IpAddress::from(pe)) : 0);

@@ -28,6 +28,7 @@ void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
     prefetch(memory, in.vrf);
     prefetch(memory, in.vrf + 64);
     prefetch(memory, in.traffic);
+    if (once(in.is_policed_in) != 0) prefetch_line(&in.policer_in);
   }
   const auto pes_of = [memory](const Packet& packet) {
     const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
@@ -74,7 +75,13 @@ void prefetch_exits(Memory memory, std::span<Packet* const> packets) {
                                  pick(packet->hash, memory.at<List>(gateways).size) * sizeof(Ref));
     prefetch(memory, neighbour);
   }
-  for (const Packet* packet : packets) prefetch(memory, memory.at<CircuitRecord>(circuit_of(packet)).traffic);
+  for (const Packet* packet : packets) {
+    const Ref circuit = circuit_of(packet);
+    if (circuit == 0) continue;
+    const CircuitRecord& out = memory.at<CircuitRecord>(circuit);
+    prefetch(memory, out.traffic);
+    if (once(out.is_policed_out) != 0) prefetch_line(&out.policer_out);
+  }
 }
 
 }  // namespace
@@ -114,7 +121,8 @@ void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Pa
 }
 
 void write_sent_frame(UserFrame received, const Packet& packet, MutableBytes room) {
-  write_ethernet(room.data(), packet);
+  write_addresses(room.data(), packet);
+  write_ether_type(&room[wire::kTagsAt], packet);
   if (packet.is_to_backbone != 0) write_tunnel(&room[kEthernetBytes], packet);
   uint8_t* ip = &room[link_header_bytes(packet)];
   std::memcpy(ip, &received.bytes[packet.packet_at], packet.packet_bytes);

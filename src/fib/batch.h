@@ -22,10 +22,11 @@ struct UserFrame {
   [[nodiscard]] bool has_sound_udp_checksum(u32 ip_at, u32 udp_bytes) const;
 };
 
-// As decide() for each in turn. A packet whose `in` is set is not classified again.
+// As decide() for each in turn, but their tags have been taken off. A packet whose `in` is set is not
+// classified again.
 void decide_batch(Memory memory, std::span<const UserFrame> frames, std::span<Packet> packets);
 
-// After Verdict::send.
+// After Verdict::send. The frame is yet to get its tags.
 inline size_t sent_frame_bytes(const Packet& packet) {
   return link_header_bytes(packet) + packet.packet_bytes;
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "fib/policer.h"
+
 namespace perch::fib {
 namespace {
 
@@ -31,6 +33,19 @@ AclRule compile(const config::AclRule& from) {
 
 config::Circuit as_circuit(const config::Core& core) {
   return {.vni = core.vni, .switches = core.switches, .framing = core.framing, .mtu = core.mtu};
+}
+
+// Returns whether it has anything to do. A bucket's debt is a time, which means nothing at another rate.
+bool set_policer(Policer& policer, uint32_t kbps, const std::optional<config::Priority>& priority) {
+  const auto set_rate = [](u64& rate, Bucket& bucket, uint64_t wanted) {
+    if (rate == wanted) return;
+    publish(rate, wanted);
+    publish(bucket.paid_until, 0);
+  };
+  set_rate(policer.bytes_per_s, policer.all, bytes_per_s(kbps));
+  set_rate(policer.priority_bytes_per_s, policer.priority, priority ? bytes_per_s(priority->rate_kbps) : 0);
+  publish(policer.priority_dscps, priority ? priority->dscp_bits() : 0);
+  return kbps != 0 || priority;
 }
 
 // The filter may be ahead of the tries. An address that both configs have is never missed.
@@ -161,9 +176,8 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
   const auto acl_named = [&acls](const std::string& name) { return name.empty() ? 0 : acls.at(name); };
   publish(record.acl_in, acl_named(circuit.acl_in));
   publish(record.acl_out, acl_named(circuit.acl_out));
-  const uint64_t bytes_per_s = uint64_t{circuit.rate_kbps} * 1000 / 8;
-  if (record.bytes_per_s != bytes_per_s) publish(record.policer.paid_until, 0);
-  publish(record.bytes_per_s, bytes_per_s);
+  publish(record.is_policed_in, set_policer(record.policer_in, circuit.rate_kbps, circuit.priority));
+  publish(record.is_policed_out, set_policer(record.policer_out, circuit.rate_out_kbps, circuit.priority));
   publish(record.mtu, circuit.mtu);
   publish(record.urpf, raw(circuit.urpf));
   publish(record.is_bundled, circuit.framing == config::Framing::bundled);
@@ -181,17 +195,16 @@ void Circuits::remove_circuits(absl::FunctionRef<bool(Vni)> is_gone) {
 }
 
 void Circuits::set_index(Ref ref, bool is_present) {
-  constexpr uint32_t kVniBits = 24;
   constexpr uint32_t kMacBits = 48;
   const CircuitRecord& circuit = account_.at<CircuitRecord>(ref);
   Root& root = account_.at<Root>(0);
   TrieWriter index(fib_.shared_, circuit.is_core != 0 ? root.cores_by_mac : root.circuits_by_vni);
   const KeyPrefix key = circuit.is_core != 0 ? KeyPrefix{mac_key(account_.at<VrfRecord>(vrf_).mac), kMacBits}
-                                             : KeyPrefix{vni_key(circuit.vni), kVniBits};
+                                             : KeyPrefix{vni_key(circuit.vni), kVniKeyBits};
   // The key may have passed to another customer meanwhile.
   if (is_present || index.get(key) == ref) index.set(key, is_present ? ref : 0);
   Ref& cached = account_.at<Ref>(
-      cache_slot(root, circuit.is_core != 0 ? account_.at<VrfRecord>(vrf_).mac : circuit.vni));
+      cache_slot(root, circuit.is_core != 0 ? account_.at<VrfRecord>(vrf_).mac : cache_number(circuit.vni)));
   if (is_present || cached == ref) publish(cached, is_present ? ref : 0);
 }
 

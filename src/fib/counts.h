@@ -34,6 +34,7 @@ inline constexpr std::array<std::string_view, kDropSlots> kDropNames{"martian",
                                                                      "no_route",
                                                                      "blackhole",
                                                                      "too_big",
-                                                                     "unresolved"};
+                                                                     "unresolved",
+                                                                     "policer_out"};
 
 }  // namespace perch::fib

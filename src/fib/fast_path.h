@@ -8,7 +8,7 @@
 //
 // decide() takes the steps in turn. User space takes each for a whole group of frames; see batch.h.
 
-#include "fib/filters.h"
+#include "fib/policer.h"
 
 namespace perch::fib {
 
@@ -40,7 +40,11 @@ PERCH_FIB_INLINE Ref of_family(const Ref (&tries)[2], const Packet& p) {
 // --- Outcomes
 
 PERCH_FIB_INLINE u32 received_bytes(const Packet& p) {
-  return p.frame_bytes + p.more_segments * (p.packet_at + p.header_bytes);
+  return p.frame_bytes - p.tag_bytes + p.more_segments * (p.packet_at - p.tag_bytes + p.header_bytes);
+}
+
+PERCH_FIB_INLINE u32 sent_bytes(const Packet& p) {
+  return link_header_bytes(p) + p.packet_bytes + p.more_segments * (link_header_bytes(p) + p.header_bytes);
 }
 
 template <class Memory>
@@ -67,16 +71,21 @@ PERCH_FIB_INLINE void count_received(const Memory& memory, const Packet& p) {
 }
 
 template <class Memory>
-PERCH_FIB_INLINE Verdict drop(const Memory& memory, Packet& p, Drop reason) {
+PERCH_FIB_INLINE Verdict drop_at(const Memory& memory, Packet& p, Ref circuit, Drop reason) {
   count_received(memory, p);
   u32& has_dropped = memory.template at<VrfRecord>(p.vrf).has_dropped;
   if (once(has_dropped) == 0) __sync_fetch_and_or(&has_dropped, 1);
-  const Ref drops = p.in + __builtin_offsetof(CircuitRecord, drops);
+  const Ref drops = circuit + __builtin_offsetof(CircuitRecord, drops);
   __sync_fetch_and_add(
       &memory.template at<u64>(drops + (static_cast<u32>(reason) - kFirstDrop) * sizeof(u64)),
       1 + p.more_segments);
   p.drop = reason;
   return Verdict::drop;
+}
+
+template <class Memory>
+PERCH_FIB_INLINE Verdict drop(const Memory& memory, Packet& p, Drop reason) {
+  return drop_at(memory, p, p.in, reason);
 }
 
 // The sandbox gets as many of these as it might answer with an ICMP error, and counts those itself. Each
@@ -116,7 +125,7 @@ PERCH_FIB_INLINE void classify(const Memory& memory, const Frame& frame, Packet&
     return p.in != 0 && in.vni == p.vni && in.is_core == is_core &&
            (!is_core || once(memory.template at<VrfRecord>(in.vrf).mac) == number);
   };
-  if (is_cached(p.vni, false)) return;
+  if (is_cached(cache_number(p.vni), false)) return;
   const u8* ethernet = frame.template peek<kEthernetBytes>(0);
   const u64 mac = ethernet != nullptr ? get_mac(ethernet) : 0;
   if (is_cached(mac, true)) return;
@@ -171,7 +180,8 @@ template <class Memory, class Frame>
 PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet& p) {
   const CircuitRecord& in = memory.template at<CircuitRecord>(p.in);
   const u8* ethernet = frame.template peek<kEthernetBytes>(0);
-  if (p.in == 0 || in.vni != p.vni || ethernet == nullptr) return Verdict::punt;
+  const u8* ether_type = frame.template peek<sizeof(u16)>(wire::kTagsAt + p.tag_bytes);
+  if (p.in == 0 || in.vni != p.vni || ethernet == nullptr || ether_type == nullptr) return Verdict::punt;
   p.vrf = in.vrf;
   fetch_early<192>(memory, p.vrf);
   fetch_early<1>(memory, in.traffic + p.lane * kLaneStride);
@@ -179,18 +189,19 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   p.own_mac = once(vrf.mac);
   p.source_mac = get_mac(ethernet + 6);
   p.core_address = once(vrf.core_address);
-  const u16 type = get<u16>(ethernet + 12);
+  const u16 type = get<u16>(ether_type);
   if (get_mac(ethernet) != p.own_mac || p.source_mac == p.own_mac || (p.source_mac >> 40 & 1) != 0 ||
       (type != kEtherIpv4 && type != kEtherIpv6) || !may_forward(memory, vrf, p.stage, p.now))
     return Verdict::punt;
   if (!is_from_usual_switch(in, p) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
 
   p.is_ipv6 = type == kEtherIpv6;
-  p.packet_at = kEthernetBytes;
-  Tunnel tunnel{p.frame_bytes - kEthernetBytes, 0, 0};
+  p.packet_at = kEthernetBytes + p.tag_bytes;
+  Tunnel tunnel{p.frame_bytes - p.packet_at, 0, 0};
   bool is_from_internet = false;
   if (in.is_core != 0) {
-    if (p.is_ipv6 != 0 || !parse_tunnel(frame, p.core_address, p, tunnel)) return Verdict::punt;
+    if (p.is_ipv6 != 0 || p.tag_bytes != 0 || !parse_tunnel(frame, p.core_address, p, tunnel))
+      return Verdict::punt;
     p.is_from_backbone = 1;
     p.packet_at += kTunnelBytes;
     const u8* version = frame.template peek<1>(kEthernetBytes + kTunnelBytes);
@@ -253,7 +264,7 @@ PERCH_FIB_INLINE u32 pick(u64 hash, u32 n) { return (hash & 0xffffffff) * n >> 3
 template <class Memory>
 PERCH_FIB_INLINE void avoid_leaving_gateway(const Memory& memory, Packet& p) {
   const TableRecord& table = memory.template at<VrfRecord>(p.vrf).table;
-  const Ref pe = find(memory, table.pes, ipv4_key(memory.template at<Adjacency>(p.hop.ref()).pe));
+  const Ref pe = find(memory, table.pes, ipv4_key(memory.template at<Adjacency>(p.hop.ref()).pe()));
   if (pe == 0 || once(memory.template at<PeRecord>(pe).is_leaving) == 0) return;
   const Ref default_route = longest_match(memory, routes_of(memory, p), p.destination, 0).value;
   if (default_route == 0) return;
@@ -293,18 +304,33 @@ PERCH_FIB_INLINE bool can_send(const Memory& /*memory*/, Packet& /*p*/) {
   return true;
 }
 
+PERCH_FIB_INLINE bool exceeds_rate_out(CircuitRecord& out, Packet& p) {
+  Charge charge{};
+  return once(out.is_policed_out) != 0 && !police(out.policer_out, p, sent_bytes(p), charge);
+}
+
+// For a packet that the sandbox will send on that circuit. It pays here too, so the two paths share one rate.
+template <class Memory>
+PERCH_FIB_INLINE Verdict punt_toward(const Memory& memory, Packet& p, Ref circuit) {
+  if (p.stage == Stage::kernel || circuit == 0 ||
+      !exceeds_rate_out(memory.template at<CircuitRecord>(circuit), p))
+    return Verdict::punt;
+  return drop_at(memory, p, circuit, Drop::policer_out);
+}
+
 // The rest of the way, from the outbound ACL on. `neighbour` is an Adjacency, or zero.
 template <class Memory>
-PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, CircuitRecord& out, Ref neighbour) {
+PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, Ref circuit, Ref neighbour) {
+  CircuitRecord& out = memory.template at<CircuitRecord>(circuit);
   if (const Ref acl = once(out.acl_out); acl != 0 && !permits(memory, acl, p))
     return refuse(memory, p, Drop::acl_out);
   const Adjacency& next = memory.template at<Adjacency>(neighbour);
   const u64 mac = neighbour != 0 ? once(next.mac) : 0;
   const u64 way = mac != 0 ? once(next.way) : once(out.mtu);
-  if (way == 0) return Verdict::punt;
+  if (way == 0) return punt_toward(memory, p, circuit);
   const u32 overhead = link_header_bytes(p) - kEthernetBytes;
   if ((p.more_segments != 0 ? p.segment_bytes : p.packet_bytes) + overhead > (way & 0xffff))
-    return p.may_fragment != 0 ? Verdict::punt : refuse(memory, p, Drop::too_big);
+    return p.may_fragment != 0 ? punt_toward(memory, p, circuit) : refuse(memory, p, Drop::too_big);
   if (mac == 0) return ask_for_neighbour(memory, p, out);
   p.is_bundled = once(out.is_bundled);
   p.neighbour_mac = mac & (Adjacency::kResolved - 1);
@@ -312,11 +338,11 @@ PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, CircuitRecord
   p.switch_port = static_cast<u16>(way >> 16);
   p.out_vni = out.vni;
   if (!can_send(memory, p)) return Verdict::punt;
+  if (exceeds_rate_out(out, p)) return drop_at(memory, p, circuit, Drop::policer_out);
   count_received(memory, p);
   Traffic& traffic = traffic_of(memory, out, p);
   count(traffic.sent_packets, 1 + p.more_segments);
-  count(traffic.sent_bytes,
-        link_header_bytes(p) + p.packet_bytes + p.more_segments * (link_header_bytes(p) + p.header_bytes));
+  count(traffic.sent_bytes, sent_bytes(p));
   return Verdict::send;
 }
 
@@ -340,7 +366,7 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
   if (kind == Hop::connected)
     neighbour = find(memory, adjacency.link, neighbour_key(p.is_ipv6 != 0, p.destination));
   if (kind == Hop::backbone) {
-    p.pe = adjacency.pe;
+    p.pe = adjacency.pe();
     neighbour = once(adjacency.link);
     const Ref gateways = once(vrf.table.gateways);
     if (neighbour == 0 && gateways == 0) return refuse(memory, p, Drop::no_route);
@@ -352,7 +378,14 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
   if (p.protocol == kUdp && (p.ports & 0xffff) == kTunnelPort && p.is_ipv6 == 0 &&
       find(memory, vrf.pe_subnets, p.destination) != 0)
     return drop(memory, p, Drop::tunnel_port);
-  return leave_by(memory, p, out, neighbour);
+  return leave_by(memory, p, circuit, neighbour);
+}
+
+// The flow is unknown, so of several next hops the sandbox may choose another than the one that pays.
+template <class Memory>
+PERCH_FIB_INLINE Verdict punt_unusual(const Memory& memory, Packet& p) {
+  if (p.hop.kind() != Hop::connected && p.hop.kind() != Hop::neighbour) return Verdict::punt;
+  return punt_toward(memory, p, once(memory.template at<Adjacency>(p.hop.ref()).circuit));
 }
 
 // Whether the sandbox has the frame's sender behind another switch.
@@ -380,7 +413,7 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
     return drop(memory, p, Drop::martian);
   if (const Urpf urpf{once(in.urpf)}; urpf != Urpf::off) {
     const Ref way_back = longest_match(memory, routes_of(memory, p), p.source, kKeyBits).value;
-    if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.vni)) return drop(memory, p, Drop::urpf);
+    if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.in)) return drop(memory, p, Drop::urpf);
   }
   if (p.is_unusual != 0) {
     if (!take(vrf.punts.unusual, p, kUnusualPunts) &&
@@ -390,16 +423,17 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
     return refuse(memory, p, Drop::acl_in);
   }
 
-  const Nanos bytes_cost = cost_of(received_bytes(p), once(in.bytes_per_s));
-  const Nanos packet_cost = cost_of(1 + p.more_segments, once(vrf.data_pps));
-  if (bytes_cost != 0 && !take(in.policer, p.now, bytes_cost, kBurst)) return drop(memory, p, Drop::policer);
+  Charge charge{};
+  if (once(in.is_policed_in) != 0 && !police(in.policer_in, p, received_bytes(p), charge))
+    return drop(memory, p, Drop::policer);
+  const Nanos packet_cost = cost_of(p, 1 + p.more_segments, once(vrf.data_pps));
   if (packet_cost != 0 && !take(vrf.data, p.now, packet_cost, kBurst))
     return drop(memory, p, Drop::data_limit);
-  const Verdict verdict = p.is_unusual != 0 ? Verdict::punt : route(memory, p);
+  const Verdict verdict = p.is_unusual != 0 ? punt_unusual(memory, p) : route(memory, p);
   // What the sandbox forwards has paid here too, so the two paths share one rate. But it pays only once.
   if (verdict == Verdict::punt && p.stage == Stage::kernel) {
-    if (bytes_cost != 0) __sync_fetch_and_add(&in.policer.paid_until, -bytes_cost);
-    if (packet_cost != 0) __sync_fetch_and_add(&vrf.data.paid_until, -packet_cost);
+    refund(in.policer_in, charge);
+    refund(vrf.data, packet_cost);
   }
   return verdict;
 }
@@ -407,6 +441,7 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
 // All steps. After Verdict::send, rewrite.h makes the frame that leaves.
 template <class Memory, class Frame>
 PERCH_FIB_INLINE Verdict decide(const Memory& memory, const Frame& frame, Packet& p) {
+  read_tags(frame, p);
   classify(memory, frame, p);
   p.verdict = admit(memory, frame, p);
   if (p.verdict != Verdict::undecided) return p.verdict;

@@ -67,29 +67,51 @@ PERCH_FIB_INLINE u32 paths_in(Hop hops) { return (hops.word & Hop::kMultipath) =
 
 // RFC 3704, 2.2 and 2.4. A source that is routed to nowhere fails both checks (RFC 5635).
 template <class Memory>
-PERCH_FIB_INLINE bool passes_urpf(const Memory& memory, Ref way_back, bool is_strict, u32 vni) {
+PERCH_FIB_INLINE bool passes_urpf(const Memory& memory, Ref way_back, bool is_strict, Ref circuit) {
   if (way_back == 0) return false;
   const Hop hops{once(memory.template at<GroupRecord>(way_back).best)};
   if (hops.kind() == Hop::discard) return false;
   if (!is_strict || hops.kind() == Hop::backbone) return !is_strict;
   for (u32 i = 0; i < kMaxPaths && i < paths_in(hops); ++i) {
-    if (memory.template at<Adjacency>(path_of(memory, hops, i).ref()).vni == vni) return true;
+    if (once(memory.template at<Adjacency>(path_of(memory, hops, i).ref()).circuit) == circuit) return true;
   }
   return false;
+}
+
+// `paid_until` has just been read from the bucket.
+PERCH_FIB_INLINE void pay(Bucket& bucket, Nanos paid_until, Nanos now, Nanos cost) {
+  if (cost == 0) return;
+  if (paid_until >= now ||
+      __sync_val_compare_and_swap(&bucket.paid_until, paid_until, now + cost) != paid_until)
+    __sync_fetch_and_add(&bucket.paid_until, cost);
+}
+
+PERCH_FIB_INLINE void refund(Bucket& bucket, Nanos cost) {
+  if (cost != 0) __sync_fetch_and_add(&bucket.paid_until, -cost);
 }
 
 // May run into debt by one packet, so that none is too large to pass.
 PERCH_FIB_INLINE bool take(Bucket& bucket, Nanos now, Nanos cost, Nanos burst) {
   const Nanos paid_until = once(bucket.paid_until);
   if (now < paid_until - burst) return false;
-  if (paid_until >= now ||
-      __sync_val_compare_and_swap(&bucket.paid_until, paid_until, now + cost) != paid_until)
-    __sync_fetch_and_add(&bucket.paid_until, cost);
+  pay(bucket, paid_until, now, cost);
   return true;
 }
 
-PERCH_FIB_INLINE Nanos cost_of(u64 tokens, u64 per_s) {
-  return per_s == 0 ? 0 : static_cast<Nanos>(tokens * kNanosPerSecond / per_s);
+// What a packet pays to a bucket that gains `per_s` tokens a second.
+//
+// CPUs that all write one bucket for every packet are together slower than one. So in the kernel a packet
+// that costs less than kLeastCost pays that with a matching chance, and otherwise nothing. A bucket is then
+// written 61,000 times a second at most, and errs by about 4 ms in a second, which its burst absorbs.
+PERCH_FIB_INLINE Nanos cost_of(const Packet& p, u64 tokens, u64 per_s) {
+  constexpr u32 kLeastCostBits = 14;
+  constexpr u32 kFractionBits = 8;
+  constexpr Nanos kLeastCost = Nanos{1} << kLeastCostBits;
+  if (per_s == 0) return 0;
+  const u64 token_ns = tokens * kNanosPerSecond;
+  if (p.stage != Stage::kernel || token_ns >= per_s * kLeastCost) return static_cast<Nanos>(token_ns / per_s);
+  const u64 draw = scramble(p.now + p.hash) >> (64 - kLeastCostBits - kFractionBits);
+  return draw * per_s < token_ns << kFractionBits ? kLeastCost : 0;
 }
 
 // How many of a customer's packets may be punted for one kind of reason.

@@ -3,12 +3,14 @@
 // The records of a gate's forwarding tables. They lie in one block of memory and name each other by offset,
 // so the I/O node and its kernel programs can map the same block.
 //
-// This file, trie.h, packet.h, filters.h, fast_path.h and rewrite.h are also compiled for BPF, so they
-// include no library. They reach the block through a `Memory`, which has `template <class T> T& at(Ref)
+// This file, trie.h, packet.h, filters.h, policer.h, fast_path.h and rewrite.h are also compiled for BPF, so
+// they include no library. They reach the block through a `Memory`, which has `template <class T> T& at(Ref)
 // const`.
 //
 // There is one writer. It changes a word in place, or else builds a new record and then stores its Ref.
 // Readers load such a word with once(). README.md says when memory is reused.
+
+#include "base/circuit_key.h"
 
 #define PERCH_FIB_INLINE inline __attribute__((always_inline))
 
@@ -78,9 +80,10 @@ enum class Drop : u8 {
   blackhole,
   too_big,
   unresolved,
+  policer_out,
 };
 inline constexpr u32 kFirstDrop = static_cast<u32>(Drop::martian);
-inline constexpr u32 kDropSlots = static_cast<u32>(Drop::unresolved) + 1 - kFirstDrop;
+inline constexpr u32 kDropSlots = static_cast<u32>(Drop::policer_out) + 1 - kFirstDrop;
 
 // Where the text runs. What the kernel punts is decided again in user space, which punts to the sandbox.
 enum class Stage : u8 { user_space, kernel };
@@ -102,7 +105,16 @@ struct PuntBuckets {
   PuntBucket unusual;  // packets whose neighbour is unresolved, or whose headers the fast path cannot read
 };
 
-// Of Ethernet frames. Each lane has its own, kLaneStride after the last one's.
+// One direction of a circuit; see policer.h.
+struct Policer {
+  u64 bytes_per_s;  // zero is unlimited
+  u64 priority_bytes_per_s;
+  u64 priority_dscps;  // a bit for each; zero if the circuit has no priority class
+  Bucket all;
+  Bucket priority;
+};
+
+// Of Ethernet frames, without their tags. Each lane has its own, kLaneStride after the last one's.
 struct Traffic {
   u64 received_packets;
   u64 received_bytes;
@@ -114,30 +126,33 @@ inline constexpr u32 kLaneStride = 2048;
 enum class Urpf : u8 { off, loose, strict };
 
 struct alignas(64) CircuitRecord {
-  u32 vni;
+  u64 vni;  // a CircuitKey, as every `vni` here
   Ref vrf;
   Ref switches;  // trie, if there are several
   Ref acl_in;    // List of AclRule
   Ref acl_out;
-  Ref traffic;      // of lane zero
-  u64 bytes_per_s;  // zero is unlimited
+  Ref traffic;  // of lane zero
   u16 mtu;
   u8 urpf;
   u8 is_core;
   u8 is_bundled;
+  u8 is_policed_in;
+  u8 is_policed_out;
 
   // Most frames come from one or two routers. These spare them a search of the switches and of the stations.
   u32 usual_switches[2];
   u64 usual_senders[2];  // see sender_word()
 
-  // Written by all lanes.
-  alignas(64) Bucket policer;
-  PuntBuckets punts;  // the circuit's guaranteed share
+  // Written by all lanes. The two directions are mostly on different CPUs, so they share no cache line.
+  alignas(64) Policer policer_in;
   PuntBucket moves;
+  alignas(64) Policer policer_out;
+  PuntBuckets punts;  // the circuit's guaranteed share
   u64 drops[kDropSlots];
 };
 
-static_assert(__builtin_offsetof(CircuitRecord, policer) == 64, "a packet reads one cache line of a circuit");
+static_assert(__builtin_offsetof(CircuitRecord, policer_in) == 64,
+              "a packet reads one cache line of a circuit");
 
 // A station behind a switch. If two have the same word, one's move is noticed only by its next ARP.
 PERCH_FIB_INLINE u64 sender_word(u64 mac, u32 its_switch) { return mac + its_switch * 0x9e3779b97f4a7c15; }
@@ -205,18 +220,20 @@ struct Adjacency {
   u64 mac;  // as a number, with those flags
   u64 way;  // its switch's address << 32, UDP port << 16, and the MTU toward it; zero if it must be flooded
   Ref circuit;  // zero if the customer has no such circuit
-  u32 vni;
   Ref link;  // of subnets, the trie of their resolved neighbours; of a PE on the core circuit, that neighbour
-  u32 pe;
+  Key address;
 
   // The writer's.
-  Key address;
+  u64 vni;
   u32 heard_via;
   u32 references;
   u32 generation;
   u8 is_ipv6;
   Hop::Kind kind;
+
+  [[nodiscard]] PERCH_FIB_INLINE u32 pe() const { return address.high >> 32; }
 };
+static_assert(sizeof(Adjacency) == 64, "a packet reads one cache line of a neighbour");
 
 struct PeRecord {
   Nanos known_until;
@@ -234,20 +251,28 @@ struct TableRecord {
 };
 
 // A station is in its trie twice: by its first kStationBits, and whole, with the switch that it is behind.
-inline constexpr u32 kStationBits = 24 + 48;
-PERCH_FIB_INLINE Key station_key(u32 vni, u64 mac, u32 its_switch) {
-  return {u64{vni} << 40 | mac >> 8, mac << 56 | u64{its_switch} << 24};
+// The circuit's VlanProtocol is left out: no two circuits differ only in that.
+inline constexpr u32 kStationBits = 48 + 48;
+PERCH_FIB_INLINE Key station_key(u64 vni, u64 mac, u32 its_switch) {
+  return {vni << 16 | mac >> 32, mac << 32 | its_switch};
 }
 PERCH_FIB_INLINE Key ipv4_key(u32 address) { return {u64{address} << 32, 0}; }
 // A circuit's neighbours of both families share a trie. IPv4 goes in ::/64, to which nothing is forwarded.
 PERCH_FIB_INLINE Key neighbour_key(bool is_ipv6, Key address) {
   return is_ipv6 ? address : Key{0, address.high >> 32};
 }
-PERCH_FIB_INLINE Key vni_key(u32 vni) { return {u64{vni} << 40, 0}; }
+inline constexpr u32 kVniKeyBits = 56;
+PERCH_FIB_INLINE Key vni_key(u64 vni) { return {vni << (64 - kVniKeyBits), 0}; }
 PERCH_FIB_INLINE Key mac_key(u64 mac) { return {mac << 16, 0}; }
 
-// The number is a customer circuit's VNI, or the MAC address of a core circuit's customer. Both tend to be
-// given out in order, and then never collide.
+// An untagged circuit's is its VNI. The factors scatter a run of VLANs among the runs of VNIs.
+PERCH_FIB_INLINE u32 cache_number(u64 vni) {
+  const CircuitKey key{vni};
+  return (vni_of(key) + vlan_of(key) * 40503U + inner_vlan_of(key) * 27145U) & 0xffffff;
+}
+
+// The number is a customer circuit's cache_number(), or the MAC address of a core circuit's customer. Both
+// tend to be given out in order, and then never collide.
 PERCH_FIB_INLINE Ref cache_slot(const Root& root, u64 number) {
   return root.circuit_cache + ((number ^ number >> 24) & root.circuit_cache_mask) * sizeof(Ref);
 }

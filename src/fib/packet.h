@@ -7,6 +7,7 @@
 // which is null unless N bytes can be read there.
 
 #include "fib/trie.h"
+#include "wire/vlan.h"
 
 namespace perch::fib {
 
@@ -20,6 +21,19 @@ inline constexpr u16 kEtherIpv6 = 0x86dd;
 inline constexpr u16 kTunnelPort = 6635;
 inline constexpr u8 kUdp = 17;
 
+// Traffic classes, each with a DSCP above the two bits of ECN.
+inline constexpr u8 kEcnBits = 3;
+inline constexpr u8 kVoicePrecedence = 0xa0;  // CS5, the lowest that has EF's IP precedence
+inline constexpr u8 kExpeditedForwarding = 0xb8;
+inline constexpr u8 kNetworkControl = 0xc0;
+
+// What the last policer has made of a packet.
+enum class Service : u8 {
+  as_marked,  // its circuit has no priority class
+  ordinary,
+  priority,
+};
+
 enum class Verdict : u8 {
   undecided,
   punt,  // the frame goes up to the next stage, untouched and uncounted
@@ -30,7 +44,7 @@ enum class Verdict : u8 {
 // One frame on its way through the fast path. The caller zeroes it, and fills in the first part.
 struct Packet {
   Nanos now;
-  u32 vni;
+  u64 vni;  // read_tags() adds those that are still in the frame
   u32 via;  // the switch that sent it
   u32 frame_bytes;
   u32 lane;
@@ -38,6 +52,7 @@ struct Packet {
   u8 outer_class;  // of the VXLAN datagram
 
   // From the frame.
+  u8 tag_bytes;
   u8 is_ipv6;
   u8 ttl;
   u8 traffic_class;  // with the congestion marks of its tunnels
@@ -72,19 +87,20 @@ struct Packet {
   // The outcome. All but the first two are only for Verdict::send.
   Verdict verdict;
   Drop drop;
+  Service service;
   u8 is_to_backbone;
   u8 is_bundled;
   u8 has_sender_moved;  // to another switch; the sandbox should be told
   u16 switch_port;
   u32 switch_address;
-  u32 out_vni;
+  u64 out_vni;
   u32 core_address;
   u32 pe;
   u64 own_mac;
   u64 neighbour_mac;
 };
 
-// Of what comes before the IP packet in the frame that is sent.
+// Of what comes before the IP packet in the frame that is sent, but for VLAN tags.
 PERCH_FIB_INLINE u32 link_header_bytes(const Packet& p) {
   return kEthernetBytes + (p.is_to_backbone != 0 ? kTunnelBytes : 0);
 }
@@ -111,6 +127,16 @@ PERCH_FIB_INLINE T get(const u8* at) {
 
 PERCH_FIB_INLINE u64 get_mac(const u8* at) { return u64{get<u32>(at)} << 16 | get<u16>(at + 4); }
 PERCH_FIB_INLINE Key get_ipv6(const u8* at) { return {get<u64>(at), get<u64>(at + 8)}; }
+
+template <class Frame>
+PERCH_FIB_INLINE void read_tags(const Frame& frame, Packet& p) {
+  const u8* ethernet = frame.template peek<wire::kLeastTaggedBytes>(0);
+  if (ethernet == nullptr) return;
+  const wire::Tags tags = wire::parse_tags(static_cast<u32>(p.vni), get<u64>(ethernet + wire::kTagsAt));
+  if (tags.bytes == 0) return;
+  p.vni = static_cast<u64>(tags.circuit);
+  p.tag_bytes = tags.bytes;
+}
 
 PERCH_FIB_INLINE u16 fold_checksum(u64 sum) {
   sum = (sum & 0xffff) + (sum >> 16);

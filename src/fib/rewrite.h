@@ -18,8 +18,14 @@ PERCH_FIB_INLINE void put(u8* at, u64 value) {
 }
 
 // Of the tunnel's and the VXLAN datagram's IP headers. Network control is not the customer's to claim.
+// Nor is the backbone's class for voice, beyond the share of a circuit that has been sold one.
 PERCH_FIB_INLINE u8 outer_traffic_class(const Packet& p) {
-  return p.traffic_class < 0xc0 ? p.traffic_class : p.traffic_class & 3;
+  const Service service = p.is_to_backbone != 0 ? p.service : Service::as_marked;
+  const u8 ecn = p.traffic_class & kEcnBits;
+  if (service == Service::priority) return kExpeditedForwarding | ecn;
+  return p.traffic_class < (service == Service::ordinary ? kVoicePrecedence : kNetworkControl)
+             ? p.traffic_class
+             : ecn;
 }
 
 PERCH_FIB_INLINE u32 tunnel_ports(const Packet& p) {
@@ -38,11 +44,14 @@ PERCH_FIB_INLINE u64 outer_flow_hash(const Packet& p) {
   return scramble(addresses + (ports << 32 | p.out_vni));
 }
 
-// kEthernetBytes.
-PERCH_FIB_INLINE void write_ethernet(u8* at, const Packet& p) {
+// The Ethernet header is in two parts, between which the circuit's tags go.
+PERCH_FIB_INLINE void write_addresses(u8* at, const Packet& p) {
   put<u64>(at, p.neighbour_mac << 16 | p.own_mac >> 32);
   put<u32>(at + 8, p.own_mac);
-  put<u16>(at + 12, p.is_ipv6 != 0 && p.is_to_backbone == 0 ? kEtherIpv6 : kEtherIpv4);
+}
+
+PERCH_FIB_INLINE void write_ether_type(u8* at, const Packet& p) {
+  put<u16>(at, p.is_ipv6 != 0 && p.is_to_backbone == 0 ? kEtherIpv6 : kEtherIpv4);
 }
 
 // kTunnelBytes.

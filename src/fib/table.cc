@@ -35,7 +35,7 @@ Result<> check(const Update& update) {
     return fail("an update has {} entries, of {} allowed", entries, Update::kMaxEntries);
   for (const Neighbour& neighbour : update.neighbours) {
     if (!is_sound(neighbour.address) || neighbour.state > Neighbour::State::reachable)
-      return fail("a neighbour on VNI {} is malformed", raw(neighbour.circuit));
+      return fail("a neighbour on VNI {} is malformed", vni_of(neighbour.circuit));
   }
   for (const auto& [prefix, group] : update.routes) {
     if (!is_sound(prefix.address) || prefix.length > address_bits(prefix.family()))

@@ -15,7 +15,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(Drop, uint8_t,
     labelled, wrong_label, unknown_pe, tunnel_port,
     policer, data_limit, control_limit, echo_limit, congestion,
     acl_in, acl_out, urpf, not_public,
-    ttl_expired, no_route, blackhole, too_big, unresolved,
+    ttl_expired, no_route, blackhole, too_big, unresolved, policer_out,
     closed_port, fragment_for_us, standing_in)
 // clang-format on
 

@@ -28,7 +28,8 @@ struct Exit {
 
   // The same as mtu(), unless the underlay carries less to that switch.
   [[nodiscard]] size_t mtu(const wire::FrameSink& out, Ipv4Address its_switch) const {
-    return std::min<size_t>(interface->mtu, out.path_mtu(its_switch)) - overhead();
+    return std::min<size_t>(interface->mtu, out.path_mtu(its_switch) - tag_bytes_of(interface->vni)) -
+           overhead();
   }
 };
 

@@ -187,6 +187,30 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   }
 }
 
+// A packet that any of the three limits refuses pays none of them here, since Passage will judge it again.
+inline std::optional<Forwarder::Classes> Forwarder::police(Time now, const Shortcut& shortcut) {
+  const auto is_within_data_pps = [&] { return meters_.data.take(now, as_of_arrival(now, {data_pps_})); };
+  const Interface& in = *shortcut.in;
+  const Interface& out = *shortcut.exit.interface;
+  uint8_t inner = shortcut.traffic_class;
+  if (!in.is_policed && !out.is_policed)
+    return is_within_data_pps() ? std::optional(Classes{inner, inner}) : std::nullopt;
+
+  Policer& inward = meters_.circuits[in.index].policers[raw(Direction::in)];
+  Policer& outward = meters_.circuits[out.index].policers[raw(Direction::out)];
+  const std::pair before{inward, outward};
+  const Duration waited = longest_wait(now);
+  const size_t sent_bytes = wire::kEthernetHeaderBytes + shortcut.packet_bytes;
+  const Policer::Verdict verdict =
+      inward.take(now, waited, in.rate(Direction::in), shortcut.frame_bytes, inner);
+  if (verdict != Policer::Verdict::drop &&
+      outward.take(now, waited, out.rate(Direction::out), sent_bytes, inner) != Policer::Verdict::drop &&
+      is_within_data_pps())
+    return Classes{inner, class_for_tunnel(in.rate(Direction::in), verdict, inner)};
+  std::tie(inward, outward) = before;
+  return std::nullopt;
+}
+
 [[gnu::flatten]] bool Forwarder::take(Time now, const Shortcut& shortcut, wire::FrameSink& out) {
   if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
   const Interface& in = *shortcut.in;
@@ -205,15 +229,13 @@ inline void Express::prefetch_neighbours(std::span<const Shortcut> shortcuts) {
   if (!hop) return false;
   const bool is_large = shortcut.packet_bytes + wire::kMplsInUdpBytes > wire::kLeastPathMtu;
   if (is_large && shortcut.packet_bytes > exit.mtu(out, hop->port.via)) return false;
-  CircuitMeters& circuit = meters_.circuits[in.index];
-  if (!circuit.policer.is_ready(now, in.rate()) || !meters_.data.take(now, as_of_arrival(now, {data_pps_})))
-    return false;
+  const std::optional<Classes> classes = police(now, shortcut);
+  if (!classes) return false;
 
-  circuit.policer.charge(now, as_of_arrival(now, in.rate()), shortcut.frame_bytes);
   ++meters_.forwarded;
   const auto send = [&](size_t written) {
-    copy_forwarded(shortcut.packet, shortcut.ttl, shortcut.traffic_class,
-                   add_packet(out, *interfaces_, exit, *hop, shortcut.family, shortcut.traffic_class,
+    copy_forwarded(shortcut.packet, shortcut.ttl, classes->inner,
+                   add_packet(out, *interfaces_, exit, *hop, shortcut.family, classes->tunnel,
                               shortcut.packet_bytes, written)
                        .first(written));
   };

@@ -44,7 +44,10 @@ void Forwarder::configure() {
   for (const Interface& interface : interfaces_->all()) {
     CircuitMeters& circuit = meters_.circuits[interface.index];
     const Interface* old = before->find(interface.vni);
-    if (old != nullptr && old->rate_kbps != interface.rate_kbps) circuit.policer = {};
+    for (size_t way = 0; old != nullptr && way < circuit.policers.size(); ++way) {
+      if (old->rate_kbps[way] != interface.rate_kbps[way]) circuit.policers[way].all = {};
+      if (old->priority_kbps != interface.priority_kbps) circuit.policers[way].priority = {};
+    }
     if (limits.control_pps != old_limits.control_pps) circuit.control.frames = {};
   }
 }
@@ -84,7 +87,10 @@ void Forwarder::refill_policers(Duration time) {
   meters_.data.paid_until -= time;
   meters_.control.frames.paid_until -= time;
   for (CircuitMeters& circuit : meters_.circuits) {
-    circuit.policer.paid_until -= time;
+    for (Policer& policer : circuit.policers) {
+      policer.all.paid_until -= time;
+      policer.priority.paid_until -= time;
+    }
     circuit.control.frames.paid_until -= time;
   }
 }
@@ -92,12 +98,17 @@ void Forwarder::refill_policers(Duration time) {
 void Forwarder::expect_repeated_frames(Time now) {
   expect_late_frames(now, kMaxWait);
   const auto credit = [&](TokenBucket& bucket, Rate rate, uint64_t most) {
+    if (rate.per_s == 0) return;
     bucket.paid_until = now;
     bucket.refund(rate, std::min(most, rate.per_s * (kMaxWait / 1s)));
   };
   credit(meters_.data, {data_pps_}, kMostRepeatedFrames);
-  for (const Interface& interface : interfaces_->all())
-    credit(meters_.circuits[interface.index].policer, interface.rate(), kMostRepeatedBytes);
+  for (const Interface& interface : interfaces_->all()) {
+    for (size_t way = 0; Policer & policer : meters_.circuits[interface.index].policers) {
+      credit(policer.all, rate_of(interface.rate_kbps[way++]), kMostRepeatedBytes);
+      credit(policer.priority, rate_of(interface.priority_kbps), kMostRepeatedBytes);
+    }
+  }
 }
 
 void Forwarder::end_switch_check(Time now, wire::Port port, const MacAddress& sender) {

@@ -117,7 +117,7 @@ class Forwarder {
   // is picked.
   [[nodiscard]] size_t station_bit(wire::Port port, const MacAddress& sender) const {
     const uint64_t station =
-        uint64_t{load_be<uint32_t>(&sender.octets[2])} << 32 | (port.via.value ^ raw(port.vni) << 8);
+        (uint64_t{load_be<uint32_t>(&sender.octets[2])} << 32 | port.via.value) ^ raw(port.vni) << 8;
     return mix(station + static_cast<uint64_t>(check_switches_at_.time_since_epoch().count())) %
            stations_checked_.size();
   }
@@ -128,9 +128,19 @@ class Forwarder {
   bool shows_a_move(Time now, const wire::Frame& frame);
 
   bool has_room_to_wait_for(Vni from, Vni circuit, const IpAddress& neighbour);
+  // Of a packet, and of its tunnel.
+  struct Classes {
+    uint8_t inner = 0;
+    uint8_t tunnel = 0;
+  };
+  std::optional<Classes> police(Time now, const Shortcut& shortcut);
+
   [[nodiscard]] Rate control_rate() const;
+  [[nodiscard]] Duration longest_wait(Time now) const {
+    return now < late_frames_until_ ? held_ : Duration{};
+  }
   [[nodiscard]] Rate as_of_arrival(Time now, Rate rate) const {
-    if (now < late_frames_until_) rate.waited = held_;
+    rate.waited = longest_wait(now);
     return rate;
   }
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
@@ -140,7 +150,7 @@ class Forwarder {
   void prefetch(const Interface& interface) const {
     prefetch_object(interface);
     const CircuitMeters& meters = meters_.circuits[interfaces_->index_of(interface)];
-    prefetch_line(&meters.policer);
+    prefetch_line(&meters.policers);
   }
 
   const Links& links_;

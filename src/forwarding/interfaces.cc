@@ -72,15 +72,19 @@ Interfaces::Interfaces(std::shared_ptr<const config::Packed> config)
 void Interfaces::add(const config::Packed::Circuit& packed) {
   const config::Circuit circuit = packed.unpack();
   const bool core = &packed == &config_->core();
-  interfaces_.push_back({.vni = circuit.vni,
-                         .rate_kbps = circuit.rate_kbps,
-                         .mtu = circuit.mtu,
-                         .core = core,
-                         .has_several_switches = circuit.switches.size() > 1,
-                         .urpf = circuit.urpf,
-                         .acl_in = find_acl(config_->outline().customer, circuit.acl_in),
-                         .acl_out = find_acl(config_->outline().customer, circuit.acl_out),
-                         .circuit = &packed});
+  interfaces_.push_back(
+      {.vni = circuit.vni,
+       .priority_kbps = circuit.priority ? circuit.priority->rate_kbps : 0,
+       .mtu = circuit.mtu,
+       .core = core,
+       .has_several_switches = circuit.switches.size() > 1,
+       .is_policed = circuit.rate_kbps != 0 || circuit.rate_out_kbps != 0 || circuit.priority,
+       .urpf = circuit.urpf,
+       .acl_in = find_acl(config_->outline().customer, circuit.acl_in),
+       .acl_out = find_acl(config_->outline().customer, circuit.acl_out),
+       .circuit = &packed,
+       .priority_dscps = circuit.priority ? circuit.priority->dscp_bits() : 0,
+       .rate_kbps = {circuit.rate_kbps, circuit.rate_out_kbps}});
   if (core) return;
   for (const Prefix& own : circuit.addresses) local_.push_back({own.address, own.length, circuit.vni});
 }

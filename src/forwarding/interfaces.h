@@ -11,6 +11,7 @@
 #include "base/search.h"
 #include "base/token_bucket.h"
 #include "config/packed.h"
+#include "forwarding/policer.h"
 
 namespace perch::forwarding {
 
@@ -26,16 +27,21 @@ struct AddressOrder {
 struct Interface {
   Vni vni{};
   uint32_t index = 0;  // in Interfaces::all(), and in every vector that runs beside it
-  uint32_t rate_kbps = 0;
+  uint32_t priority_kbps = 0;
   uint16_t mtu = 0;
   bool core = false;
   bool has_several_switches = false;
+  bool is_policed = false;  // in either direction
   config::Urpf urpf = config::Urpf::off;
   const config::Acl* acl_in = nullptr;
   const config::Acl* acl_out = nullptr;
   const config::Packed::Circuit* circuit = nullptr;
+  uint64_t priority_dscps = 0;
+  std::array<uint32_t, 2> rate_kbps{};  // by Direction
 
-  [[nodiscard]] Rate rate() const { return {uint64_t{rate_kbps} * 1000 / 8}; }  // in bytes
+  [[nodiscard]] SoldRate rate(Direction direction) const {
+    return {rate_kbps[raw(direction)], priority_kbps, priority_dscps};
+  }
   [[nodiscard]] std::string name() const { return circuit->unpack().name; }
   [[nodiscard]] bool has_switch(Ipv4Address address) const;
 

@@ -10,6 +10,7 @@
 
 #include "base/token_bucket.h"
 #include "forwarding/drop.h"
+#include "forwarding/policer.h"
 #include "wire/frame.h"
 
 namespace perch::forwarding {
@@ -24,8 +25,8 @@ struct ControlBuckets {
 };
 
 struct CircuitMeters {
-  TokenBucket policer;
-  ControlBuckets control;  // its guaranteed share
+  std::array<Policer, 2> policers;  // by Direction
+  ControlBuckets control;           // its guaranteed share
 };
 
 struct Meters {

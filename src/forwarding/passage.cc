@@ -34,7 +34,7 @@ Referral Passage::run() {
     return {};
   }
   if (const Outcome drop = receive()) [[unlikely]] {
-    meters_.count_drop(frame_.port.vni, *drop, out_);
+    meters_.count_drop(drop == Drop::policer_out ? exit_circuit_ : frame_.port.vni, *drop, out_);
     if (trace_ != nullptr) trace_->drop = drop;
   }
   return referral_;

@@ -66,6 +66,8 @@ class Passage {
 
   Outcome transit(const wire::IpPacket& packet);
   Outcome admit(const wire::IpPacket& packet);
+  Policer::Verdict police(const Interface& circuit, Direction direction, size_t frame_bytes);
+  Outcome send(const Exit& exit, const wire::Hop& hop, wire::IpPacket packet);
   [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
   [[nodiscard]] Outcome route_back(const wire::IpHeader& header, const wire::IcmpMessage& message,
                                    Exit& exit) const;
@@ -90,6 +92,10 @@ class Passage {
   Trace* trace_;
 
   const Interface* in_ = nullptr;
+  CircuitKey exit_circuit_{};  // on which Drop::policer_out is counted
+  uint8_t traffic_class_ = 0;  // of the packet in transit, as the policers have left it
+  Policer::Verdict admitted_as_ = Policer::Verdict::ordinary;
+  std::optional<uint8_t> tunnel_class_;  // of that packet; one of our own asks for its own class
   MacAddress sender_;
   bool tunnelled_ = false;         // the packet in hand came from under our label
   bool is_from_internet_ = false;  // that was the label of our public prefixes

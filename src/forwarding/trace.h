@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "forwarding/drop.h"
+#include "forwarding/policer.h"
 #include "routing/route.h"
 #include "wire/frame.h"
 #include "wire/icmp.h"
@@ -16,7 +17,8 @@ namespace perch::forwarding {
 // Of a packet's way, in order.
 // clang-format off
 BOOST_DEFINE_FIXED_ENUM_CLASS(Stage, uint8_t,
-    receive, label, local, martian, urpf, acl_in, policer, ttl, route, tunnel_port, acl_out, mtu, neighbour)
+    receive, label, local, martian, urpf, acl_in, policer, ttl, route, tunnel_port, acl_out, mtu, neighbour,
+    policer_out)
 // clang-format on
 
 // What would become of one frame.
@@ -28,6 +30,7 @@ struct Trace {
   Vni exit{};
   IpAddress neighbour;
   size_t mtu = 0;
+  std::array<Policer::Verdict, 2> policed{};        // by Direction
   std::vector<std::pair<wire::Port, Buffer>> sent;  // itself, its fragments or an ICMP message
 };
 

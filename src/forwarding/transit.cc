@@ -85,15 +85,36 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
     return mode_ == Mode::second_try ? refuse(packet, Drop::unresolved, wire::kHostUnreachable)
                                      : wait_for(exit);
   }
+  return send(exit, *hop, packet);
+}
+
+Passage::Outcome Passage::send(const Exit& exit, const wire::Hop& hop, wire::IpPacket packet) {
+  if (exit.interface->rate(Direction::out).is_policed()) {
+    enter(Stage::policer_out);
+    exit_circuit_ = exit.interface->vni;
+    if (police(*exit.interface, Direction::out, wire::kEthernetHeaderBytes + packet.bytes.size()) ==
+        Policer::Verdict::drop)
+      return Drop::policer_out;
+  }
+  packet.traffic_class = traffic_class_;
+  tunnel_class_ = class_for_tunnel(in_->rate(Direction::in), admitted_as_, traffic_class_);
   ++meters_.forwarded;
-  if (fits) {
+  if (packet.bytes.size() <= exit.mtu(out_, hop.port.via)) {
     copy_forwarded(packet.bytes, packet.ttl, packet.traffic_class,
-                   add_packet(exit, *hop, packet, packet.bytes.size()));
+                   add_packet(exit, hop, packet, packet.bytes.size()));
   } else {
-    send_in_fragments(exit, *hop, packet);
+    send_in_fragments(exit, hop, packet);
   }
   out_.add_verdict(in_->vni, wire::Verdict::forwarded, std::nullopt);
   return std::nullopt;
+}
+
+Policer::Verdict Passage::police(const Interface& circuit, Direction direction, size_t frame_bytes) {
+  Policer& policer = meters_.circuits[circuit.index].policers[raw(direction)];
+  const Policer::Verdict verdict =
+      policer.take(now_, forwarder_.longest_wait(now_), circuit.rate(direction), frame_bytes, traffic_class_);
+  if (trace_ != nullptr) trace_->policed[raw(direction)] = verdict;
+  return verdict;
 }
 
 // Filters come before policers, so that what is refused anyway does not use up the customer's rate.
@@ -108,10 +129,11 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
     enter(Stage::acl_in);
     if (!permits(*in_->acl_in, packet)) return refuse(packet, Drop::acl_in, wire::kProhibited);
   }
+  traffic_class_ = packet.traffic_class;
   if (mode_ == Mode::second_try) return std::nullopt;
   enter(Stage::policer);
-  const Rate rate = forwarder_.as_of_arrival(now_, in_->rate());
-  if (!meters_.circuits[in_->index].policer.take(now_, rate, frame_.bytes.size())) return Drop::policer;
+  admitted_as_ = police(*in_, Direction::in, frame_.bytes.size());
+  if (admitted_as_ == Policer::Verdict::drop) return Drop::policer;
   if (!meters_.data.take(now_, forwarder_.as_of_arrival(now_, {forwarder_.data_pps_})))
     return Drop::data_limit;
   return std::nullopt;
@@ -179,8 +201,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
 
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
-  return forwarding::add_packet(out_, interfaces_, exit, hop, header.family(), header.traffic_class, size,
-                                size);
+  return forwarding::add_packet(out_, interfaces_, exit, hop, header.family(),
+                                tunnel_class_.value_or(header.traffic_class), size, size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

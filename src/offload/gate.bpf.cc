@@ -50,6 +50,7 @@ struct XdpHook {
 
   PERCH_INLINED uint32_t bytes() const { return helper<BPF_FUNC_xdp_get_buff_len>(context); }
   PERCH_INLINED Verdict admit(Packet& p) {
+    fib::read_tags(InnerFrame<xdp_md>{context}, p);
     return static_cast<Verdict>(perch_admit_xdp(context, words_of(p)));
   }
   PERCH_INLINED bool grow_head(int more) const {
@@ -70,7 +71,8 @@ struct TcHook {
     constexpr uint32_t kLongestUsualHeaders = 256;
     const uint32_t wanted = bytes() < kLongestUsualHeaders ? bytes() : kLongestUsualHeaders;
     if (helper<BPF_FUNC_skb_pull_data>(context, wanted) != 0) return Verdict::punt;
-    if (context->gso_size != 0 && !is_tcp()) return Verdict::punt;  // a run of datagrams
+    fib::read_tags(InnerFrame<__sk_buff>{context}, p);
+    if (context->gso_size != 0 && !is_tcp(p)) return Verdict::punt;  // a run of datagrams
     reinterpret_cast<Decision&>(p).is_checksum_left_to_device = is_checksum_left_to_device();
     const auto verdict = static_cast<Verdict>(perch_admit_tc(context, words_of(p)));
     if (verdict != Verdict::undecided || context->gso_size == 0) return verdict;
@@ -87,8 +89,8 @@ struct TcHook {
  private:
   static constexpr uint8_t kTcp = 6;
 
-  PERCH_INLINED bool is_tcp() const {
-    const uint8_t* ip = bytes_at<fib::kIpv4Bytes>(context, kFrameAt + fib::kEthernetBytes);
+  PERCH_INLINED bool is_tcp(const Packet& p) const {
+    const uint8_t* ip = bytes_at<fib::kIpv4Bytes>(context, kFrameAt + fib::kEthernetBytes + p.tag_bytes);
     return ip != nullptr && (ip[0] >> 4 == 4 ? shared(ip[9]) : ip[6]) == kTcp;
   }
 
@@ -137,28 +139,44 @@ PERCH_INLINED bool read_outer_headers(const Hook& hook, const Uplink& own, Packe
   return headers.are_plain(bytes);
 }
 
+// From the frame's EtherType on, which is at that offset.
+template <class Hook>
+PERCH_INLINED bool rewrite_payload(const Hook& hook, uint32_t offset, const Packet& p) {
+  constexpr uint32_t kPacketAt = sizeof(uint16_t);
+  uint8_t* type = nullptr;
+  if (p.is_to_backbone != 0) {
+    type = bytes_at<kPacketAt + fib::kTunnelBytes + fib::kRewrittenBytes>(hook.context, offset);
+    if (type == nullptr) return false;
+    fib::write_tunnel(type + kPacketAt, p);
+    fib::rewrite_ip(type + kPacketAt + fib::kTunnelBytes, p);
+  } else {
+    if ((type = bytes_at<kPacketAt + fib::kRewrittenBytes>(hook.context, offset)) == nullptr) return false;
+    fib::rewrite_ip(type + kPacketAt, p);
+  }
+  fib::write_ether_type(type, p);
+  return true;
+}
+
 template <class Hook>
 PERCH_INLINED bool rewrite(const Hook& hook, const Uplink& own, const Decision& decision) {
   const Packet& p = decision.packet;
   const int padding = p.frame_bytes - p.packet_at - p.packet_bytes;
-  const int growth = fib::link_header_bytes(p) - p.packet_at;
+  const int growth = growth_of(p);
   if ((padding != 0 && !hook.trim_tail(padding)) || (growth != 0 && !hook.grow_head(growth))) return false;
 
-  constexpr uint32_t kPacketAt = kFrameAt + fib::kEthernetBytes;
-  uint8_t* frame = nullptr;
-  uint32_t bytes = kPacketAt + p.packet_bytes;
-  if (p.is_to_backbone != 0) {
-    if ((frame = bytes_at<kPacketAt + fib::kTunnelBytes + fib::kRewrittenBytes>(hook.context, 0)) == nullptr)
-      return false;
-    fib::write_tunnel(frame + kPacketAt, p);
-    fib::rewrite_ip(frame + kPacketAt + fib::kTunnelBytes, p);
-    bytes += fib::kTunnelBytes;
-  } else {
-    if ((frame = bytes_at<kPacketAt + fib::kRewrittenBytes>(hook.context, 0)) == nullptr) return false;
-    fib::rewrite_ip(frame + kPacketAt, p);
+  const CircuitKey circuit{p.out_vni};
+  const uint32_t tag_bytes = tag_bytes_of(circuit);
+  if (!rewrite_payload(hook, kFrameAt + wire::kTagsAt + tag_bytes, p)) return false;
+  uint8_t* frame = bytes_at<kFrameAt + wire::kLeastTaggedBytes>(hook.context, 0);
+  if (frame == nullptr) return false;
+  const uint32_t bytes = kFrameAt + tag_bytes + fib::link_header_bytes(p) + p.packet_bytes;
+  fib::write_addresses(frame + kFrameAt, p);
+  if (tag_bytes != 0) {
+    const uint64_t tags = wire::tags_for(circuit, fib::outer_traffic_class(p));
+    fib::put<uint32_t>(frame + kFrameAt + wire::kTagsAt, tags >> 32);
+    if (tag_bytes > kVlanTagBytes) fib::put<uint32_t>(frame + kFrameAt + wire::kTagsAt + kVlanTagBytes, tags);
   }
-  fib::write_ethernet(frame + kFrameAt, p);
-  fib::put<uint64_t>(frame + UdpHeaders::kBytes, uint64_t{kHasVni} << 56 | p.out_vni << 8);
+  fib::put<uint64_t>(frame + UdpHeaders::kBytes, uint64_t{kHasVni} << 56 | vni_of(circuit) << 8);
   const uint16_t port = p.is_fragment != 0 ? shared(own.vxlan_port)
                                            : own.flow_ports[fib::outer_flow_hash(p) % Uplink::kFlowPorts];
   const UdpHeaders headers(frame);

@@ -105,20 +105,27 @@ PERCH_INLINED bool permits(const Tables& memory, Ref acl, const Packet& p) {
   return false;
 }
 
+// How much longer the headers before the IP packet are on the way out.
+PERCH_INLINED int growth_of(const Packet& p) {
+  return tag_bytes_of(CircuitKey{p.out_vni}) + fib::link_header_bytes(p) - p.packet_at;
+}
+
 // User space makes bundles and outer fragments, and its sockets make the kernel resolve a next hop.
 PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) {
   const Uplink* own = element_of<Uplink>(&uplink);
   const bool is_gso = p.more_segments != 0;
-  if (own == nullptr || p.is_bundled != 0 || (is_gso && p.is_to_backbone != 0)) return false;
+  if (own == nullptr || p.is_bundled != 0) return false;
   auto& decision = reinterpret_cast<Decision&>(p);
-  if (decision.is_checksum_left_to_device != 0 && p.is_from_backbone != p.is_to_backbone) return false;
+  // The device would look for the headers where they were.
+  const int growth = growth_of(p);
+  if (growth != 0 && (is_gso || decision.is_checksum_left_to_device != 0)) return false;
   const NextHop* hop = &own->next_hops[Uplink::first_slot(p.switch_address)];
   for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
     if (tried++ == Uplink::kSlotsTried) return false;
   }
   const uint64_t mtu_and_mac = shared(hop->mtu_and_mac);
   decision.next_hop_mac = mtu_and_mac;
-  const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + fib::link_header_bytes(p);
+  const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + p.packet_at + growth;
   return headers + (is_gso ? p.segment_bytes : p.packet_bytes) <= mtu_and_mac >> 48;
 }
 

@@ -88,11 +88,12 @@ void add_connected(Listed& routes, const config::Customer& customer) {
   }
 }
 
+constexpr uint64_t kIsCircuit = uint64_t{1} << 56;  // above any CircuitKey, as zero is no entry
+
 PrefixMap circuits_by_subnet(const config::Customer& customer) {
   PrefixMap circuits;
   for (const config::Circuit& circuit : customer.circuits) {
-    for (const Prefix& subnet : circuit.addresses)
-      circuits.insert(subnet) = uint64_t{1} << 32 | raw(circuit.vni);
+    for (const Prefix& subnet : circuit.addresses) circuits.insert(subnet) = kIsCircuit | raw(circuit.vni);
   }
   return circuits;
 }
@@ -104,7 +105,7 @@ void add_static(Listed& routes, const config::Customer& customer) {
     for (const IpAddress& via : route.via) {
       const uint64_t circuit = circuits.longest_match(via);
       if (circuit == 0) continue;
-      const NextHop hop{NextHop::Kind::neighbour, via, Vni{static_cast<uint32_t>(circuit)}};
+      const NextHop hop{NextHop::Kind::neighbour, via, CircuitKey{circuit - kIsCircuit}};
       add(routes, route.prefix, {.protocol = Protocol::static_route, .via = {.next_hop = hop}});
     }
   }

@@ -1,1 +1,1 @@
-perch_library(runtime HEADERS program USES base security spdlog::spdlog Threads::Threads)
+perch_library(runtime HEADERS program USES base wire security spdlog::spdlog Threads::Threads)

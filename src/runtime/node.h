@@ -46,7 +46,8 @@ struct Load {
 struct Sender {
   struct Mark {
     bool is_vni = false;
-    uint32_t value = 0;  // a VNI, or the last four bytes of the destination's MAC address
+    // A CircuitKey, which stands for any tags within it too; or the last four bytes of the destination's MAC.
+    uint64_t value = 0;
 
     // For a packet in transit: the last four bytes of the sandbox's own addresses. What looks like control is
     // then diverted only if it is for none of them, so that the sender's router keeps its sessions.

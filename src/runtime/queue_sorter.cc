@@ -4,14 +4,17 @@
 
 #include "base/ids.h"
 #include "base/reader.h"
+#include "wire/tagged_frame.h"
 
 namespace perch::runtime {
 namespace {
 
 using Label = BpfProgram::Label;
 
-// Offsets in the UDP payload, which is all that the program sees.
+// Offsets in the UDP payload, which is all that the program sees. VLAN tags move all from the EtherType on,
+// so those are loaded relative to X, which holds the size of the tags.
 constexpr uint32_t kVniAt = 4;
+constexpr uint32_t kFrameAt = 8;
 constexpr uint32_t kMacEndAt = 10;  // the last four bytes of the destination
 constexpr uint32_t kEtherTypeAt = 20;
 constexpr uint32_t kIpAt = 22;
@@ -36,49 +39,118 @@ constexpr int kMostInRun = 64;
 constexpr uint16_t kLoadByte = BPF_LD | BPF_B | BPF_ABS;
 constexpr uint16_t kLoadHalf = BPF_LD | BPF_H | BPF_ABS;
 constexpr uint16_t kLoadWord = BPF_LD | BPF_W | BPF_ABS;
+constexpr uint16_t kLoadByteAfterTags = BPF_LD | BPF_B | BPF_IND;
+constexpr uint16_t kLoadHalfAfterTags = BPF_LD | BPF_H | BPF_IND;
+constexpr uint16_t kLoadWordAfterTags = BPF_LD | BPF_W | BPF_IND;
 constexpr uint16_t kLoadLength = BPF_LD | BPF_W | BPF_LEN;
 constexpr uint16_t kAToX = BPF_MISC | BPF_TAX;
 
 // Words of scratch memory.
-enum Slot : uint32_t { kSize, kOffset, kFirstMac, kDestination };
+enum Slot : uint32_t { kSize, kOffset, kFirstMac, kDestination, kTagBytes, kVni, kOuterVlan, kInnerVlan };
+
+// A circuit is one word to the program, and is compared with the slot for as many tags as it has.
+constexpr uint32_t kTagFactor = 0x9e3779b1;
+constexpr std::array kCircuitSlots{kVni, kOuterVlan, kInnerVlan};
+
+Slot slot_of(CircuitKey circuit) { return kCircuitSlots[tag_bytes_of(circuit) / kVlanTagBytes]; }
+
+uint32_t word_of(CircuitKey circuit, Slot slot) {
+  const auto add = [](uint32_t word, uint16_t vlan) {
+    return word * kTagFactor + (vlan == 0 ? kMissingVlan : vlan);
+  };
+  if (slot == kVni) return vni_of(circuit);
+  const uint32_t outer = add(vni_of(circuit), vlan_of(circuit));
+  return slot == kOuterVlan ? outer : add(outer, inner_vlan_of(circuit));
+}
+
+// As wire::parse_tags() and word_of(). Fills kTagBytes and kCircuitSlots, and leaves the first in X.
+void read_tags(BpfProgram& program) {
+  const Label tagged = program.new_label();
+  const Label end = program.new_label();
+  const auto store = [&](Slot slot, uint32_t value) {
+    program.add(BPF_LD | BPF_IMM, value);
+    program.add(BPF_ST, slot);
+  };
+  const auto read_tag = [&](Slot slot, uint32_t ends_at) {
+    store(kTagBytes, ends_at);
+    program.add(kLoadHalf, kEtherTypeAt + ends_at - 2);
+    program.add(BPF_ALU | BPF_AND, kVlanMask);
+    program.jump_if(BPF_JEQ, 0, end);
+    program.add(BPF_ST, slot);
+  };
+  store(kTagBytes, 0);
+  store(kOuterVlan, kMissingVlan);
+  store(kInnerVlan, kMissingVlan);
+  program.add(kLoadHalf, kEtherTypeAt);
+  program.jump_if(BPF_JEQ, wire::kDot1adType, tagged);
+  program.jump_if(BPF_JEQ, wire::kDot1qType, tagged, end);
+  program.place(tagged);
+  read_tag(kOuterVlan, kVlanTagBytes);
+  program.add(kLoadHalf, kEtherTypeAt + kVlanTagBytes);
+  program.jump_if(BPF_JEQ, wire::kDot1qType, Label::next, end);
+  read_tag(kInnerVlan, 2 * kVlanTagBytes);
+
+  program.place(end);
+  program.add(kLoadWord, kVniAt);
+  program.add(BPF_ALU | BPF_RSH, 8);
+  program.add(BPF_ST, kVni);
+  for (const Slot slot : {kOuterVlan, kInnerVlan}) {
+    program.add(BPF_ALU | BPF_MUL, kTagFactor);
+    program.add(BPF_LDX | BPF_MEM, slot);
+    program.add(BPF_ALU | BPF_ADD | BPF_X);
+    program.add(BPF_ST, slot);
+  }
+  program.add(BPF_LDX | BPF_MEM, kTagBytes);
+}
+
+// Calls `compare(diversion, word)` for those that name a circuit, each time with the datagram's word in A.
+void for_each_circuit(BpfProgram& program, std::span<const Diversion> diversions, auto compare) {
+  for (const Slot slot : kCircuitSlots) {
+    program.add(BPF_LD | BPF_MEM, slot);
+    for (const Diversion& each : diversions) {
+      const CircuitKey circuit{each.mark.value};
+      if (each.mark.is_vni && slot_of(circuit) == slot) compare(each, word_of(circuit, slot));
+    }
+  }
+}
 
 void sort_by_transport(BpfProgram& program, uint32_t protocol_at, uint32_t ports_at, Label control,
                        Label data) {
   const Label tcp = program.new_label();
   const Label udp = program.new_label();
   const Label icmp = program.new_label();
-  program.add(kLoadByte, protocol_at);
+  program.add(kLoadByteAfterTags, protocol_at);
   program.jump_if(BPF_JEQ, IPPROTO_TCP, tcp);
   program.jump_if(BPF_JEQ, IPPROTO_UDP, udp);
   program.jump_if(BPF_JEQ, IPPROTO_ICMP, icmp);
   program.jump_if(BPF_JEQ, IPPROTO_ICMPV6, Label::next, data);
-  program.add(kLoadByte, ports_at);
+  program.add(kLoadByteAfterTags, ports_at);
   program.jump_if(BPF_JEQ, kSolicitation, control);
   program.jump_if(BPF_JEQ, kAdvertisement, control, data);
 
   program.place(icmp);
-  program.add(kLoadByte, ports_at);
+  program.add(kLoadByteAfterTags, ports_at);
   program.jump_if(BPF_JEQ, kExtendedEcho, control);
   program.jump_if(BPF_JEQ, kExtendedEcho + 1, control, data);
 
   program.place(udp);
-  program.add(kLoadHalf, ports_at + 2);
+  program.add(kLoadHalfAfterTags, ports_at + 2);
   program.jump_if(BPF_JEQ, kBfdPort, control, data);
 
   program.place(tcp);
-  program.add(kLoadHalf, ports_at);
+  program.add(kLoadHalfAfterTags, ports_at);
   program.jump_if(BPF_JEQ, kBgpPort, control);
-  program.add(kLoadHalf, ports_at + 2);
+  program.add(kLoadHalfAfterTags, ports_at + 2);
   program.jump_if(BPF_JEQ, kBgpPort, control, data);
 }
 
 void sort_by_plane(BpfProgram& program, Label control, Label data) {
   const Label ipv6 = program.new_label();
-  program.add(kLoadHalf, kEtherTypeAt);
+  program.add(kLoadHalfAfterTags, kEtherTypeAt);
   program.jump_if(BPF_JEQ, kArp, control);
   program.jump_if(BPF_JEQ, kIpv6, ipv6);
   program.jump_if(BPF_JEQ, kIpv4, Label::next, data);
-  program.add(kLoadHalf, kIpAt + 6);
+  program.add(kLoadHalfAfterTags, kIpAt + 6);
   program.jump_if(BPF_JSET, kFragmentOffset, data);
   sort_by_transport(program, kIpAt + 9, kIpAt + kIpv4Bytes, control, data);
   program.place(ipv6);
@@ -95,26 +167,24 @@ void divert_transit(BpfProgram& program, std::span<const Diversion> diversions, 
   const Label routed = program.new_label();
   const Label local = program.new_label();
   const Label end = program.new_label();
-  program.add(kLoadHalf, kEtherTypeAt);
+  program.add(kLoadHalfAfterTags, kEtherTypeAt);
   program.jump_if(BPF_JEQ, kIpv4, ipv4);
   program.jump_if(BPF_JEQ, kIpv6, Label::next, local);
-  program.add(kLoadByte, kIpAt + 24);
+  program.add(kLoadByteAfterTags, kIpAt + 24);
   program.jump_if(BPF_JGE, kFirstLocalByte, local);
-  program.add(kLoadWord, kIpAt + kIpv6Bytes - 4);
+  program.add(kLoadWordAfterTags, kIpAt + kIpv6Bytes - 4);
   program.jump(routed);
   program.place(local);
   program.jump(end);
   program.place(ipv4);
-  program.add(kLoadWord, kIpAt + kIpv4Bytes - 4);
+  program.add(kLoadWordAfterTags, kIpAt + kIpv4Bytes - 4);
   program.place(routed);
   program.add(BPF_ST, kDestination);
-  program.add(kLoadWord, kVniAt);
-  program.add(BPF_ALU | BPF_RSH, 8);
-  for (const Diversion& diversion : diversions) {
-    if (!is_of_transit(diversion)) continue;
+  for_each_circuit(program, diversions, [&](const Diversion& diversion, uint32_t word) {
+    if (!is_of_transit(diversion)) return;
     const Label own = program.new_label();
     const Label other = program.new_label();
-    program.jump_if(BPF_JEQ, diversion.mark.value, Label::next, other);
+    program.jump_if(BPF_JEQ, word, Label::next, other);
     program.add(BPF_LD | BPF_MEM, kDestination);
     for (const uint32_t address : diversion.mark.own_addresses) {
       if (address != 0) program.jump_if(BPF_JEQ, address, own);
@@ -123,7 +193,7 @@ void divert_transit(BpfProgram& program, std::span<const Diversion> diversions, 
     program.place(own);
     program.jump(end);
     program.place(other);
-  }
+  });
   program.place(end);
 }
 
@@ -131,13 +201,13 @@ void divert_transit(BpfProgram& program, std::span<const Diversion> diversions, 
 void choose_unless_diverted(BpfProgram& program, Queue queue, std::span<const Diversion> diversions,
                             Label diverted) {
   const Label found = program.new_label();
-  for (const bool is_vni : {true, false}) {
-    program.add(kLoadWord, is_vni ? kVniAt : kMacEndAt);
-    if (is_vni) program.add(BPF_ALU | BPF_RSH, 8);
-    for (const Diversion& each : diversions) {
-      if (each.from == queue && each.mark.is_vni == is_vni && !is_of_transit(each))
-        program.jump_if(BPF_JEQ, each.mark.value, found);
-    }
+  for_each_circuit(program, diversions, [&](const Diversion& each, uint32_t word) {
+    if (each.from == queue && !is_of_transit(each)) program.jump_if(BPF_JEQ, word, found);
+  });
+  program.add(kLoadWord, kMacEndAt);
+  for (const Diversion& each : diversions) {
+    if (each.from == queue && !each.mark.is_vni)
+      program.jump_if(BPF_JEQ, static_cast<uint32_t>(each.mark.value), found);
   }
   program.add(BPF_RET, raw(queue));
   program.place(found);
@@ -151,13 +221,13 @@ void divert_unless_mixed(BpfProgram& program) {
   const Label sized = program.new_label();
   const Label single = program.new_label();
   const Label several = program.new_label();
-  program.add(kLoadHalf, kEtherTypeAt);
+  program.add(kLoadHalfAfterTags, kEtherTypeAt);
   program.jump_if(BPF_JEQ, kIpv6, ipv6);
   program.jump_if(BPF_JEQ, kIpv4, Label::next, single);
-  program.add(kLoadHalf, kIpAt + 2);
+  program.add(kLoadHalfAfterTags, kIpAt + 2);
   program.jump(sized);
   program.place(ipv6);
-  program.add(kLoadHalf, kIpAt + 4);
+  program.add(kLoadHalfAfterTags, kIpAt + 4);
   program.add(BPF_ALU | BPF_ADD, kIpv6Bytes);
   program.place(sized);
   program.add(BPF_ALU | BPF_ADD, kIpAt);
@@ -209,10 +279,14 @@ void divert_unless_mixed(BpfProgram& program) {
 
 bool has_diverted_mark(Bytes datagram, std::span<const Diversion> diversions) {
   if (datagram.size() < kIpAt || (datagram[0] & kValidVni) == 0) return false;
-  const uint32_t vni = load_be<uint32_t>(&datagram[kVniAt]) >> 8;
+  const CircuitKey vni{load_be<uint32_t>(&datagram[kVniAt]) >> 8};
+  const CircuitKey circuit = wire::tags_in({{vni}, datagram.subspan(kFrameAt)}).circuit;
   const auto mac = load_be<uint32_t>(&datagram[kMacEndAt]);
   return std::ranges::any_of(diversions, [&](const Diversion& each) {
-    return each.from == Queue::data && each.mark.value == (each.mark.is_vni ? vni : mac);
+    if (each.from != Queue::data) return false;
+    const CircuitKey marked{each.mark.value};
+    const Slot slot = slot_of(marked);
+    return each.mark.is_vni ? word_of(marked, slot) == word_of(circuit, slot) : each.mark.value == mac;
   });
 }
 
@@ -231,10 +305,12 @@ BpfProgram queue_sorter(std::span<const Diversion> diversions) {
   const Label diverted = program.new_label();
   // The kernel refuses a program unless it can see that scratch memory is written before it is read.
   program.add(kLoadByte, 0);
-  for (const Slot slot : {kSize, kOffset, kFirstMac, kDestination}) program.add(BPF_ST, slot);
+  for (const Slot slot : {kSize, kOffset, kFirstMac, kDestination, kTagBytes, kVni, kOuterVlan, kInnerVlan})
+    program.add(BPF_ST, slot);
   program.jump_if(BPF_JSET, kValidVni, plain);
   program.add(BPF_RET, raw(Queue::data));
   program.place(plain);
+  read_tags(program);
   sort_by_plane(program, control, to_data);
   program.place(to_data);
   program.jump(data);

@@ -19,6 +19,9 @@ struct Diversion {
   Sender::Mark mark;
 };
 
+// In a mark, the VLAN of frames that have no such tag. IEEE 802.1Q reserves it.
+inline constexpr uint16_t kMissingVlan = 4095;
+
 inline constexpr size_t kMostDiversions = 200;
 
 // As how many diversions it counts. The kernel limits a program's size, and each address takes a step.

@@ -147,7 +147,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   MutableBytes add_to(wire::FrameSink& sink, wire::Port port, size_t size) {
     digest_last_frame();
-    digest(uint64_t{raw(port.vni)} << 32 | port.via.value);
+    digest(wire::digest(port));
     last_frame_ = sink.add_frame(port, size);
     return last_frame_;
   }

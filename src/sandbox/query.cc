@@ -52,7 +52,7 @@ Result<bgp::PeerKey> Question::first_row() const {
   if (after.empty()) return bgp::PeerKey{};
   const std::pair<std::string, std::string> parts = absl::StrSplit(after, absl::MaxSplits('-', 1));
   const auto address = IpAddress::parse(parts.second);
-  uint32_t vni = 0;
+  uint64_t vni = 0;
   if (!address || !absl::SimpleAtoi(parts.first, &vni)) return bad_cursor();
   return bgp::PeerKey{Vni{vni}, *address};
 }

@@ -1,3 +1,4 @@
+#include "config/circuit_key_text.h"
 #include "sandbox/control_plane.h"
 #include "sandbox/show.h"
 
@@ -47,14 +48,15 @@ json circuit_json(const Interface& interface) {
   constexpr std::array kUrpfModes{"off", "loose", "strict"};
   json addresses = json::array();
   for (const Prefix& address : interface.circuit->addresses) addresses.push_back(to_string(address));
-  return {{"name", interface.name()},
-          {"vni", raw(interface.vni)},
-          {"addresses", std::move(addresses)},
-          {"mtu", interface.mtu},
-          {"acl_in", interface.circuit->unpack().acl_in},
-          {"acl_out", interface.circuit->unpack().acl_out},
-          {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
-          {"rate_kbps", interface.rate_kbps}};
+  const config::Circuit circuit = interface.circuit->unpack();
+  json row{{"name", circuit.name},           {"addresses", std::move(addresses)},
+           {"mtu", interface.mtu},           {"acl_in", circuit.acl_in},
+           {"acl_out", circuit.acl_out},     {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
+           {"rate_kbps", circuit.rate_kbps}, {"rate_out_kbps", circuit.rate_out_kbps}};
+  config::add_circuit_key(row, circuit.vni);
+  if (circuit.priority)
+    row["priority"] = {{"dscp", circuit.priority->dscp}, {"rate_kbps", circuit.priority->rate_kbps}};
+  return row;
 }
 
 json bfd_json(const forwarding::BfdSession& session) {

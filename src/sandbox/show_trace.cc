@@ -1,5 +1,7 @@
 // `perch trace`: makes the frame that was described, and puts the forwarder's account of it into words.
 
+#include "config/circuit_key_text.h"
+#include "config/text.h"
 #include "forwarding/exit.h"
 #include "forwarding/flow.h"
 #include "sandbox/arguments.h"
@@ -9,6 +11,7 @@
 namespace perch::sandbox {
 namespace {
 
+using forwarding::Direction;
 using forwarding::Interface;
 using forwarding::Interfaces;
 using forwarding::Stage;
@@ -35,6 +38,14 @@ Protocol read_protocol(Arguments& arguments, Family family) {
   return Protocol{number};
 }
 
+uint8_t read_dscp(Arguments& arguments) {
+  const std::string text = arguments.text("dscp");
+  const std::optional<uint8_t> dscp = config::parse_dscp(text);
+  arguments.require(dscp || text.empty(),
+                    fail("dscp: '{}' is not a name such as ef, or a number up to 63", text));
+  return dscp.value_or(0);
+}
+
 // Unless it is named, the circuit is the one by which the source is reached.
 const Interface* find_circuit(const routing::Table& table, const Interfaces& interfaces,
                               const std::string& name, const IpAddress& source) {
@@ -56,6 +67,7 @@ Result<Specimen> read_specimen(const routing::Table& table, const Interfaces& in
   Specimen specimen{.header = {source.value_or(IpAddress{}), destination.value_or(IpAddress{})}};
   specimen.header.protocol = read_protocol(arguments, specimen.header.family());
   specimen.header.ttl = arguments.number<uint8_t>("ttl", 64, 0, 255);
+  specimen.header.traffic_class = read_dscp(arguments) << 2;
   if (arguments.text("may_fragment") == "true") specimen.header.fragmentation = 0;
   specimen.source_port = arguments.number<uint16_t>("source_port", 49152, 0, UINT16_MAX);
   specimen.destination_port = arguments.number<uint16_t>("port", 443, 0, UINT16_MAX);
@@ -155,7 +167,7 @@ class Narrator {
   [[nodiscard]] std::string describe(Stage stage) const {
     switch (stage) {
       case Stage::receive:
-        return fmt::format("{} bytes on {}, VNI {}", packet_.bytes.size(), in_.name(), raw(in_.vni));
+        return fmt::format("{} bytes on {}, {}", packet_.bytes.size(), in_.name(), config::describe(in_.vni));
       case Stage::label:
         return fmt::format("under the sandbox's label, {}{}", raw(interfaces_.label()),
                            sending_pe(table_, packet_.source) == Ipv4Address{}
@@ -171,8 +183,11 @@ class Narrator {
       case Stage::acl_in:
         return describe_acl(*in_.acl_in, packet_);
       case Stage::policer:
-        return in_.rate_kbps == 0 ? "the customer's data_pps"
-                                  : fmt::format("{} kbit/s, and the customer's data_pps", in_.rate_kbps);
+        return (in_.rate(Direction::in).kbps == 0 ? "" : describe_rate(in_, Direction::in) + ", and ") +
+               "the customer's data_pps" + describe_class(in_, Direction::in);
+      case Stage::policer_out:
+        return fmt::format("{} toward {}{}", describe_rate(*out_, Direction::out), out_->name(),
+                           describe_class(*out_, Direction::out));
       case Stage::ttl:
         return fmt::format("it arrives with {}", packet_.ttl);
       case Stage::route:
@@ -192,6 +207,27 @@ class Narrator {
                            trace_.sent.empty() ? "would have to be asked for" : "is known");
     }
     return {};
+  }
+
+  static std::string describe_rate(const Interface& circuit, Direction direction) {
+    const uint32_t kbps = circuit.rate(direction).kbps;
+    return kbps == 0 ? "any rate" : fmt::format("{} kbit/s", kbps);
+  }
+
+  [[nodiscard]] std::string describe_class(const Interface& circuit, Direction direction) const {
+    const auto has_priority = [this](Direction way) {
+      return trace_.policed[raw(way)] == forwarding::Policer::Verdict::priority;
+    };
+    const forwarding::SoldRate sold = circuit.rate(direction);
+    if (sold.priority_dscps == 0) return {};
+    const bool has_lost_dscp = direction == Direction::out && !has_priority(Direction::in) &&
+                               in_.rate(Direction::in).is_in_class(packet_.traffic_class);
+    const uint8_t traffic_class = has_lost_dscp ? 0 : packet_.traffic_class;
+    if (!sold.is_in_class(traffic_class))
+      return fmt::format("; DSCP {} is not in the priority class", traffic_class >> 2);
+    return fmt::format("; DSCP {} is {} the priority class's {} kbit/s{}", traffic_class >> 2,
+                       has_priority(direction) ? "within" : "beyond", sold.priority_kbps,
+                       has_priority(direction) ? "" : ", so it becomes 0");
   }
 
   [[nodiscard]] routing::Match route() const {
@@ -229,7 +265,10 @@ class Narrator {
              {"source", to_string(packet.source)},
              {"destination", to_string(packet.destination)},
              {"ttl", packet.ttl},
+             {"dscp", packet.traffic_class >> 2},
              {"size", packet.bytes.size()}};
+    config::add_circuit_key(row, port.vni);
+    if (on.core) row["tunnel_dscp"] = wire::traffic_class_of(ethernet.payload) >> 2;
     if (trace_.drop || trace_.stages.back() == Stage::local) {
       row["icmp"] = wire::describe(packet.family(), wire::parse_icmp(packet).value().kind);
     } else {

@@ -100,7 +100,7 @@ constexpr bool is_segment(RecordKind kind) {
 }
 
 struct RecordHeader {
-  static constexpr size_t kBytes = 18;
+  static constexpr size_t kBytes = 22;
 
   RecordKind kind{};
   CustomerId customer{};
@@ -153,7 +153,7 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
 inline MutableBytes write(Writer& out, const RecordHeader& header, size_t payload_bytes) {
   Writer fields(out.extend(RecordHeader::kBytes));
   fields.u16(static_cast<uint16_t>(payload_bytes));
-  fields.u32(uint32_t{raw(header.kind)} << 24 | raw(header.port.vni));
+  fields.u64(uint64_t{raw(header.kind)} << 56 | raw(header.port.vni));
   fields.u32(header.port.via.value);
   fields.u32(raw(header.customer));
   fields.u32(raw(header.epoch));
@@ -165,9 +165,9 @@ inline bool read_record(Reader& in, Record& record) {
   Reader fields(in.take(RecordHeader::kBytes));
   if (!in.ok()) return false;
   const size_t size = fields.u16();
-  const uint32_t kind_and_vni = fields.u32();
-  record.header.kind = static_cast<RecordKind>(kind_and_vni >> 24);
-  record.header.port = {Vni{kind_and_vni & 0xffffff}, {fields.u32()}};
+  const uint64_t kind_and_circuit = fields.u64();
+  record.header.kind = static_cast<RecordKind>(kind_and_circuit >> 56);
+  record.header.port = {CircuitKey{kind_and_circuit << 8 >> 8}, {fields.u32()}};
   record.header.customer = CustomerId{fields.u32()};
   record.header.epoch = Epoch{fields.u32()};
   record.payload = in.take(size);

@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/ids.h"
+#include "base/random.h"
 
 namespace perch::wire {
 
@@ -21,7 +22,9 @@ struct Port {
   auto operator<=>(const Port&) const = default;
 };
 
-// An Ethernet frame without its checksum.
+inline uint64_t digest(Port port) { return mix(raw(port.vni)) ^ port.via.value; }
+
+// An Ethernet frame without its checksum, and without its VLAN tags (see tagged_frame.h).
 struct Frame {
   Port port;
   Bytes bytes;

@@ -11,7 +11,7 @@ class FrameQueue final : public FrameSink {
  public:
   MutableBytes add_frame(Port port, size_t size) override {
     Appender out(buffer_);
-    out.u32(raw(port.vni));
+    out.u64(raw(port.vni));
     out.u32(port.via.value);
     out.u16(static_cast<uint16_t>(size));
     return out.extend(size);
@@ -43,7 +43,7 @@ class FrameQueue final : public FrameSink {
 
  private:
   static Frame next(Reader& in) {
-    const Port port{Vni{in.u32()}, {in.u32()}};
+    const Port port{CircuitKey{in.u64()}, {in.u32()}};
     return {port, in.take(in.u16())};
   }
 

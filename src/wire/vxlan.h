@@ -28,7 +28,7 @@ inline constexpr size_t kBundleEntryBytes = 6;
 
 // Calls `on_frame(Vni, Bytes)` for each frame in a datagram of either kind. False if the datagram is
 // malformed or of an unknown version; a bundle's frames before the fault have then been passed on. A frame
-// may have any size, more than kMaxFrameBytes included.
+// may have any size, more than kMaxFrameBytes included, and still has its VLAN tags.
 template <class OnFrame>
 [[nodiscard]] bool for_each_frame(Bytes datagram, OnFrame&& on_frame) {
   Reader in(datagram);
@@ -43,6 +43,7 @@ template <class OnFrame>
   if (flags != kBundleMark || version != kBundleVersion) return false;
   while (has_entries(in)) {
     const Vni vni{in.u32()};
+    if (raw(vni) != vni_of(vni)) return false;
     const Bytes frame = in.take(in.u16());
     if (in.ok()) on_frame(vni, frame);
   }
@@ -51,10 +52,10 @@ template <class OnFrame>
 
 inline void write_vxlan(Writer& out, Vni vni) {
   out.u32(uint32_t{kVxlanValidVni} << 24);
-  out.u32(raw(vni) << 8);
+  out.u32(vni_of(vni) << 8);
 }
 
-// Each of these returns the room for a frame of `size` bytes.
+// Each of these returns the room for a frame of `size` bytes, its VLAN tags among them.
 
 inline MutableBytes add_plain_frame(Batcher& batcher, Endpoint to, Vni vni, size_t size,
                                     uint8_t traffic_class = 0) {
@@ -72,7 +73,7 @@ inline MutableBytes add_bundled_frame_within(size_t limit, Batcher& batcher, End
     return add_plain_frame(batcher, to, vni, size, traffic_class);
   }
   Writer out(batcher.add_to_bundle(to, kBundleHeader, kBundleEntryBytes + size, limit, traffic_class));
-  out.u32(raw(vni));
+  out.u32(vni_of(vni));
   out.u16(static_cast<uint16_t>(size));
   return out.extend(size);
 }

@@ -211,7 +211,8 @@ TEST(Size, IsALittleOverWhatIsPrinted) {
     const nlohmann::json json = to_json(customer);
     EXPECT_GT(size.bytes, json.dump().size());
     EXPECT_LT(size.bytes, json.dump().size() * 21 / 20 + 50);
-    EXPECT_EQ(size.weight - weight_of(json), size_in_backup(Customer{}).weight - weight_of(to_json(Customer{})));
+    EXPECT_EQ(size.weight - weight_of(json),
+              size_in_backup(Customer{}).weight - weight_of(to_json(Customer{})));
   }
 }
 

@@ -42,7 +42,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
       while (any_.one_in(3)) change_something();
       publish_changes();
       const test::Sent frame = choose_frame(any_);
-      if (any_.one_in(40)) use_up_punts(frame.port.vni);
+      if (any_.one_in(40)) use_up_punts(wire::tags_in(frame.frame()).circuit);
       const std::string difference = compare(frame, any_.one_in(8) ? any_.byte() : 0);
       if (!difference.empty())
         return fmt::format("{}, for VNI {}: {:02x}", difference, raw(frame.port.vni),
@@ -64,9 +64,9 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   void on_bfd(const IpAddress& /*neighbour*/, bool /*up*/, bool /*by_packet*/) override {}
   MutableBytes add_frame(wire::Port port, size_t size) override { return sent_.add_frame(port, size); }
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return mtus_.toward(its_switch); }
-  void add_verdict(Vni /*circuit*/, wire::Verdict verdict,
-                   std::optional<wire::Original> /*original*/) override {
+  void add_verdict(Vni circuit, wire::Verdict verdict, std::optional<wire::Original> /*original*/) override {
     verdict_ = verdict;
+    counted_on_ = circuit;
   }
   [[nodiscard]] std::optional<wire::Original> keep_original() override {
     verdict_ = wire::Verdict{raw(Drop::unresolved)};  // the packet would wait for its neighbour
@@ -104,7 +104,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     routing::Attributes attributes{.local_pref = any_.among<uint32_t>({100, 100, 200})};
     if (peer < kRouters) {
       via.next_hop = {routing::NextHop::Kind::neighbour, Choices::on_circuit(prefix.family(), peer, 2),
-                      Vni{raw(kWest) + static_cast<uint32_t>(peer)}};
+                      kCircuitKeys[peer]};
     } else {
       via.next_hop = {routing::NextHop::Kind::backbone, IpAddress::from(any_.pe()), kCore,
                       config::Label{200U + any_.byte()}, any_.one_in(3)};
@@ -125,7 +125,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
         is_on_core ? IpAddress::from(any_.pe()) : Choices::on_circuit(family, circuit, any_.among({2, 2, 3}));
     const IpAddress own = is_on_core ? IpAddress::from(*config_.customer.identity.address)
                                      : Choices::on_circuit(family, circuit, 1);
-    const wire::Hop hop{{is_on_core ? kCore : Vni{raw(kWest) + circuit}, any_.its_switch()},
+    const wire::Hop hop{{is_on_core ? kCore : kCircuitKeys[circuit], any_.its_switch()},
                         test::mac(0xa0 + any_.below(4)),
                         test::mac(1)};
     if (!is_admitted(hop.port)) return;
@@ -213,24 +213,39 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     return marked.has_value();
   }
 
-  std::string compare(const test::Sent& frame, uint8_t outer_class) {
-    if (on_frame) on_frame(frame, outer_class);
-    const UserFrame received{frame.bytes};
+  static test::Sent without_tags(const test::Sent& tagged) {
+    Buffer copy;
+    wire::Frame frame = tagged.frame();
+    wire::remove_tags(frame, copy);
+    return {frame.port, copy_of(frame.bytes)};
+  }
+
+  // The kernel reads a frame with its tags, and user space takes them off first.
+  std::string compare(const test::Sent& tagged, uint8_t outer_class) {
+    if (on_frame) on_frame(tagged, outer_class);
+    const test::Sent frame = without_tags(tagged);
+    const bool is_as_in_kernel = any_.one_in(2);
+    const test::Sent& given = is_as_in_kernel ? tagged : frame;
+    const UserFrame received{given.bytes};
     Packet packet{.now = now_.time_since_epoch().count(),
-                  .vni = raw(frame.port.vni),
-                  .via = frame.port.via.value,
-                  .frame_bytes = static_cast<u32>(frame.bytes.size()),
+                  .vni = raw(given.port.vni),
+                  .via = given.port.via.value,
+                  .frame_bytes = static_cast<u32>(given.bytes.size()),
                   .outer_class = outer_class};
-    if (any_.one_in(2)) {
+    if (is_as_in_kernel) {
       decide(fib_.memory(), received, packet);
     } else {
       decide_batch(fib_.memory(), {&received, 1}, {&packet, 1});
     }
 
+    if (packet.tag_bytes != 0 && frame.port.vni == kCore)
+      return packet.verdict == Verdict::punt ? "" : "a priority tag on the core is for user space";
+
     if (packet.has_sender_moved != 0)
       fib_.memory().at<CircuitRecord>(packet.in).moves = {};  // so all are told
     test::Sent marked = frame;
     verdict_.reset();
+    counted_on_ = frame.port.vni;
     if (is_admitted(frame.port) && take_outer_mark(outer_class, marked.bytes))
       std::ignore = forwarder_.on_frame(now_, marked.frame(), *this);
     forwarder_.forget_waiting();
@@ -239,9 +254,12 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     const std::string sandbox = fmt::format("the sandbox sent {} frames with verdict {}", sent.size(),
                                             verdict_ ? raw(*verdict_) : -1);
 
-    // The gate polices an unusual packet without knowing whether an ACL denies it.
-    if (packet.is_unusual != 0 && verdict_ == wire::Verdict{raw(Drop::acl_in)} &&
-        packet.verdict != Verdict::send) {
+    // The gate polices an unusual packet without knowing whether an ACL denies it, or which way it takes.
+    const bool may_differ = verdict_ == wire::Verdict{raw(Drop::acl_in)} ||
+                            packet.hop.kind() == Hop::connected || packet.hop.kind() == Hop::neighbour;
+    const bool was_policed = packet.verdict == Verdict::punt || packet.drop == Drop::policer_out ||
+                             verdict_ == wire::Verdict{raw(Drop::acl_in)};
+    if (packet.is_unusual != 0 && may_differ && was_policed && packet.verdict != Verdict::send) {
       now_ += 1s;
       return "";
     }
@@ -256,7 +274,9 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     if (packet.verdict == Verdict::drop) {
       const std::string reason(kDropNames[raw(packet.drop) - kFirstDrop]);
       ++outcomes[reason];
-      const bool is_alike = verdict_ == wire::Verdict{raw(packet.drop)} &&
+      const u64 circuit =
+          packet.drop == Drop::policer_out ? fib_.memory().at<Adjacency>(packet.hop.ref()).vni : packet.vni;
+      const bool is_alike = raw(counted_on_) == circuit && verdict_ == wire::Verdict{raw(packet.drop)} &&
                             reason == to_string(forwarding::Drop{raw(packet.drop)});
       return is_alike ? "" : fmt::format("the gate dropped for {}, but {}", reason, sandbox);
     }
@@ -294,6 +314,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
   wire::SwitchMtus mtus_;
   test::Capture sent_;
   std::optional<wire::Verdict> verdict_;
+  CircuitKey counted_on_{};
 
   std::optional<forwarding::Publisher> publisher_;
   Fib own_fib_;

@@ -4,6 +4,7 @@
 
 #include "config/site.h"
 #include "gate.h"
+#include "wire/tagged_frame.h"
 
 namespace perch::fib {
 
@@ -68,6 +69,10 @@ class Choices {
 inline constexpr Vni kCore{1};
 inline constexpr config::ExtendedCommunity kTarget{0x0002fbf400000007};
 
+// All are in one VNI, so that only their tags tell them apart.
+inline constexpr std::array<CircuitKey, Choices::kCircuits> kCircuitKeys{
+    kWest, circuit_key(vni_of(kWest), 7), circuit_key(vni_of(kWest), 7, 20, VlanProtocol::dot1ad)};
+
 inline config::Acl choose_acl(Choices& any, std::string name) {
   config::Acl acl{std::move(name)};
   for (size_t rules = any.below(4); rules > 0; --rules) {
@@ -106,7 +111,7 @@ inline config::Router choose_config(Choices& any) {
   for (uint32_t n = 0; n < Choices::kCircuits; ++n) {
     if (any.one_in(10)) continue;
     config::Circuit& circuit = customer.circuits.emplace_back();
-    circuit.vni = Vni{raw(kWest) + n};
+    circuit.vni = kCircuitKeys[n];
     circuit.switches = {{kSwitch, 4789}};
     if (any.one_in(2)) circuit.switches.push_back({kOtherSwitch, 4790});
     circuit.addresses = {{Choices::on_circuit(Family::ipv4, n, 1), 24},
@@ -116,7 +121,10 @@ inline config::Router choose_config(Choices& any) {
     circuit.acl_out = any.among({"", "", "a", "b"});
     circuit.urpf =
         any.among({config::Urpf::off, config::Urpf::off, config::Urpf::loose, config::Urpf::strict});
-    circuit.rate_kbps = any.one_in(6) ? 200 : 0;
+    circuit.rate_kbps = any.one_in(6) ? 80 : 0;
+    circuit.rate_out_kbps = any.one_in(4) ? 20 : 0;
+    if (!any.one_in(3)) continue;
+    circuit.priority = {{config::kEfDscp, any.among<uint8_t>({0, 34, 48})}, any.among<uint32_t>({0, 5, 20})};
   }
   if (any.one_in(2)) customer.static_routes = {{any.prefix(any.family()), {}}};
   return router;
@@ -126,7 +134,7 @@ inline config::Router choose_config(Choices& any) {
 inline Buffer choose_packet(Choices& any, Family family, bool is_quoted = false) {
   wire::IpHeader header{any.address(family), any.address(family), wire::Protocol{any.protocol()}};
   header.ttl = any.one_in(8) ? any.among<uint8_t>({0, 1, 2, 255}) : 64;
-  header.traffic_class = any.byte();
+  header.traffic_class = any.one_in(3) ? kExpeditedForwarding + any.below(4) : any.byte();
   header.identification = any.byte();
   header.fragmentation =
       any.one_in(3) ? any.among<uint16_t>({0, 0, wire::kMoreFragments, 9}) : wire::kDontFragment;
@@ -177,12 +185,24 @@ inline Buffer choose_tunnel(Choices& any, const Buffer& inner) {
   return bytes;
 }
 
+// Now and then with a priority tag, or another circuit's, behind the circuit's own.
+inline void add_tags(Choices& any, test::Sent& frame) {
+  if (any.one_in(12)) {
+    frame.bytes = wire::with_tags(frame.bytes, circuit_key(0, 1));
+    store_be(&frame.bytes[wire::kTagsAt], any.among({wire::kDot1qType, wire::kDot1qType, wire::kDot1adType}));
+    store_be(&frame.bytes[wire::kTagsAt + 2], any.among<uint16_t>({0, 0xa000, 7, 20}));
+  }
+  frame.bytes = wire::with_tags(frame.bytes, frame.port.vni, any.byte());
+  frame.port.vni = circuit_key(vni_of(frame.port.vni));
+}
+
+// As a switch sends it: its tags are among its bytes.
 inline test::Sent choose_frame(Choices& any) {
-  const Vni vni =
-      any.one_in(3) ? kCore : Vni{raw(kWest) + static_cast<uint32_t>(any.below(Choices::kCircuits))};
+  const Vni vni = any.one_in(3) ? kCore : kCircuitKeys[any.below(Choices::kCircuits)];
   const wire::Hop hop{{vni, any.its_switch()}, test::mac(0xa0 + any.below(4)), test::mac(1)};
   const Buffer packet = choose_packet(any, any.family());
   test::Sent frame = test::frame_of(hop, vni == kCore ? choose_tunnel(any, packet) : packet);
+  add_tags(any, frame);
   if (any.one_in(12)) {
     const size_t at = any.below(std::min<size_t>(frame.bytes.size(), 100));
     frame.bytes[at] ^= 1 << any.below(8);

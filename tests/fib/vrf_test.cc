@@ -8,6 +8,7 @@
 
 #include "base/random.h"
 #include "gate.h"
+#include "wire/tagged_frame.h"
 
 namespace perch::fib {
 namespace {
@@ -202,12 +203,38 @@ TEST_F(Tables, PuntOnlyASampleOfAFloodThatCannotBeForwarded) {
 }
 
 TEST_F(Tables, ChargeAPacketThatTheSandboxMustFragmentToTheSameRateOnce) {
-  config.customer.circuits[0].rate_kbps = 16'000;  // a burst of 100 frames of 2,000 bytes, and one on credit
+  config.customer.circuits[0].rate_kbps = 6'400;  // a burst of 100 frames of 2,000 bytes, and one on credit
   ASSERT_TRUE(vrf->configure(config));
   auto counts =
       fates(from_west({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1986, .fragmentation = 0}), 300);
   EXPECT_EQ(counts["punt"], 101U);
   EXPECT_EQ(fate("10.2.0.1"), "policer");
+}
+
+TEST_F(Tables, ChargeSuchAPacketToTheRateOfItsExitAndCountItsDropThere) {
+  config.customer.circuits[1].rate_out_kbps = 6'400;
+  ASSERT_TRUE(vrf->configure(config));
+  auto counts =
+      fates(from_west({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1986, .fragmentation = 0}), 300);
+  EXPECT_EQ(counts["punt"], 101U);
+  EXPECT_EQ(fate("10.2.0.1"), "policer_out");
+  std::map<Vni, Counts> taken;
+  vrf->take_counts([&](const Counts& each) { taken[each.circuit] = each; });
+  EXPECT_EQ(taken[kEast].drops[raw(Drop::policer_out) - kFirstDrop], 200U);
+}
+
+TEST_F(Tables, TakeAFrameOnlyWithItsCircuitsWholeStackOfTags) {
+  const uint32_t vni = vni_of(kWest);
+  config.customer.circuits[0].vni = circuit_key(vni, 7, 20);
+  ASSERT_TRUE(vrf->configure(config));
+  const auto fate_with = [&](CircuitKey tags) {
+    const test::Sent frame = from_west({"10.1.0.1", "10.2.0.1"});
+    return fate(test::Sent{frame.port, wire::with_tags(frame.bytes, tags)});
+  };
+  EXPECT_EQ(fate_with(circuit_key(vni, 7, 20)), "vni 11");
+  for (const CircuitKey other : {kWest, circuit_key(vni, 7), circuit_key(vni, 20, 7), circuit_key(vni, 7, 21),
+                                 circuit_key(vni, 7, 20, VlanProtocol::dot1ad)})
+    EXPECT_EQ(fate_with(other), "punt");
 }
 
 TEST_F(Tables, CountEachPacketOnceOverAllLanesAndRemovedCircuits) {

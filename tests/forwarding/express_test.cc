@@ -30,6 +30,8 @@ config::Router guarded_config() {
   west.acl_in = "not-one";
   west.urpf = config::Urpf::strict;
   west.rate_kbps = 200;
+  west.priority = {{0}, 50};
+  config.customer.circuits[1].rate_out_kbps = 200;
   config.customer.circuits[1].acl_out = "low-ports";
   return config;
 }

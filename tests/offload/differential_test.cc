@@ -27,7 +27,7 @@ Buffer vxlan_frame(const wire::Hop& hop, Endpoint from, Endpoint to, uint8_t tra
   Buffer datagram(wire::kUdpHeaderBytes + 8 + inner.size());
   Writer out(datagram);
   wire::write_udp(out, from.port, to.port, 8 + inner.size());
-  out.u64(uint64_t{8} << 56 | raw(vni) << 8);
+  out.u64(uint64_t{8} << 56 | vni_of(vni) << 8);
   out.bytes(inner);
   const wire::IpHeader header{IpAddress::from(from.address),
                               IpAddress::from(to.address),
@@ -37,6 +37,14 @@ Buffer vxlan_frame(const wire::Hop& hop, Endpoint from, Endpoint to, uint8_t tra
                               0,
                               wire::kDontFragment};
   return test::frame_of(hop, test::packet_of(header, datagram)).bytes;
+}
+
+// The circuit by which a classified packet would leave, or zero.
+fib::Ref exit_of(fib::Memory memory, const auto& frame, fib::Packet packet) {
+  if (admit(memory, frame, packet) != Verdict::undecided) return 0;
+  packet.route = longest_match(memory, routes_of(memory, packet), packet.destination, fib::kKeyBits);
+  choose_hop(memory, packet);
+  return packet.hop.ref() != 0 ? memory.at<fib::Adjacency>(packet.hop.ref()).circuit : 0;
 }
 
 class KernelAndUserSpace : public testing::TestWithParam<Hook> {
@@ -85,14 +93,20 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
                        .frame_bytes = static_cast<uint32_t>(frame.bytes.size()),
                        .stage = fib::Stage::kernel,
                        .outer_class = outer_class};
-    classify(memory, fib::UserFrame{frame.bytes}, packet);
-    auto& circuit = memory.at<fib::CircuitRecord>(packet.in);
-    auto& vrf = memory.at<fib::VrfRecord>(packet.in != 0 ? circuit.vrf : 0);
-    const auto refund_policers = [&, before = std::pair(circuit, vrf)] { std::tie(circuit, vrf) = before; };
+    fib::Packet routed = packet;
+    const WithoutChecksums bytes{{frame.bytes}};
+    read_tags(bytes, routed);
+    classify(memory, bytes, routed);
+    auto& circuit = memory.at<fib::CircuitRecord>(routed.in);
+    auto& vrf = memory.at<fib::VrfRecord>(routed.in != 0 ? circuit.vrf : 0);
+    auto& exit = memory.at<fib::CircuitRecord>(exit_of(memory, bytes, routed));
+    const auto refund_policers = [&, before = std::tuple(circuit, vrf, exit)] {
+      std::tie(circuit, vrf, exit) = before;
+    };
 
     const auto outcome = run_in_kernel(received);
     refund_policers();
-    const Verdict verdict = decide(memory, WithoutChecksums{{frame.bytes}}, packet);
+    const Verdict verdict = decide(memory, bytes, packet);
     refund_policers();
     ++verdicts_[verdict];
     const Buffer expected = verdict == Verdict::send   ? sent_frame(frame, packet)
@@ -109,7 +123,8 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
     const Endpoint from{kGate.address,
                         static_cast<uint16_t>(flow == 0 ? kGate.port : kFirstFlowPort + flow - 1)};
     return vxlan_frame({{}, kGateMac, kRouterMac}, from, {{packet.switch_address}, packet.switch_port},
-                       io::outer_traffic_class(inner), Vni{packet.out_vni}, inner);
+                       io::outer_traffic_class(inner), Vni{packet.out_vni},
+                       wire::with_tags(inner, Vni{packet.out_vni}, io::outer_traffic_class(inner)));
   }
 
   std::unique_ptr<GateProgram> program_;

@@ -3,6 +3,7 @@
 #include "lab/model/addresses.h"
 #include "wire/bfd.h"
 #include "wire/ip_frame.h"
+#include "wire/tagged_frame.h"
 
 namespace perch::sim {
 namespace {
@@ -24,9 +25,12 @@ BfdWatch::BfdWatch(const lab::Plan& plan) {
 }
 
 void BfdWatch::observe(Time now, Sender sender, Bytes datagram) {
-  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes frame) {
-    const auto session = said_up_at_.find(vni);
-    const auto packet = session == said_up_at_.end() ? std::nullopt : bfd_in(frame);
+  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes tagged) {
+    Buffer copy;
+    wire::Frame frame{{vni}, tagged};
+    wire::remove_tags(frame, copy);
+    const auto session = said_up_at_.find(frame.port.vni);
+    const auto packet = session == said_up_at_.end() ? std::nullopt : bfd_in(frame.bytes);
     if (!packet) return;
     session->second[raw(sender)] = packet->state == wire::BfdState::up ? std::optional(now) : std::nullopt;
   });

@@ -19,6 +19,8 @@ bool load(const sock_filter& step, Bytes packet, Registers& registers) {
   const int mode = BPF_MODE(step.code);
   if (mode == BPF_MEM) {
     value = registers.memory.at(step.k);
+  } else if (mode == BPF_IMM) {
+    value = step.k;
   } else if (mode == BPF_LEN) {
     value = packet.size();
   } else {
@@ -34,6 +36,8 @@ bool load(const sock_filter& step, Bytes packet, Registers& registers) {
 
 uint32_t compute(int operation, uint32_t a, uint32_t operand) {
   if (operation == BPF_ADD) return a + operand;
+  if (operation == BPF_MUL) return a * operand;
+  if (operation == BPF_AND) return a & operand;
   if (operation == BPF_RSH) return a >> operand;
   PERCH_CHECK(operation == BPF_MOD && operand != 0);
   return a % operand;

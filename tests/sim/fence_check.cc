@@ -7,6 +7,7 @@
 #include "io/underlay/path_probe.h"
 #include "lab/world/path_probes.h"
 #include "ownership/signals.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
@@ -42,8 +43,11 @@ void FenceCheck::observe(const Machine& gate, runtime::Socket socket, bool sent,
                              });
   }
   if (socket == runtime::Socket::outside && sent) {
-    const auto on_frame = [&](Vni, Bytes frame) {
-      if (!is_path_probe(gate, datagram.peer, frame)) on_let_out(gate, frame);
+    const auto on_frame = [&](Vni vni, Bytes tagged) {
+      Buffer copy;
+      wire::Frame frame{{vni}, tagged};
+      wire::remove_tags(frame, copy);
+      if (!is_path_probe(gate, datagram.peer, frame.bytes)) on_let_out(gate, frame.bytes);
     };
     if (!wire::for_each_frame(datagram.bytes, on_frame)) {
       complain_(fmt::format("{} sent a malformed datagram", gate.name()));

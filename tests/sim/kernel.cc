@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "fib/batch.h"
 #include "fib/fast_path.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
@@ -58,10 +59,14 @@ Kernel::Decision Kernel::decide(Time now, Ipv4Address from, Bytes datagram) {
   Decision decision{fib::decide(own_view_, frame, packet)};
   if (decision.verdict != fib::Verdict::send) return decision;
   decision.to = {{packet.switch_address}, packet.switch_port};
-  decision.datagram.resize(wire::kVxlanHeaderBytes + fib::sent_frame_bytes(packet));
+  const CircuitKey circuit{packet.out_vni};
+  const size_t size = tag_bytes_of(circuit) + fib::sent_frame_bytes(packet);
+  decision.datagram.resize(wire::kVxlanHeaderBytes + size);
   Writer out(decision.datagram);
-  wire::write_vxlan(out, Vni{packet.out_vni});
-  fib::write_sent_frame(frame, packet, out.extend(fib::sent_frame_bytes(packet)));
+  wire::write_vxlan(out, circuit);
+  const MutableBytes room = out.extend(size);
+  fib::write_sent_frame(frame, packet, room.subspan(tag_bytes_of(circuit)));
+  wire::insert_tags(room, circuit);
   return decision;
 }
 

@@ -18,6 +18,7 @@ constexpr Duration kWorkingTime = 4s;
 constexpr Duration kStartLimit = 20s;
 constexpr Duration kRecoveryLimit = 60s;
 constexpr size_t kMaxViolations = 5;
+constexpr uint32_t kAmpleKbps = 100'000;  // far above any load here, so a policer must drop nothing
 
 constexpr Duration kLongestShortFault = 6s;
 constexpr Duration kLongestLongFault = 4min;
@@ -40,7 +41,9 @@ lab::Scenario draw_scenario(Random& random, const Ordeal& ordeal, bool long_faul
                              .graceful_restart = 0.8,
                              .md5 = 0.3,
                              .bfd = ordeal.bfd,
-                             .bfd_ms = ordeal.bfd_ms});
+                             .bfd_ms = ordeal.bfd_ms,
+                             .tags = static_cast<uint32_t>(mix(scenario.seed + 1) % 3),
+                             .rate_kbps = mix(scenario.seed + 2) % 2 == 0 ? 0 : kAmpleKbps});
   scenario.load = {.pps = long_faults ? std::min<uint64_t>(ordeal.pps, 50) : ordeal.pps,
                    .size_bytes = 128,
                    .churn_per_s = 30};

@@ -56,6 +56,7 @@ function traffic(subject) {
 const circuits = (subject) => html`${panel("Circuits", circuitsOf(subject), (data) => table(data.circuits, {
   Circuit: (circuit) => circuit.name,
   "#VNI": (circuit) => circuit.vni,
+  VLAN: (circuit) => [circuit.vlan, circuit.inner_vlan].filter(Boolean).join("."),
   Addresses: (circuit) => code(circuit.addresses.join(" ")),
   "#MTU": (circuit) => circuit.mtu,
   "#Packets in": (circuit) => number(circuit.received_packets),

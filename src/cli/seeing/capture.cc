@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/seeing/interrupt.h"
 #include "cli/seeing/pcapng.h"
+#include "config/circuit_key_text.h"
 
 namespace perch::cli {
 namespace {
@@ -34,11 +35,12 @@ File open_output(const std::string& path) {
   return {fdopen(descriptor, "w"), std::fclose};
 }
 
-std::map<uint32_t, std::string> circuit_names(Client& client, const Arguments& arguments) {
-  std::map<uint32_t, std::string> names{{client.get("/v1/site").at("config").at("core").at("vni"), "core"}};
+std::map<CircuitKey, std::string> circuit_names(Client& client, const Arguments& arguments) {
+  std::map<CircuitKey, std::string> names{
+      {config::circuit_key_in(client.get("/v1/site").at("config").at("core")), "core"}};
   const Json config = client.get(customer_path(arguments.customer)).at("config");
   for (const Json& circuit : config.value("circuits", Json::array()))
-    names[circuit.at("vni")] = circuit.at("name");
+    names[config::circuit_key_in(circuit)] = circuit.at("name");
   const auto is_wanted = [&](const auto& entry) { return entry.second == arguments.name; };
   if (!arguments.name.empty() && std::ranges::none_of(names, is_wanted)) {
     give_up(Cause::bad_input, "{} has no circuit {}", arguments.customer, arguments.name);
@@ -130,8 +132,9 @@ class Capture {
     for (; !waiting_.empty() && (all || waiting_.begin()->first <= known_until_);
          waiting_.erase(waiting_.begin())) {
       const auto& [at, frame] = *waiting_.begin();
-      const uint32_t vni = frame.at("vni");
-      const std::string& circuit = circuits_.try_emplace(vni, fmt::format("vni-{}", vni)).first->second;
+      const CircuitKey key = config::circuit_key_in(frame);
+      const std::string& circuit =
+          circuits_.try_emplace(key, fmt::format("vni-{}", vni_of(key))).first->second;
       if (is_full() || (!arguments_.name.empty() && circuit != arguments_.name)) continue;
       std::string bytes;
       absl::Base64Unescape(frame.at("data").get<std::string>(), &bytes);
@@ -143,7 +146,7 @@ class Capture {
 
   const Arguments& arguments_;
   Client client_;
-  std::map<uint32_t, std::string> circuits_;
+  std::map<CircuitKey, std::string> circuits_;
   File file_;
   PcapngWriter writer_;
   std::map<std::string, Gate> gates_;

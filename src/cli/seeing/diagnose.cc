@@ -6,6 +6,7 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/seeing/interrupt.h"
+#include "config/circuit_key_text.h"
 
 namespace perch::cli {
 namespace {
@@ -82,6 +83,14 @@ Json look(const Arguments& arguments, const char* what) {
   return answer;
 }
 
+// Of a frame that a trace would send.
+std::string marks_of(const Json& sent) {
+  std::string text = sent.contains("vlan") ? ", " + config::describe(config::circuit_key_in(sent)) : "";
+  if (sent.value("dscp", 0) != 0) text += ", DSCP " + text_at(sent, "dscp");
+  if (sent.value("tunnel_dscp", 0) != 0) text += ", tunnel DSCP " + text_at(sent, "tunnel_dscp");
+  return text;
+}
+
 }  // namespace
 
 void explain(const Arguments& arguments) {
@@ -107,11 +116,13 @@ void trace(const Arguments& arguments) {
   fmt::print("\n{}{}\n", text_at(answer, "verdict"),
              answer.contains("reason") ? ": " + text_at(answer, "reason") : "");
   for (const Json& sent : answer.at("sent")) {
-    fmt::print("  on {}: {} > {}, {} bytes, ttl {}, {}\n", text_at(sent, "circuit"), text_at(sent, "source"),
-               text_at(sent, "destination"), text_at(sent, "size"), text_at(sent, "ttl"),
+    fmt::print("  on {}: {} > {}, {} bytes, ttl {}, {}{}\n", text_at(sent, "circuit"),
+               text_at(sent, "source"), text_at(sent, "destination"), text_at(sent, "size"),
+               text_at(sent, "ttl"),
                sent.contains("icmp")
                    ? "ICMP " + text_at(sent, "icmp")
-                   : fmt::format("to {} by switch {}", text_at(sent, "mac"), text_at(sent, "switch")));
+                   : fmt::format("to {} by switch {}", text_at(sent, "mac"), text_at(sent, "switch")),
+               marks_of(sent));
   }
 }
 

@@ -1,5 +1,6 @@
 #include "controller/api/circuits_view.h"
 
+#include "config/circuit_key_text.h"
 #include "forwarding/drop.h"
 #include "proto/control.pb.h"
 
@@ -32,7 +33,7 @@ Json circuits_view(const std::string& owners_page, const std::string& gates_coun
   for (Json& row : page["circuits"]) {
     if (!row.is_object() || !row["vni"].is_number_unsigned()) continue;
     // The gate may be a revision ahead or behind.
-    const auto found = counts.circuits().find(row["vni"].get<uint32_t>());
+    const auto found = counts.circuits().find(raw(config::circuit_key_in(row)));
     add_counters(row, found != counts.circuits().end() ? found->second : proto::Counts::Circuit());
   }
   page["forwarded_packets"] = counts.forwarded_packets();

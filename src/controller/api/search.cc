@@ -19,7 +19,7 @@ bool Search::matches(const config::Customer& customer) const {
 }
 
 bool Search::matches(const config::Circuit& circuit) const {
-  return vni_ == raw(circuit.vni) || std::ranges::any_of(circuit.addresses, [&](const Prefix& own) {
+  return vni_ == vni_of(circuit.vni) || std::ranges::any_of(circuit.addresses, [&](const Prefix& own) {
            return (address_ && own.network().contains(*address_)) ||
                   (prefix_ && prefix_->network().contains(own.address));
          });

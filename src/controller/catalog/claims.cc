@@ -1,6 +1,8 @@
 #include "controller/catalog/claims.h"
 
+#include "config/circuit_key_text.h"
 #include "config/text.h"
+#include "controller/catalog/circuit_overlap.h"
 
 namespace perch::controller {
 namespace {
@@ -52,9 +54,10 @@ std::optional<std::string> unusable(Ipv4Address address, const config::Site& sit
 void Claims::for_each_claim(const config::Customer& customer, auto visit) {
   using config::Problem;
   for (size_t i = 0; i < customer.circuits.size(); ++i) {
-    const uint32_t vni = raw(customer.circuits[i].vni);
-    visit(Claim{Kind::vni, vni}, [&] {
-      return Problem{fmt::format("circuits[{}].vni", i), std::to_string(vni)};
+    const CircuitKey key = customer.circuits[i].vni;
+    visit(Claim{Kind::circuit, nesting_order(key)}, [&] {
+      if (vlan_of(key) == 0) return Problem{fmt::format("circuits[{}].vni", i), std::to_string(vni_of(key))};
+      return Problem{fmt::format("circuits[{}].vlan", i), config::describe(key)};
     });
   }
   const config::Identity& id = customer.identity;
@@ -86,13 +89,31 @@ void Claims::remove(const config::Customer& customer) {
   addresses_ = labels_ = {};
 }
 
+std::optional<std::string> Claims::find_overlap(CircuitKey key, const config::Customer& customer,
+                                                const config::Site& site) const {
+  if (key == site.core.vni) return "is the core circuit's";
+  if (vni_of(key) == vni_of(site.core.vni)) return "lies within the core circuit's VNI";
+  for (const auto& [first, last] : overlapping(key)) {
+    const auto end = holders_.upper_bound({Kind::circuit, last});
+    for (auto held = holders_.lower_bound({Kind::circuit, first}); held != end; ++held) {
+      if (held->second == customer.name) continue;
+      const uint64_t other = held->first.second;
+      return fmt::format(
+          "{} customer {}'s {}, and a router on the outer circuit could add the inner one's tag",
+          other < nesting_order(key) ? "lies within" : "encloses", held->second,
+          config::describe(from_nesting_order(other)));
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<config::Problem> Claims::check(const config::Customer& customer,
                                              const config::Site& site) const {
   const auto objection = [&](Claim claim) -> std::optional<std::string> {
     const auto found = holders_.find(claim);
     if (found != holders_.end() && found->second != customer.name)
       return "belongs to customer " + found->second;
-    if (claim == Claim{Kind::vni, raw(site.core.vni)}) return "is the core circuit's";
+    if (claim.first == Kind::circuit) return find_overlap(from_nesting_order(claim.second), customer, site);
     return claim.first == Kind::address ? unusable({static_cast<uint32_t>(claim.second)}, site)
                                         : std::nullopt;
   };

@@ -31,10 +31,12 @@ class Claims {
                                                         const LabelFilter& is_retired = {});
 
  private:
-  enum class Kind : uint8_t { vni, address, mac, rd, label };
+  enum class Kind : uint8_t { circuit, address, mac, rd, label };
   using Claim = std::pair<Kind, uint64_t>;
 
   static void for_each_claim(const config::Customer& customer, auto visit);
+  [[nodiscard]] std::optional<std::string> find_overlap(CircuitKey key, const config::Customer& customer,
+                                                        const config::Site& site) const;
 
   // Serial numbers that a search has found taken, so that thousands of new customers need not each try them.
   struct Taken {

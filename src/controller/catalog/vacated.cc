@@ -1,5 +1,7 @@
 #include "controller/catalog/vacated.h"
 
+#include "config/circuit_key_text.h"
+#include "controller/catalog/circuit_overlap.h"
 #include "controller/catalog/claims.h"
 
 namespace perch::controller {
@@ -58,7 +60,7 @@ void Vacated::add_to_indexes(CustomerId id) {
   const VacatedRecord& record = records_.at(id);
   by_address_.emplace(record.address, id);
   by_name_.emplace(record.customer, id);
-  for (const Vni vni : record.vnis) by_vni_.emplace(vni, id);
+  for (const Vni vni : record.vnis) by_circuit_.emplace(nesting_order(vni), id);
 }
 
 void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
@@ -105,18 +107,25 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
 }
 
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
-  auto candidates = find(by_address_, customer.identity.address);
-  for (const config::Circuit& circuit : customer.circuits) candidates.merge(find(by_vni_, circuit.vni));
-  for (const auto& entry : candidates) {
-    const VacatedRecord& record = *entry.second;
-    if (entry.first == id || record.gates.empty()) continue;
-    const auto held = [&](const std::string& what) {
-      return fail("{} was customer {}'s, and {} has not yet confirmed letting it go", what, record.customer,
-                  record.gates.front().node);
-    };
-    if (record.address == customer.identity.address) return held(to_string(*record.address));
-    for (const config::Circuit& circuit : customer.circuits) {
-      if (record.vnis.contains(circuit.vni)) return held(fmt::format("VNI {}", raw(circuit.vni)));
+  const auto holds = [&](CustomerId former) {
+    const auto record = records_.find(former);
+    return former != id && record != records_.end() && !record->second.gates.empty();
+  };
+  const auto held = [&](CustomerId former, const std::string& what) {
+    const VacatedRecord& record = records_.at(former);
+    return fail("{} was customer {}'s, and {} has not yet confirmed letting it go", what, record.customer,
+                record.gates.front().node);
+  };
+  for (const auto& [former, record] : find(by_address_, customer.identity.address)) {
+    if (holds(former) && record->address == customer.identity.address)
+      return held(former, to_string(*record->address));
+  }
+  for (const config::Circuit& circuit : customer.circuits) {
+    for (const auto& [first, last] : overlapping(circuit.vni)) {
+      for (auto each = by_circuit_.lower_bound({first, {}}); each != by_circuit_.end() && each->first <= last;
+           ++each) {
+        if (holds(each->second)) return held(each->second, config::describe(from_nesting_order(each->first)));
+      }
     }
   }
   return Ok{};
@@ -381,7 +390,7 @@ void Vacated::tick() {
                          return has_heard(gate, id, record.revision);
                        }) > 0;
     if (record.gates.empty()) {
-      for (const Vni vni : record.vnis) by_vni_.erase({vni, id});
+      for (const Vni vni : record.vnis) by_circuit_.erase({nesting_order(vni), id});
       record.vnis.clear();
       dismissals_.erase(id);
     }

@@ -119,7 +119,7 @@ class Vacated {
   std::set<std::pair<Revision, CustomerId>> retired_by_age_;
   std::map<LabelAt, std::set<CustomerId>> labels_;  // of both kinds of record
   Index<std::optional<Ipv4Address>> by_address_;
-  Index<Vni> by_vni_;
+  Index<uint64_t> by_circuit_;  // see nesting_order()
   Index<std::string> by_name_;
   std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
   std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again

@@ -73,7 +73,10 @@ void FloodLists::judge(const Test& test, const Node& node) {
     const auto known = suspects.find(router.vni);
     const bool is_silent = hearers_of(router).empty();
     if (!is_silent && can_hear(node, test.its_switch)) {
-      if (known != suspects.end() || suspects.size() < kVnisOfWholeSwitch)
+      // The VLANs of a VNI share its list, so one of them speaks for all.
+      const bool is_new_vni = std::ranges::none_of(
+          suspects, [&](const auto& each) { return vni_of(each.first) == vni_of(router.vni); });
+      if (known != suspects.end() || (is_new_vni && suspects.size() < kVnisOfWholeSwitch))
         ++suspects.try_emplace(router.vni, Suspect{router}).first->second.missed;
     } else if (known != suspects.end()) {
       // A router that has died can never clear the node, so the switch's other circuits do.
@@ -87,7 +90,7 @@ std::set<Vni> FloodLists::vnis_lacking(const Node& node, Ipv4Address its_switch)
   const auto by_switch = suspects_.find(node.name());
   if (by_switch == suspects_.end() || !by_switch->second.contains(its_switch)) return vnis;
   for (const auto& [vni, suspect] : by_switch->second.at(its_switch)) {
-    if (suspect.missed >= kRoundsToConfirm) vnis.insert(vni);
+    if (suspect.missed >= kRoundsToConfirm) vnis.insert(circuit_key(vni_of(vni)));
   }
   return vnis;
 }

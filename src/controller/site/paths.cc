@@ -17,7 +17,9 @@ std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer) 
   for (const config::Circuit& circuit : customer.circuits) {
     for (const Endpoint its_switch : circuit.switches) {
       const auto only_for = only_for_.find(its_switch.address);
-      if (only_for != only_for_.end() && only_for->second != circuit.vni) continue;
+      if (only_for != only_for_.end() && only_for->second != circuit.vni &&
+          only_for->second != circuit_key(vni_of(circuit.vni)))
+        continue;
       if (addresses_.contains(its_switch.address)) return its_switch.address;
     }
   }

@@ -1,7 +1,9 @@
 #include "io/datapath/classifier.h"
 
+#include "runtime/queue_sorter.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -29,10 +31,19 @@ runtime::Sender::Mark::Addresses addresses_to_spare(const Circuit& circuit, Byte
   return std::ranges::count(own, end_of(packet->destination)) == 0 ? own : decltype(own){};
 }
 
+void for_each_trunk(const Customer& customer, auto visit) {
+  for (const Circuit& circuit : customer.attachment.circuits()) {
+    const CircuitKey key = circuit.vni;
+    if (vlan_of(key) != 0) visit(circuit_key(vni_of(key)));
+    if (inner_vlan_of(key) != 0) visit(circuit_key(vni_of(key), vlan_of(key)));
+  }
+}
+
 }  // namespace
 
 void Classifier::add(Customer& customer) {
   for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
+  for_each_trunk(customer, [&](CircuitKey trunk) { trunks_[trunk].insert(customer.id); });
   by_mac_[key_of(customer.attachment.mac())] = &customer;
   by_address_[address_of(customer)] = &customer;
 }
@@ -44,6 +55,10 @@ void Classifier::remove(const Customer& customer) {
     if (found != map.end() && std::invoke(holder, found->second) == &customer) map.erase(found);
   };
   for (const Circuit& circuit : customer.attachment.circuits()) erase(by_vni_, circuit.vni, &Match::customer);
+  for_each_trunk(customer, [&](CircuitKey trunk) {
+    trunks_[trunk].erase(customer.id);
+    if (trunks_[trunk].empty()) trunks_.erase(trunk);
+  });
   erase(by_mac_, key_of(customer.attachment.mac()), std::identity{});
   erase(by_address_, address_of(customer), std::identity{});
 }
@@ -55,11 +70,27 @@ void Classifier::remove(const Customer& customer) {
   return {customer, &customer->attachment.core()};
 }
 
-// A customer chooses every byte of a frame on its own circuit, but not the VNI.
+// Leaves out the tags that the frame's sender may have chosen itself.
+CircuitKey Classifier::outermost_circuit(CircuitKey key) const {
+  const CircuitKey untagged = circuit_key(vni_of(key));
+  if (by_vni_.contains(untagged) || !trunks_.contains(untagged)) return untagged;
+  // A frame that lacks a tag gets a VLAN that no circuit has, or its mark would stand for the whole trunk.
+  if (vlan_of(key) == 0) return circuit_key(vni_of(key), runtime::kMissingVlan);
+  const CircuitKey outer = circuit_key(vni_of(key), vlan_of(key), 0, vlan_protocol_of(key));
+  if (by_vni_.contains(outer) || !trunks_.contains(circuit_key(vni_of(key), vlan_of(key)))) return outer;
+  return inner_vlan_of(key) != 0 ? key : circuit_key(vni_of(key), vlan_of(key), runtime::kMissingVlan);
+}
+
+// A customer chooses every byte of a frame on its own circuit, but not the circuit's VNI and tags.
 std::optional<runtime::Sender> Classifier::sender_of(Bytes datagram) const {
   std::optional<runtime::Sender> sender;
   if (datagram.empty() || (datagram[0] & wire::kVxlanValidVni) == 0) return sender;
-  std::ignore = wire::for_each_frame(datagram, [&](Vni vni, Bytes frame) {
+  std::ignore = wire::for_each_frame(datagram, [&](Vni outer, Bytes tagged) {
+    Buffer copy;
+    wire::Frame untagged{{outer}, tagged};
+    wire::remove_tags(untagged, copy);
+    const CircuitKey vni = outermost_circuit(untagged.port.vni);
+    const Bytes frame = untagged.bytes;
     const auto [customer, circuit] = classify({{vni}, frame});
     const CustomerId id = customer != nullptr ? customer->id : CustomerId{};
     const bool is_core = !by_address_.empty() && by_address_.begin()->second->attachment.core().vni == vni;

@@ -1,12 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "io/customer.h"
 
 namespace perch::io {
 
-// Finds the customer of an inbound frame: by VNI, or on the core circuit by destination.
+// Finds the customer of an inbound frame: by VNI and tags, or on the core circuit by destination.
 class Classifier {
  public:
   struct Match {
@@ -26,8 +27,11 @@ class Classifier {
 
  private:
   [[nodiscard]] Customer* on_core(Bytes frame) const;
+  [[nodiscard]] CircuitKey outermost_circuit(CircuitKey key) const;
 
   absl::flat_hash_map<Vni, Match> by_vni_;
+  // The VNIs and outer VLANs that have tagged circuits within them, and whose those are.
+  absl::flat_hash_map<CircuitKey, absl::flat_hash_set<CustomerId>> trunks_;
   absl::flat_hash_map<uint64_t, Customer*> by_mac_;
   absl::flat_hash_map<Ipv4Address, Customer*> by_address_;
 };

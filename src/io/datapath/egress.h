@@ -9,6 +9,7 @@
 #include "wire/ecn.h"
 #include "wire/ethernet.h"
 #include "wire/switch_mtus.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -25,16 +26,13 @@ class Egress {
     first_check_ = std::min(first_check_, at);
   }
 
-  // Returns the room for the frame. A bundle holds many flows, of which some would not understand a
-  // congestion mark. So it is not ECN-capable (RFC 6040's compatibility mode), and leaves by the socket's own
-  // port.
-  MutableBytes add_frame(config::Framing framing, Endpoint to, Vni vni, size_t size, uint8_t traffic_class) {
-    if (framing == config::Framing::plain) return wire::add_plain_frame(batch_, to, vni, size, traffic_class);
-    const size_t mtu = mtus_.toward(to.address);
-    const size_t limit =
-        mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
-    const uint8_t dscp = wire::with_ecn(traffic_class, wire::Ecn::not_ect);
-    return wire::add_bundled_frame_within(limit, batch_, to, vni, size, dscp);
+  // `write` is given the room for the frame without its tags, which is `size` bytes.
+  void add_frame(config::Framing framing, Endpoint to, CircuitKey circuit, size_t size, uint8_t traffic_class,
+                 auto write) {
+    const size_t tag_bytes = tag_bytes_of(circuit);
+    const MutableBytes room = add_room(framing, to, circuit, tag_bytes + size, traffic_class);
+    write(room.subspan(tag_bytes));
+    wire::insert_tags(room, circuit, traffic_class);
   }
 
   // For the plain frame that has just been added.
@@ -46,6 +44,18 @@ class Egress {
   }
 
  private:
+  // A bundle holds many flows, of which some would not understand a
+  // congestion mark. So it is not ECN-capable (RFC 6040's compatibility mode), and leaves by the socket's own
+  // port.
+  MutableBytes add_room(config::Framing framing, Endpoint to, Vni vni, size_t size, uint8_t traffic_class) {
+    if (framing == config::Framing::plain) return wire::add_plain_frame(batch_, to, vni, size, traffic_class);
+    const size_t mtu = mtus_.toward(to.address);
+    const size_t limit =
+        mtu == wire::kMaxFrameBytes ? SIZE_MAX : wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu;
+    const uint8_t dscp = wire::with_ecn(traffic_class, wire::Ecn::not_ect);
+    return wire::add_bundled_frame_within(limit, batch_, to, vni, size, dscp);
+  }
+
   void send(std::span<const Datagram> datagrams);
 
   runtime::Network& network_;

@@ -99,10 +99,10 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessi
 void Inbound::on_datagram(Time now, const Datagram& datagram) {
   arrived_at_ = now;
   const bool sound = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
-    classifier_.prefetch(vni);
-    arrivals_[arrived_].frame = {{vni, datagram.peer.address}, bytes};
-    if (reachability_.take_reply(now, arrivals_[arrived_].frame, datagram.bytes[0] == wire::kBundleMark))
-        [[unlikely]]
+    wire::Frame& frame = arrivals_[arrived_].frame = {{vni, datagram.peer.address}, bytes};
+    wire::remove_tags(frame, rewritten_[arrived_]);
+    classifier_.prefetch(frame.port.vni);
+    if (reachability_.take_reply(now, frame, datagram.bytes[0] == wire::kBundleMark)) [[unlikely]]
       return;
     if (!wire::is_unmarked(datagram.traffic_class) && !take_congestion_mark(datagram.traffic_class, arrived_))
         [[unlikely]]
@@ -124,8 +124,8 @@ void Inbound::finish_group() {
   if (!packet) return true;
   const std::optional<uint8_t> inner_class = wire::decapsulated_class(outer_class, packet->traffic_class);
   if (inner_class && inner_class != packet->traffic_class) {
-    Buffer& copy = marked_[arrival];
-    copy.assign(frame.begin(), frame.end());
+    Buffer& copy = rewritten_[arrival];
+    if (frame.data() != copy.data()) copy.assign(frame.begin(), frame.end());
     wire::set_traffic_class(MutableBytes(copy).subspan(wire::kEthernetHeaderBytes), *inner_class);
     frame = copy;
   }

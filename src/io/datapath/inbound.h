@@ -104,8 +104,9 @@ class Inbound {
   Drops& drops_;
   std::array<Arrival, kGroup> arrivals_{};
   size_t arrived_ = 0;
-  Time arrived_at_{};                  // the last of them
-  std::array<Buffer, kGroup> marked_;  // the bytes of those that have been given a congestion mark
+  Time arrived_at_{};  // the last of them
+  std::array<Buffer, kGroup>
+      rewritten_;  // the bytes of those that have lost tags or gained a congestion mark
   FloodingSwitches flooding_;
   StraySample strays_;
   DuplicateFilter duplicates_;

@@ -18,8 +18,6 @@ constexpr int kTimesUntilFlooding = 3;
 
 uint64_t digest_of(const wire::Frame& frame) { return std::hash<std::string_view>()(text_of(frame.bytes)); }
 
-uint64_t key_of(wire::Port port) { return uint64_t{raw(port.vni)} << 32 | port.via.value; }
-
 }  // namespace
 
 // At the old gate.
@@ -42,7 +40,7 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
       circuit.find_switch(port.via) == nullptr)
     return;
-  Customer::Straggling& seen = customer.straggling[key_of(port)];
+  Customer::Straggling& seen = customer.straggling[wire::digest(port)];
   seen.came_both_ways |= seen.direct && !seen.came_both_ways && *seen.direct == digest_of(frame);
   if (now < seen.reminded_at + kReminderGap) return;
   seen.reminded_at = now;
@@ -84,7 +82,7 @@ void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
 // That some frames come directly proves no flooding: of two switches that share an address, one may have
 // followed.
 void Inbound::note_direct(Customer& customer, const wire::Frame& frame) {
-  const auto found = customer.straggling.find(key_of(frame.port));
+  const auto found = customer.straggling.find(wire::digest(frame.port));
   if (found == customer.straggling.end() || found->second.came_both_ways) return;
   Customer::Straggling& seen = found->second;
   const uint64_t digest = digest_of(frame);

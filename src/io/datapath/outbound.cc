@@ -202,11 +202,14 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
 
 void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
   const size_t size = start.size() + rest.size();
-  Writer out(egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start)));
-  out.bytes(start);
-  out.bytes(rest);
-  if (circuit.framing == config::Framing::bundled) return;
-  if (const auto hash = outer_flow_hash(circuit.vni, out.written())) egress_.set_flow(*hash);
+  egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start),
+                    [&](MutableBytes room) {
+                      Writer out(room);
+                      out.bytes(start);
+                      out.bytes(rest);
+                      if (circuit.framing == config::Framing::bundled) return;
+                      if (const auto hash = outer_flow_hash(circuit.vni, room)) egress_.set_flow(*hash);
+                    });
 }
 
 }  // namespace perch::io

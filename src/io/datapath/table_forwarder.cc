@@ -44,13 +44,14 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
   const Endpoint to{{packet.switch_address}, packet.switch_port};
   const Vni vni{packet.out_vni};
   const auto framing = packet.is_bundled != 0 ? config::Framing::bundled : config::Framing::plain;
-  const MutableBytes room =
-      egress_.add_frame(framing, to, vni, fib::sent_frame_bytes(packet), fib::outer_traffic_class(packet));
-  fib::write_sent_frame(frame, packet, room);
+  const auto write = [&](MutableBytes room) {
+    fib::write_sent_frame(frame, packet, room);
+    if (customer.capture) [[unlikely]]
+      customer.capture->add(now, Capture::Direction::out, {{vni, to.address}, room});
+  };
+  egress_.add_frame(framing, to, vni, fib::sent_frame_bytes(packet), fib::outer_traffic_class(packet), write);
   if (framing == config::Framing::plain && packet.is_fragment == 0)
     egress_.set_flow(fib::outer_flow_hash(packet));
-  if (customer.capture) [[unlikely]]
-    customer.capture->add(now, Capture::Direction::out, {{vni, to.address}, room});
 }
 
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {

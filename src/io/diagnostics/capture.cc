@@ -3,6 +3,9 @@
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
+#include "config/circuit_key_text.h"
+#include "wire/tagged_frame.h"
+
 namespace perch::io {
 namespace {
 
@@ -15,8 +18,9 @@ constexpr size_t kPageBytes = 64 << 10;
 }  // namespace
 
 void Capture::add(Time now, Direction direction, const wire::Frame& frame) {
-  entries_.push_back({now, direction, frame.port.vni, copy_of(frame.bytes)});
-  for (bytes_ += sizeof(Entry) + frame.bytes.size(); bytes_ > kMaxBytes; entries_.pop_front(), ++first_) {
+  entries_.push_back({now, direction, frame.port.vni, wire::with_tags(frame.bytes, frame.port.vni)});
+  for (bytes_ += sizeof(Entry) + entries_.back().bytes.size(); bytes_ > kMaxBytes;
+       entries_.pop_front(), ++first_) {
     bytes_ -= sizeof(Entry) + entries_.front().bytes.size();
   }
 }
@@ -32,8 +36,8 @@ nlohmann::json Capture::read(Time now, std::optional<uint64_t> from) const {
     const std::string_view data = text_of(entry.bytes);
     frames.push_back({{"at_us", entry.at.time_since_epoch() / 1us},
                       {"direction", entry.direction == Direction::in ? "in" : "out"},
-                      {"vni", raw(entry.vni)},
                       {"data", absl::Base64Escape({data.data(), data.size()})}});
+    config::add_circuit_key(frames.back(), entry.vni);
     bytes += data.size();
   }
   return {{"frames", std::move(frames)},

@@ -21,7 +21,7 @@ uint64_t digest_of(uint64_t salt, const wire::Frame& frame) {
   std::ranges::copy(frame.bytes.first(copied), start.begin());
   start[kEcnAt] = start[kChecksumAt] = start[kChecksumAt + 1] = 0;
   const std::hash<std::string_view> hash;
-  const uint64_t port = uint64_t{raw(frame.port.vni)} << 32 | frame.port.via.value;
+  const uint64_t port = wire::digest(frame.port);
   return mix(hash(text_of(start))) ^ hash(text_of(frame.bytes.subspan(copied))) ^ mix(mix(salt) ^ port);
 }
 

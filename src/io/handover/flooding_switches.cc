@@ -14,7 +14,7 @@ constexpr size_t kMostEntries = 100'000;
 uint64_t key_of(wire::Port port, const MacAddress& mac) {
   const uint64_t address =
       uint64_t{load_be<uint16_t>(&mac.octets[4])} << 32 | load_be<uint32_t>(&mac.octets[0]);
-  return mix(uint64_t{raw(port.vni)} << 32 | port.via.value) ^ address;
+  return mix(wire::digest(port)) ^ address;
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ struct HandoverState {
   Time inherited_at{};
   Time opened_at{};
   Time left_at{};
-  absl::flat_hash_map<uint64_t, Straggling> straggling;  // by VNI and switch
+  absl::flat_hash_map<uint64_t, Straggling> straggling;  // by its port's digest
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
 

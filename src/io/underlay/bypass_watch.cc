@@ -13,7 +13,7 @@ constexpr Duration kConfirmAfter = 2500ms;
 }  // namespace
 
 void StraySample::note(wire::Port port, const MacAddress& destination) {
-  const uint64_t where = mix(salt_ + (uint64_t{raw(port.vni)} << 32 | port.via.value));
+  const uint64_t where = mix(salt_ + wire::digest(port));
   slots_[mix(where + load_be<uint32_t>(&destination.octets[2])) % slots_.size()] = Stray{port, destination};
 }
 

@@ -3,18 +3,19 @@
 #include "base/random.h"
 #include "wire/arp.h"
 #include "wire/nd.h"
+#include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
 namespace {
 
-// Holds one frame, in its VXLAN datagram.
+// Holds one frame, in its VXLAN datagram, behind the room for its tags.
 struct ProbeDatagram final : wire::FrameSink {
   MutableBytes add_frame(wire::Port port, size_t size) override {
-    bytes.resize(wire::kVxlanHeaderBytes + size);
+    bytes.resize(wire::kVxlanHeaderBytes + tag_bytes_of(port.vni) + size);
     Writer out(bytes);
     wire::write_vxlan(out, port.vni);
-    return out.extend(size);
+    return MutableBytes(bytes).last(size);
   }
 
   Buffer bytes;
@@ -30,7 +31,7 @@ Buffer make_probe(const ProbeTarget& target, MacAddress from, MacAddress reply_t
         frame, to.value_or(MacAddress::broadcast()),
         {.sender_mac = reply_to, .sender = target.arp_sender, .target = target.router.v4()});
     // The frame's source need not be the address to which the router replies.
-    std::ranges::copy(from.octets, &datagram.bytes[wire::kVxlanHeaderBytes + sizeof(MacAddress)]);
+    std::ranges::copy(from.octets, &frame.written()[sizeof(MacAddress)]);
   } else {
     const IpAddress group = wire::solicited_node(target.router);
     wire::add_nd_frame(
@@ -38,6 +39,8 @@ Buffer make_probe(const ProbeTarget& target, MacAddress from, MacAddress reply_t
         has_address ? wire::link_local_of(from) : IpAddress::from(Family::ipv6, std::array<uint8_t, 16>{}),
         group, {.target = target.router, .mac = has_address ? std::optional(reply_to) : std::nullopt});
   }
+  wire::insert_tags(MutableBytes(datagram.bytes).subspan(wire::kVxlanHeaderBytes), target.vni,
+                    wire::kNetworkControl);
   return std::move(datagram.bytes);
 }
 
@@ -48,7 +51,8 @@ ProbeTarget target_of(Ipv4Address its_switch, const proto::Switch::Router& route
   return {{its_switch, static_cast<uint16_t>(router.switch_port())},
           Vni{router.vni()},
           IpAddress::from(family, bytes_of(router.address())),
-          std::clamp<size_t>(router.mtu(), kSmallestProbedMtu, wire::kMaxFrameBytes),
+          std::clamp<size_t>(router.mtu() + tag_bytes_of(CircuitKey{router.vni()}), kSmallestProbedMtu,
+                             wire::kMaxFrameBytes),
           CustomerId{router.customer()},
           {router.arp_sender()}};
 }

@@ -19,7 +19,7 @@ struct ProbeTarget {
   Endpoint its_switch;
   Vni vni{};
   IpAddress router;
-  size_t mtu = 0;         // of the circuit
+  size_t mtu = 0;         // of the circuit, and its tags
   CustomerId customer{};  // none for a router of the core
   Ipv4Address arp_sender{};
 
