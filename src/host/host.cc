@@ -28,6 +28,10 @@ Scheduler::Work work_of(Time now, const Replica& replica) {
   return replica.has_chunk_due(now) ? copy : routing;
 }
 
+bool is_border(const Replica& replica) {
+  return replica.sandbox() != nullptr && replica.sandbox()->config().outline().border();
+}
+
 class Host final : public node::Member {
  public:
   Host(const node::Settings& settings, runtime::Network& network)
@@ -259,7 +263,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
   if (!replica.holds_up_handover()) scheduler_.stop_hurrying(id);
-  if (replica.has_work(now)) scheduler_.add(id, work_of(now, replica));
+  if (replica.has_work(now)) scheduler_.add(id, work_of(now, replica), is_border(replica));
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);

@@ -10,13 +10,14 @@ constexpr Duration kShortestSlice = 1us;  // so that queues take turns by a cloc
 
 }  // namespace
 
-void Scheduler::add(CustomerId customer, Work work) {
+void Scheduler::add(CustomerId customer, Work work, bool is_border) {
   Account& account = accounts_[customer];
   if (account.queued && *account.queued <= work) return;
   dequeue(customer, account);
   account.queued = work;
+  account.is_border |= is_border;
   if (account.hurried) return hurried_.push_back(customer);
-  Queue& queue = queues_[raw(work)];
+  Queue& queue = queue_of(account, work);
   queue.virtual_time = std::max(queue.virtual_time, virtual_time_);  // an idle queue saves up nothing
   queue.customers.push_back(customer);
 }
@@ -27,7 +28,7 @@ bool Scheduler::has_unhurried() const {
 
 void Scheduler::dequeue(CustomerId customer, Account& account) {
   if (const auto work = std::exchange(account.queued, std::nullopt))
-    std::erase(account.hurried ? hurried_ : queues_[raw(*work)].customers, customer);
+    std::erase(account.hurried ? hurried_ : queue_of(account, *work).customers, customer);
 }
 
 void Scheduler::hurry(CustomerId customer) {

@@ -5,6 +5,9 @@
 // Replay for shadows gets most of the time that is contested. Each input is replayed once, so that is more
 // than replay needs while hosts are alike: a shortage of CPU then slows the owners and closes their peers'
 // TCP windows, and shadows stay in step. See journal/replay-before-new-work.md.
+//
+// A border works for all the site's customers, so each kind of its work has a queue of its own, and gets as
+// much time as that of all the host's customers together. See journal/a-borders-share-of-its-host.md.
 
 #include <array>
 #include <deque>
@@ -23,7 +26,7 @@ class Scheduler {
   enum class Work : uint8_t { replay, copy, routing };
 
   // A customer waits in one queue, for the earliest listed kind of work that it has.
-  void add(CustomerId customer, Work work = Work::routing);
+  void add(CustomerId customer, Work work = Work::routing, bool is_border = false);
 
   // It goes first, as its packets are being held. Those that do not catch up get half the time at most.
   void hurry(CustomerId customer);
@@ -41,6 +44,7 @@ class Scheduler {
     TokenBucket cpu;
     std::optional<Work> queued;
     bool hurried = false;
+    bool is_border = false;
   };
 
   struct Queue {
@@ -52,10 +56,11 @@ class Scheduler {
   [[nodiscard]] bool has_unhurried() const;
   void dequeue(CustomerId customer, Account& account);
   void set_hurried(CustomerId customer, Account& account, bool hurried);
+  Queue& queue_of(const Account& account, Work work) { return queues_[2 * raw(work) + account.is_border]; }
   Queue& choose_queue();
 
-  std::array<Queue, 3> queues_{Queue{3}, Queue{1}, Queue{1}};  // by Work
-  Duration virtual_time_{};                                    // of the latest that was chosen
+  std::array<Queue, 6> queues_{Queue{3}, Queue{3}};  // by Work: the customers', then the borders'
+  Duration virtual_time_{};                          // of the latest that was chosen
   std::deque<CustomerId> hurried_;
   Duration lead_{};          // how much more time the hurried have had than those who wait in the queues
   Queue* chosen_ = nullptr;  // null for the hurried

@@ -29,6 +29,23 @@ TEST(Scheduler, HoldsACustomerToItsCpuLimitOnlyWhileAnotherHasWork) {
   EXPECT_EQ(greedy_share({kGreedy}), 1);
 }
 
+TEST(Scheduler, GivesABorderAsMuchTimeAsAllTheCustomersTogether) {
+  using enum Scheduler::Work;
+  constexpr CustomerId kBorder{50};
+  for (const Scheduler::Work work : {replay, copy, routing}) {
+    Scheduler scheduler;
+    for (uint32_t id = 1; id <= 100; ++id) scheduler.add(CustomerId{id}, work, CustomerId{id} == kBorder);
+    Duration used{};
+    for (Time now{1h}; now < Time{1h} + 1s; now += kSlice) {
+      const CustomerId customer = scheduler.next(now).value();
+      if (customer == kBorder) used += kSlice;
+      scheduler.add(customer, work, customer == kBorder);
+      scheduler.charge(now + kSlice, customer, kSlice, 100);
+    }
+    EXPECT_NEAR(to_seconds(used), 0.5, 0.01);
+  }
+}
+
 TEST(Scheduler, GivesAHandoverAllTheTimeThatItMayTake) {
   Scheduler scheduler;
   scheduler.add(kOther);
