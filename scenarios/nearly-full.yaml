@@ -28,3 +28,5 @@ steps:
 run_s: 38
 expect: {session_resets: 0, backbone_updates: 0, customer_updates: 0, steps.0.packets_lost: 0, steps.1.packets_lost: 0, worst_gap_ms: 1000}
 expect_at_least: {peak_mb.host: 140}
+# The borders' four copies take 63 MB each, and a host is filled to 85% at most. So four hosts are as full as without.
+with_borders: {host_memory_mb: 274}

@@ -19,6 +19,11 @@ bool has_end_of_rib(Bytes bytes, uint8_t afi) {
   return !std::ranges::search(bytes, brief).empty() || !std::ranges::search(bytes, extended).empty();
 }
 
+// A tuple is as its receiver sees it.
+uint16_t client_port_of(ClientWatch::Sender sender, const tcp::Segment& segment) {
+  return sender == ClientWatch::Sender::client ? segment.tuple.remote_port : segment.tuple.local_port;
+}
+
 }  // namespace
 
 void ClientWatch::Stream::add(Time now, const tcp::Segment& segment) {
@@ -42,14 +47,16 @@ void ClientWatch::Stream::add(Time now, const tcp::Segment& segment) {
   }
 }
 
+bool ClientWatch::is_current(Sender sender, const tcp::Segment& segment) const {
+  return client_port_of(sender, segment) == client_port_;
+}
+
 bool ClientWatch::on_segment(Time now, Sender sender, const tcp::Segment& segment) {
-  // A tuple is as its receiver sees it.
-  const uint16_t port = sender == Sender::client ? segment.tuple.remote_port : segment.tuple.local_port;
   if (sender == Sender::client && segment.opens() && streams_[0].first != segment.header.sequence + 1) {
     end("the sandbox opened a new connection to its border");
-    client_port_ = port;
+    client_port_ = client_port_of(sender, segment);
   }
-  if (port != client_port_) return false;
+  if (!is_current(sender, segment)) return false;
   const bool was_settled = has_sent_table() && has_got_table();
   streams_.at(raw(sender)).add(now, segment);
   if (segment.header.has(tcp::kFin) || segment.header.has(tcp::kRst)) {

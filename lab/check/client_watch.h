@@ -26,6 +26,8 @@ class ClientWatch {
 
   // True if there may be news.
   bool on_segment(Time now, Sender sender, const tcp::Segment& segment);
+  // Whether the segment is of the sandbox's latest connection.
+  [[nodiscard]] bool is_current(Sender sender, const tcp::Segment& segment) const;
   News poll(Time now);
   [[nodiscard]] Time next_deadline() const { return established_ ? silent_at() : kNever; }
 

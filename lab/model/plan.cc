@@ -117,6 +117,11 @@ Plan::Plan(Scenario scenario, uint32_t shards) : scenario_(std::move(scenario)),
     share_load(site);
   }
   for (CustomerPlan& customer : customers_) customer.behind_borders = has_borders();
+  if (has_borders()) {
+    const WithBorders& differences = scenario_.with_borders;
+    if (differences.host_memory_mb != 0) scenario_.fleet.host_memory_mb = differences.host_memory_mb;
+    std::ranges::copy(differences.expectations, std::back_inserter(scenario_.expectations));
+  }
   assign_shards();
 }
 

@@ -129,16 +129,26 @@ LabSpec parse_lab(const Value& value) {
   return lab;
 }
 
-void parse_expectations(const Value& value, bool at_least, Scenario& scenario) {
+void parse_expectations(const Value& value, bool at_least, const Scenario& scenario,
+                        std::vector<Expectation>& into) {
   for (const auto& [key, limit] : value.entries()) {
     if (!is_report_key(scenario, key)) limit.reject("the report has no such key");
-    scenario.expectations.push_back({key, limit.number(0, 1e18), at_least});
+    into.push_back({key, limit.number(0, 1e18), at_least});
   }
+}
+
+WithBorders parse_with_borders(const Value& value, const Scenario& scenario) {
+  const Fields fields(value, {"host_memory_mb", "expect"});
+  WithBorders with_borders;
+  fields.read("host_memory_mb", with_borders.host_memory_mb, 1, 1 << 24);
+  if (const Value* limits = fields.find("expect"))
+    parse_expectations(*limits, false, scenario, with_borders.expectations);
+  return with_borders;
 }
 
 Scenario parse_document(const Value& document, const std::string& file_name) {
   const Fields fields(document, {"name", "seed", "fleet", "customers", "bgp", "load", "lab", "steps", "run_s",
-                                 "expect", "expect_at_least"});
+                                 "expect", "expect_at_least", "with_borders"});
   Scenario scenario{.name = std::filesystem::path(file_name).stem()};
   if (const Value* name = fields.find("name")) scenario.name = name->text();
   fields.read("seed", scenario.seed, 0, UINT64_MAX);
@@ -153,8 +163,12 @@ Scenario parse_document(const Value& document, const std::string& file_name) {
   if (const Value* lab = fields.find("lab")) scenario.lab = parse_lab(*lab);
   if (const Value* steps = fields.find("steps")) parse_steps(*steps, scenario);
   if (const Value* run = fields.find("run_s")) scenario.run = run->seconds();
-  if (const Value* limits = fields.find("expect")) parse_expectations(*limits, false, scenario);
-  if (const Value* limits = fields.find("expect_at_least")) parse_expectations(*limits, true, scenario);
+  if (const Value* limits = fields.find("expect"))
+    parse_expectations(*limits, false, scenario, scenario.expectations);
+  if (const Value* limits = fields.find("expect_at_least"))
+    parse_expectations(*limits, true, scenario, scenario.expectations);
+  if (const Value* differences = fields.find("with_borders"))
+    scenario.with_borders = parse_with_borders(*differences, scenario);
   return scenario;
 }
 

@@ -118,6 +118,12 @@ struct Expectation {
   bool at_least = false;
 };
 
+// What differs with `backbone: borders`. A Plan applies it.
+struct WithBorders {
+  uint32_t host_memory_mb = 0;            // in place of the fleet's, unless zero
+  std::vector<Expectation> expectations;  // besides the others
+};
+
 struct Scenario {
   std::string name;
   uint64_t seed = 1;
@@ -129,6 +135,7 @@ struct Scenario {
   std::vector<Step> steps;  // in the order of the file, which numbers them
   Duration run{};
   std::vector<Expectation> expectations;
+  WithBorders with_borders;
 };
 
 }  // namespace perch::lab

@@ -49,6 +49,7 @@ Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
   if (reflector_ == nullptr) return;
   reflector_->add(plan_, *this);
   client_ = std::make_unique<ClientWatch>(std::chrono::seconds(plan_.hold_s));
+  relayed_ = std::make_unique<RelayedChanges>();
 }
 
 bool Peer::has_address(const IpAddress& address) const {
@@ -120,7 +121,16 @@ void Peer::on_segment(Time now, const wire::IpPacket& packet) {
 
 void Peer::on_client_segment(Time now, ClientWatch::Sender sender, const wire::IpPacket& packet) {
   const auto segment = tcp::decode(packet.source, packet.destination, packet.payload);
-  if (segment && client_->on_segment(now, sender, *segment)) context_.schedule.wake(*this);
+  if (!segment) return;
+  if (client_->on_segment(now, sender, *segment)) context_.schedule.wake(*this);
+  if (!client_->is_current(sender, *segment)) return;
+  if (established()) relayed_->on_read_by_border(session_.acknowledged() - session_.tcp().unread_by_peer());
+  if (sender == ClientWatch::Sender::border) {
+    relayed_->on_border_segment(*segment);
+  } else {
+    relayed_->on_client_segment(*segment);
+  }
+  if (established()) note_late_change(now, relayed_->look(now, customer_.routes()));
 }
 
 Time Peer::next_deadline() const {
@@ -164,6 +174,7 @@ void Peer::originate(RouteIndex route) {
     customer_.routes().await(route);
     undelivered_.push_back(route);
     unread_changes_.add(customer_.routes().last_change(route)->sent, route);
+    if (client_) relayed_->add(customer_.routes().last_change(route)->sent, route);
   }
   advertise(route);
 }

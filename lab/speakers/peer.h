@@ -6,6 +6,7 @@
 #include "lab/check/client_watch.h"
 #include "lab/speakers/bfd_session.h"
 #include "lab/speakers/feed.h"
+#include "lab/speakers/relayed_changes.h"
 #include "lab/speakers/schedule.h"
 #include "lab/speakers/session.h"
 #include "lab/speakers/unread_changes.h"
@@ -108,6 +109,7 @@ class Peer final : public Scheduled, public SessionUser {
 
   // peer_routes.cc
   void note_unread_changes(Time now);
+  void note_late_change(Time now, std::optional<RouteIndex> late);
   void follow_acknowledgements(Time now);
   void follow_client(Time now);
   void note_staleness(Time since, Time until);
@@ -122,6 +124,7 @@ class Peer final : public Scheduled, public SessionUser {
   std::optional<Session> own_session_;
   Session& session_;
   std::unique_ptr<ClientWatch> client_;
+  std::unique_ptr<RelayedChanges> relayed_;
   View view_;
   Feed feed_;
   RestartHelper helper_;

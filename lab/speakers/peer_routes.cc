@@ -67,18 +67,23 @@ void Peer::on_down(Time now, Ending ending, std::string_view why) {
     stale_since_ = std::min(stale_since_, session_.last_heard());
   feed_.stop();
   unread_changes_.clear();
+  if (client_) relayed_->clear();
   stop_awaiting_delivery(now);
   helper_.on_down(now, session_.theirs(), ending);
   if (reflector_ == nullptr) customer_.count_reset(now, index_, why);
   customer_.on_session_lost(now, index_);
 }
 
-// A change that waits to be read counts toward the route delay, though no peer may ever hear of it.
 void Peer::note_unread_changes(Time now) {
   Routes& routes = customer_.routes();
   const tcp::Connection& tcp = session_.tcp();
   unread_changes_.on_written(session_.written() - std::exchange(counted_bytes_, session_.written()), false);
-  const auto late = unread_changes_.look(now, tcp.unacknowledged(), tcp.unread_by_peer(), routes);
+  note_late_change(now, unread_changes_.look(now, tcp.unacknowledged(), tcp.unread_by_peer(), routes));
+}
+
+// A change that waits to be read counts toward the route delay, though no peer may ever hear of it.
+void Peer::note_late_change(Time now, std::optional<RouteIndex> late) {
+  const Routes& routes = customer_.routes();
   if (!late || !routes.last_change(*late)->timed) return;
   const Time sent = routes.last_change(*late)->sent;
   context_.recorder.note(plan_.index, sent, [&](Figures& figures) { figures.route_delay.add(now - sent); });
@@ -101,6 +106,7 @@ size_t Peer::write(Time now) {
   routes_end_ = session_.written();
   if (was_sending_table && !feed_.sending_table()) table_end_ = routes_end_;
   unread_changes_.on_written(routes_end_ - std::exchange(counted_bytes_, routes_end_), feed_.backlog() == 0);
+  if (client_ && feed_.backlog() == 0) relayed_->on_all_written(routes_end_);
   unacknowledged_since_ = std::min(unacknowledged_since_, now);
   return context_.output.size();
 }

@@ -37,8 +37,7 @@ def test_sites_with_borders_keep_the_same_promises(arguments):
     assert done.stdout.endswith(f"{arguments.split()[-1]} passed, 0 failed\n"), done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("backbone", [
-    "direct", pytest.param("borders", marks=pytest.mark.known_bug("G352", "packets misdelivered"))])
+@pytest.mark.parametrize("backbone", ["direct", "borders"])
 def test_changes_that_a_slow_sandbox_has_yet_to_read_are_not_held_against_it(backbone):
     done = simulate("--replay", "1", "--scenario", "tests/scenarios/files/slow-sandbox.yaml", "--backbone", backbone)
     assert done.returncode == 0, done.stdout + done.stderr
