@@ -29,7 +29,9 @@ They are records like customers', so copies, handovers, fences, drains and quara
 
 Keeping them apart ranks below racks in placement: one border with both copies in one rack is worse than two that share a host. An unprotected border waits for nobody, and otherwise they move in turn.
 
-`site.borders` must be written. To give borders to every site without `reflectors` would have made each stored site that has no backbone `degraded` on upgrading.
+A site gets borders when its config is applied, if it names gateways and no `reflectors`. We did not make that the meaning of a stored site, because an upgrade would then start sessions that nobody asked for.
+Nor does a site without gateways get any, as they could not be reached and it would be `degraded`; nor one whose customers have their addresses or fill its pool. A backup or a rollback brings back what was stored.
+The first release let an empty site change its number and its core, so borders are then made anew.
 
 ## Whose routes a reflector gets
 

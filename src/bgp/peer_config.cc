@@ -36,17 +36,6 @@ routing::Policy vpn_policy(const routing::Table& table, const std::string& name)
 
 }  // namespace
 
-std::vector<config::ExtendedCommunity> imported_targets(const config::Router& router) {
-  std::vector<config::ExtendedCommunity> targets = router.customer.vpn.import_targets;
-  // Whatever a gateway imports, it announces to the Internet.
-  if (router.customer.internet == config::Internet::gateway) targets.clear();
-  const auto internet = config::internet_import_target(router);
-  if (internet && std::ranges::count(targets, *internet) == 0) targets.push_back(*internet);
-  if (internet && router.customer.internet == config::Internet::full)
-    targets.push_back(router.site.borders->internet_targets->defaults);
-  return targets;
-}
-
 uint32_t PeerKey::digest() const {
   uint64_t digest = mix(raw(circuit));
   for (const uint8_t octet : address.bytes()) digest = mix(digest + octet);

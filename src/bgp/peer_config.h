@@ -18,9 +18,6 @@ struct PeerKey {
   auto operator<=>(const PeerKey&) const = default;
 };
 
-// Those of its VPN, and that of its Internet access.
-std::vector<config::ExtendedCommunity> imported_targets(const config::Router& router);
-
 // A view into a config, which must outlive it.
 class PeerConfig {
  public:

@@ -24,22 +24,21 @@ bool is_public(const Customer& customer, const auto& inner) {
                              [&](const Prefix& own) { return own.contains(inner); });
 }
 
+// Private, shared, loopback and link-local addresses (RFC 6890). Those for documentation are left to labs.
+std::span<const Prefix> private_space();
+
 // The target that the customer imports on account of its `internet`, if any. With `full` it imports
 // `defaults` too.
+std::optional<ExtendedCommunity> internet_import_target(const Site& site, const Customer& customer);
 inline std::optional<ExtendedCommunity> internet_import_target(const Router& router) {
-  if (!router.site.borders || !router.site.borders->internet_targets) return std::nullopt;
-  const InternetTargets& targets = *router.site.borders->internet_targets;
-  switch (router.customer.internet) {
-    case Internet::default_route:
-      return targets.defaults;
-    case Internet::full:
-      return targets.table;
-    case Internet::gateway:
-      return targets.customers;
-    case Internet::none:
-      break;
-  }
-  return std::nullopt;
+  return internet_import_target(router.site, router.customer);
+}
+
+// Those of its VPN, and those of its Internet access.
+std::vector<ExtendedCommunity> imported_targets(const Site& site, const Customer& customer);
+std::vector<ExtendedCommunity> exported_targets(const Site& site, const Customer& customer);
+inline std::vector<ExtendedCommunity> imported_targets(const Router& router) {
+  return imported_targets(router.site, router.customer);
 }
 
 }  // namespace perch::config

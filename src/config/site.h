@@ -114,6 +114,9 @@ struct Router {
   bool operator==(const Router&) const = default;
 };
 
+// It names neither borders nor reflectors, and its core has what borders need.
+[[nodiscard]] bool has_borders_by_default(const Site& site);
+
 // The last two addresses of the pool but one, which may be the subnet's broadcast address.
 [[nodiscard]] std::vector<Ipv4Address> default_border_addresses(const Core& core);
 

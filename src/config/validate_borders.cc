@@ -23,7 +23,7 @@ void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
   check.unicast("address", address);
   if (site.core.subnet.contains(address)) check.host_of("address", address, site.core.subnet);
   check.require(!site.border_at(peer.address), "address",
-                "{} is one of this site's own borders, which need no session between them", address);
+                "{} is one of this site's own borders, which find each other by themselves", address);
   check.require(!site.core.sandbox_addresses.contains(address), "address",
                 "{} is inside sandbox_addresses, {}", address, site.core.sandbox_addresses);
   check.require(peer.vpns == Vpns::external || peer.role == PeerRole::reflector, "vpns",
@@ -35,6 +35,11 @@ void check_peer(Checker& check, const Site& site, const BorderPeer& peer) {
 }
 
 }  // namespace
+
+bool has_borders_by_default(const Site& site) {
+  return !site.borders && site.reflectors.empty() && !site.core.gateways.empty() &&
+         site.core.sandbox_addresses.length <= kLongestPoolWithBorders;
+}
 
 void check_borders(Checker& check, const Site& site) {
   const Borders& borders = site.borders.value();

@@ -49,6 +49,49 @@ TEST(Borders, GetTheTopOfThePoolAndKeepItWhenThePoolChanges) {
   EXPECT_EQ(site.call("POST", "/v1/apply", grown).body["site"], "unchanged");
 }
 
+Json lone_site() {
+  Json document = site_with({});
+  document["site"].erase("borders");
+  return document;
+}
+
+size_t borders_after(TestSite& site, const Json& document) {
+  const Answer answer = site.call("POST", "/v1/apply", document);
+  EXPECT_EQ(answer.status, 200) << answer.body;
+  EXPECT_EQ(site.call("POST", "/v1/apply", document).body["site"], "unchanged");
+  return borders_of(site).size();
+}
+
+TEST(Borders, AreTheDefaultWithGatewaysAndNoReflectors) {
+  TestSite site;
+  Json document = lone_site();
+  document["site"]["core"].erase("gateways");
+  EXPECT_EQ(borders_after(site, document), 0);
+  document = lone_site();
+  EXPECT_EQ(borders_after(site, document), 2);
+  document["site"]["reflectors"] = {"100.64.0.1"};
+  EXPECT_EQ(borders_after(site, document), 0);
+}
+
+TEST(Borders, AreNoDefaultWhereACustomerHasTheirAddress) {
+  TestSite site;
+  site.apply({customer_config("acme", 1001, {{"identity", {{"address", "100.64.255.253"}}}})});
+  EXPECT_EQ(borders_after(site, lone_site()), 0);
+}
+
+TEST(Borders, LetASiteWithNoCustomersBeRenumbered) {
+  TestSite site;
+  Json document = lone_site();
+  for (
+      const char* change :
+      {"{}", R"({"number": 9})", R"({"core": {"vni": 77}})",
+       R"({"core": {"subnet": "100.65.0.0/16", "sandbox_addresses": "100.65.8.0/24", "gateways": ["100.65.0.1"]}})"}) {
+    document["site"].merge_patch(Json::parse(change));
+    EXPECT_EQ(borders_after(site, document), 2) << change;
+    EXPECT_TRUE(site.within(20s, [&] { return are_settled(site); })) << change << borders_of(site);
+  }
+}
+
 TEST(Borders, AreToldOfANewPeer) {
   TestSite site;
   add_borders(site);
@@ -73,7 +116,7 @@ TEST(Borders, AreNoCustomers) {
   for (const Json& node : nodes) owners += node.value("owners", 0);
   EXPECT_EQ(owners, 3);
   EXPECT_EQ(site.call("DELETE", "/v1/customers/border:a").message(),
-            "border:a is no customer; to end it, remove site.borders");
+            "border:a is no customer; it goes with the site's config");
 }
 
 TEST(Borders, HaveFourHostsAndTwoGatesAndSpreadOutAgainAfterADrain) {

@@ -155,14 +155,14 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   const config::Document& document = *edit.document;
   Plan plan{.site = edit.deletes_site ? nullptr : cell_.site};
   if (document.site) {
-    auto site = complete(*document.site);
+    auto site = complete_site(edit);
     if (!site) return site.error();
     if (!cell_.site || *cell_.site != *site) plan.site = std::make_shared<config::Site>(*std::move(site));
   }
   plan.changes_site = plan.site != cell_.site;
   for (const std::string& name : edit.deletions) {
     if (config::is_border_name(name))
-      return Problem{"", name + " is no customer; to end it, remove site.borders"};
+      return Problem{"", name + " is no customer; it goes with the site's config"};
     if (Customer* customer = cell_.find(name)) plan.deletions.push_back(customer);
   }
   if (!plan.site && !document.customers.empty()) {
@@ -181,7 +181,9 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   if (auto problem = plan_borders(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = check_shared(plan)) return *problem;
-  if (auto problem = edit.replaces ? claim_in_place_of_the_present(plan) : claim(plan.changes, *plan.site))
+  // With no customers, only a border can be in the way: the one that a new one replaces.
+  if (auto problem = edit.replaces || cell_.ids.empty() ? claim_in_place_of_the_present(plan)
+                                                        : claim(plan.changes, *plan.site))
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
   if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
@@ -256,7 +258,6 @@ std::optional<Problem> Catalog::check_site(const Edit& edit, const Plan& plan) c
     }
   }
   if (fixed && !cell_.ids.empty()) return Problem{fixed, "cannot change while the site has customers"};
-  if (fixed && !cell_.border_ids.empty()) return Problem{fixed, "cannot change while the site has borders"};
   return std::nullopt;
 }
 

@@ -88,7 +88,8 @@ class Catalog {
   std::optional<config::Problem> find_changes(const Edit& edit, const std::set<std::string>& heirs,
                                               Plan& plan) const;
   // catalog_borders.cc
-  [[nodiscard]] Result<config::Site, config::Problem> complete(config::Site site) const;
+  [[nodiscard]] Result<config::Site, config::Problem> complete_site(const Edit& edit) const;
+  [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
   // catalog_shared.cc

@@ -1,6 +1,7 @@
 // The part of Catalog that makes and deletes the borders' sandboxes, in the revision that changes the site.
 // They follow from the site's config alone, so no document, diff or history names them.
 
+#include "config/internet.h"
 #include "config/route_targets.h"
 #include "config/secrets.h"
 #include "config/text.h"
@@ -12,20 +13,6 @@ namespace perch::controller {
 namespace {
 
 bool overlap(const Prefix& one, const Prefix& other) { return one.contains(other) || other.contains(one); }
-
-// Private, shared, loopback and link-local addresses (RFC 6890). Those for documentation are left to labs.
-std::optional<Prefix> private_space_overlapping(const Prefix& prefix) {
-  static const auto kPrivate = [] {
-    std::vector<Prefix> spaces;
-    for (const char* text : {"10.0.0.0/8", "100.64.0.0/10", "127.0.0.0/8", "169.254.0.0/16", "172.16.0.0/12",
-                             "192.168.0.0/16", "fc00::/7", "fe80::/10"})
-      spaces.push_back(Prefix::parse(text).value());
-    return spaces;
-  }();
-  const auto found =
-      std::ranges::find_if(kPrivate, [&](const Prefix& each) { return overlap(each, prefix); });
-  return found == kPrivate.end() ? std::nullopt : std::optional(*found);
-}
 
 // The customers of a site, as far as Internet access concerns them.
 class InternetUsers {
@@ -61,8 +48,9 @@ class InternetUsers {
   [[nodiscard]] std::optional<std::string> conflict_of(const Prefix& prefix,
                                                        const std::string& tenant) const {
     if (overlap(prefix, core_)) return fmt::format("the core subnet {}", core_);
-    if (const auto space = private_space_overlapping(prefix))
-      return fmt::format("{}, which is not routed on the Internet", *space);
+    for (const Prefix& space : config::private_space()) {
+      if (overlap(prefix, space)) return fmt::format("{}, which is not routed on the Internet", space);
+    }
     if (const config::Customer* other = stranger_at(prefix, tenant))
       return fmt::format("a prefix of customer {}, which is of another tenant", other->name);
     return std::nullopt;
@@ -87,13 +75,38 @@ class InternetUsers {
 
 }  // namespace
 
-Result<config::Site, config::Problem> Catalog::complete(config::Site site) const {
+// A site from before there were borders may have given their addresses to customers.
+bool Catalog::has_room_for_borders(const config::Document& document) const {
+  if (cell_.site && cell_.site->borders) return true;
+  const config::Core& core = document.site.value().core;
+  const std::vector<Ipv4Address> addresses = config::default_border_addresses(core);
+  std::set<std::string_view> names;
+  const auto is_in_the_way = [&](const config::Customer& customer) {
+    names.insert(customer.name);
+    return std::ranges::count(addresses, customer.identity.address.value_or(Ipv4Address{})) != 0;
+  };
+  if (std::ranges::any_of(document.customers, is_in_the_way) ||
+      std::ranges::any_of(cell_.customers,
+                          [&](const auto& each) { return is_in_the_way(each.second.config()); }))
+    return false;
+  return names.size() < addresses.front().value - core.sandbox_addresses.address.v4().value;
+}
+
+Result<config::Site, config::Problem> Catalog::complete_site(const Edit& edit) const {
+  config::Site site = edit.document->site.value();
+  // A backup or a rollback brings back the site as it was stored.
+  if (config::has_borders_by_default(site) && !edit.document->backup && !edit.is_rollback &&
+      has_room_for_borders(*edit.document))
+    site.borders.emplace();
   if (!site.borders) return site;
   if (auto problem = config::restore_secrets(site, cell_.site.get())) return problem->under("site");
   config::Borders& borders = *site.borders;
   if (borders.client_password.empty()) borders.client_password = security::new_token();
   if (borders.addresses.empty()) {
-    const bool are_stored = cell_.site && cell_.site->borders;
+    const bool are_stored = cell_.site && cell_.site->borders &&
+                            std::ranges::all_of(cell_.site->borders->addresses, [&](Ipv4Address each) {
+                              return site.core.subnet.contains(IpAddress::from(each));
+                            });
     borders.addresses =
         are_stored ? cell_.site->borders->addresses : config::default_border_addresses(site.core);
   }
@@ -108,8 +121,9 @@ std::optional<config::Problem> Catalog::plan_borders(const Edit& edit, Plan& pla
   for (const config::BorderId border : config::kBorderIds) {
     Customer* before = cell_.find(std::string(config::name_of(border)));
     const bool is_wanted = plan.site && plan.site->borders;
-    // A sandbox's identity never changes, so a border with another address is made anew.
-    if (before && (!is_wanted || plan.site->border_at(before->config().identity.address.value()) != border))
+    // A sandbox's identity and core circuit never change, so for others a border is made anew.
+    if (before && (!is_wanted || plan.site->border_at(before->config().identity.address.value()) != border ||
+                   plan.site->number != cell_.site->number || plan.site->core.vni != cell_.site->core.vni))
       plan.deletions.push_back(std::exchange(before, nullptr));
     if (!is_wanted) continue;
 
