@@ -48,12 +48,35 @@ Each has a test in `tests/border/losses_test.cc` that fails without its fix.
 Sessions between sandboxes and borders cross the core circuit, so a partition inside a site does to them what it does to direct peering: nothing.
 A sandbox that is cut off from the core is withdrawn at 70 s, against 110 s.
 
-## What is still weaker than direct peering
+## Four ways in which borders were weaker than direct peering
 
-- If each border has only one reflector, a lost reflector's routes stay for up to 115 s though the other has withdrawn them.
-- A replaced B offers 30 s until its sessions are next reset, as a replaced sandbox does. That is one session, but it carries every customer.
-- One customer whose routers stay away after a blackout delays End-of-RIB for all, to 75 s. No route is lost by that, but dead ones stay longer.
-- If a far sandbox restarts and all reflectors are lost before its End-of-RIB, its old routes can stay for 115 s from the reflectors' loss.
+Each has a test in `tests/border/losses_test.cc`.
+
+**A lost reflector outvoted the other's withdrawals for 115 s, if each border had only one.** So did another site's lost border, for 40 or 85 s.
+
+| | |
+| --- | --- |
+| Let both borders peer with everything | It doubles the paths that each border and each reflector holds. |
+| Let a sandbox ignore a border that passes on stale routes | It cannot tell which routes those are, so it would lose the live ones of a PE that only that border has. |
+| Pair the peers by their order in the config, or by their addresses | A wrong guess flushes the routes that a blackout needs. |
+| **Ask the other border** | Chosen. They have a session for that, which carries no routes (`src/border/sibling.h`). |
+
+The other answers once all its own peers of that role are in step, and have spoken since the question. Without that last condition, a far blackout would flush whichever
+border's routes timed out first. Another site's border that has merely restarted is not asked about: A may be keeping a slow sandbox's routes that B has given up.
+
+**A replaced B offered 30 s until its sessions were next reset.** To offer 85 s at once, it would have to force End-of-RIB 25 s after the fault, which is too soon after any real blackout.
+So once its recovery is over, B resets those sessions gracefully and offers 85 s. [That was rejected for sandboxes](graceful-restart.md), whose customers would see it. Here it costs each peer
+one more copy of the site's routes, while A stays as it is.
+
+**One customer that stayed away delayed every End-of-RIB to 75 s.** In a full site some router is always down, so that was the usual case. The leader's list now has each customer's targets.
+A sandbox waits only for the customers whose routes it imports. Another site is told as each target becomes whole, and flushes its stale routes of that target. And the border can name
+the site's imports before any sandbox has called, which removed a stage of the restart.
+
+A reflector that is not Perch's knows only one End-of-RIB for a family, and a border that has restarted empty cannot name the routes that have died. So there, and only for routes
+that died during the outage, the wait of up to 75 s remains. It could be shortened only by withdrawing the absent customer's live routes.
+
+**A restarted far sandbox's old routes could stay for 115 s after all reflectors were lost.** A sandbox has [a rule for that](bug-last-reflector-in-a-recovery.md), which never fired as its border was alive.
+To fire it on the border's one flag would have cut off any PE that had restarted, whichever peer was lost. So a border now names the PEs whose routes it has from a lost reflector.
 
 ## The simulator
 

@@ -50,7 +50,9 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
   if (const auto border = border_at(packet->source.v4())) {
     const bool is_from_other_shard = peer_with_mac(frame.source).has_value();
     if (!is_from_other_shard) learn(*border, from, frame.source);
-    if (is_for_gateway) forward_to_sandbox(now, *border, *packet);
+    const auto sibling = border_at(packet->destination.v4());
+    if (is_for_gateway && sibling) send_on(to_borders_[*sibling], *packet);
+    if (is_for_gateway && !sibling) forward_to_sandbox(now, *border, *packet);
     if (*border == number_ && frame.destination == reflector_.link().hop().from)
       reflector_.on_packet(now, *packet);
     return true;

@@ -1,23 +1,28 @@
 #include "bgp/internet_gateways.h"
 
+#include <set>
+
 #include "routing/report.h"
 
 namespace perch::bgp {
 
-void InternetGateways::review(routing::Table& table) {
-  std::vector<Ipv4Address> present;
+bool InternetGateways::review(routing::Table& table) {
+  const InternetGateways before = std::exchange(*this, {});
+  std::set<Ipv4Address> present;
   for (const Family family : kFamilies) {
     const Prefix everything{{family}};
     const auto part = table.read_part(everything, {});
     if (!part || part->route.prefix != everything) continue;
     for (const routing::PathReport& path : part->route.paths) {
-      if (path.via.next_hop.is_internet) present.push_back(path.via.next_hop.address.v4());
+      if (!path.via.next_hop.is_internet) continue;
+      present.insert(path.via.next_hop.address.v4());
+      is_default_unused_ |= std::ranges::none_of(part->route.next_hops, &routing::NextHop::is_internet);
     }
   }
-  for (const Ipv4Address gateway : with_default_)
-    table.set_leaving(gateway, std::ranges::count(present, gateway) == 0);
+  for (const Ipv4Address gateway : before.in_service_) table.set_leaving(gateway, !present.contains(gateway));
   for (const Ipv4Address gateway : present) table.set_leaving(gateway, false);
-  with_default_ = std::move(present);
+  in_service_.assign(present.begin(), present.end());
+  return !std::ranges::equal(preferred(), before.preferred());
 }
 
 }  // namespace perch::bgp

@@ -1,9 +1,8 @@
 #pragma once
 
-// Leaves a lost Internet gateway before its table has been withdrawn, which takes seconds.
-//
-// A border withdraws the default route first. So a gateway that had one, and no longer has, is taken to be
-// leaving, and packets for it follow the default route instead. See journal/internet-access.md.
+// An Internet gateway is in service while it sends a default route. Packets for any other follow the default
+// route instead. That drains a gateway, and it leaves a lost one before its table has been withdrawn, as a
+// border withdraws the default route first. See journal/internet-access.md.
 
 #include "routing/table.h"
 
@@ -11,16 +10,22 @@ namespace perch::bgp {
 
 class InternetGateways {
  public:
-  // Call it when routes may have changed.
-  void review(routing::Table& table);
+  // Call it when routes may have changed. Returns whether preferred() has.
+  bool review(routing::Table& table);
+
+  // Those in service, if the customer's default route leads elsewhere. See ImportRules::preferred_gateways.
+  [[nodiscard]] std::span<const Ipv4Address> preferred() const {
+    return std::span(in_service_).first(is_default_unused_ ? in_service_.size() : 0);
+  }
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(with_default_);
+    archive(in_service_, is_default_unused_);
   }
 
  private:
-  std::vector<Ipv4Address> with_default_;  // in either family
+  std::vector<Ipv4Address> in_service_;  // in order
+  bool is_default_unused_ = false;       // in some family, the gateways' is filtered or the VPN has its own
 };
 
 }  // namespace perch::bgp

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/address.h"
 #include "base/time.h"
 #include "bgp/attribute.h"
 #include "config/identifiers.h"
@@ -13,6 +14,21 @@ namespace perch::bgp {
 // A border announces this as a membership to its clients while it passes on stale routes of a peer outside
 // the site. Its being alive then says nothing of whether those routes have been withdrawn.
 inline constexpr config::ExtendedCommunity kRelaysStaleRoutes{uint64_t{0xc053} << 48};
+
+// Other things that a border says by memberships that name no route target. Each is about one address.
+enum class Notice : uint16_t {
+  stale_pe = 0xc054,  // to a client, after each kRelaysStaleRoutes: this PE's routes are among the stale ones
+  lost_peer,          // these two are between a site's borders; see border/sibling.h
+  covered_peer,
+};
+
+constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {
+  return config::ExtendedCommunity{uint64_t{static_cast<uint16_t>(kind)} << 48 | address.value};
+}
+
+// A membership from this AS, which is reserved (RFC 7607), is End-of-RIB for the routes with its target.
+// A border that has restarted sends it to other sites'.
+inline constexpr config::Asn kEndOfTarget = 0;
 
 // The longest hold time that a border offers to any peer.
 inline constexpr std::chrono::seconds kBordersLongestHold = 15s;
@@ -26,6 +42,11 @@ struct Membership {
 
   static constexpr uint8_t kWholeLength = 96;
 };
+
+// Of a notice.
+inline Ipv4Address subject_of(const Membership& membership) {
+  return {static_cast<uint32_t>(membership.target)};
+}
 
 struct MembershipChanges {
   std::vector<Membership> withdrawn;

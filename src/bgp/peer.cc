@@ -57,6 +57,7 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   routing::ImportRules rules = config_.import_rules(context.table);
   rules.bfd_down = bfd_down_in_restart_;
   if (!is_reflector()) return rules;
+  rules.preferred_gateways.assign(context.preferred_gateways.begin(), context.preferred_gateways.end());
   const Channel* channel = session_.established();
   const bool is_in_step =
       channel != nullptr && !retired() && fresh_routes(context.table) == received_routes(context.table);
@@ -74,10 +75,13 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   }
   // A reflector that was lost soon after another sandbox's restart may have held routes from before that
   // one's fault.
-  if (is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive)
-    return rules;
+  const bool is_alive =
+      is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive;
   for (const auto& [address, first_fault, last_fault] : context.restarted_pes) {
-    if (context.now >= first_fault + kWithdrawnWithin && last_heard < last_fault + kWithdrawnWithin)
+    const Time lost_at =
+        std::min(is_alive ? kNever : last_heard,
+                 std::ranges::binary_search(relayed_pes_, address) ? relayed_until_ : kNever);
+    if (context.now >= first_fault + kWithdrawnWithin && lost_at < last_fault + kWithdrawnWithin)
       rules.lost_next_hops.push_back(address);
   }
   std::ranges::sort(rules.lost_next_hops);
@@ -253,6 +257,7 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   owes_end_of_rib_ = true;
   refused_next_hop_ = false;
   relayed_until_ = kNever;
+  relayed_pes_ = {};
   is_closed_by_host_ = false;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
   // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps

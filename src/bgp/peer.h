@@ -33,7 +33,8 @@ struct PeerContext {
   Budget budget;
   const std::vector<SilentPe>& silent_pes;
   const std::vector<RestartedPe>& restarted_pes;
-  Monitor* monitor = nullptr;       // if there is a collector
+  Monitor* monitor = nullptr;                       // if there is a collector
+  std::span<const Ipv4Address> preferred_gateways;  // see routing::ImportRules
   bool eventful = false;            // set by a peer when something has happened that may concern the others
   bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
 
@@ -127,7 +128,7 @@ class Peer {
             stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
             owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_, overstepped_,
             has_sent_table_, told_);
-    archive(refused_, public_routes_, relayed_until_, rd_choice_);
+    archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -189,6 +190,7 @@ class Peer {
   PeerCounters counters_;
   RefusedRoutes refused_;  // in this session
   PublicRoutes public_routes_;
+  std::vector<Ipv4Address> relayed_pes_;  // in order; a border's routes by these are stale
   Time last_update_{};
   Time stale_since_{};  // when it was last heard in the first session that has left stale routes
   Time relayed_until_ =

@@ -122,10 +122,19 @@ std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes bo
 // The border noticed its peer's silence a hold time late at most.
 void Peer::note_relayed_staleness(Time now, Bytes body) {
   const MembershipChanges changes = read_memberships(attributes_of(body)).value_or(MembershipChanges{});
-  if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0)
+  if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0) {
     relayed_until_ = kNever;
-  if (std::ranges::count(changes.announced, kRelaysStaleRoutes, &Membership::target) != 0)
-    relayed_until_ = now - kBordersLongestHold;
+    relayed_pes_ = {};
+  }
+  for (const Membership& membership : changes.announced) {
+    const Ipv4Address pe = subject_of(membership);
+    if (membership.target == kRelaysStaleRoutes) {
+      relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
+      relayed_pes_.clear();
+    } else if (membership.target == notice(Notice::stale_pe, pe)) {
+      relayed_pes_.insert(std::ranges::lower_bound(relayed_pes_, pe), pe);
+    }
+  }
 }
 
 void Peer::import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice) {

@@ -134,6 +134,10 @@ class Session {
   [[nodiscard]] Time idle_until() const { return idle_until_; }
   [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
   [[nodiscard]] bool has_said_all() const;
+  // We have ended it and will open no other, and its connection has yet to close.
+  [[nodiscard]] bool is_closing_for_good() const {
+    return (settings_.shutdown || idle_until_ == kNever) && has_connections();
+  }
   [[nodiscard]] size_t allocated_bytes() const;
   [[nodiscard]] const SessionSettings& settings() const { return settings_; }
   // Why it last left Established.

@@ -181,6 +181,10 @@ void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector
   if (silent.empty() && silent_pes_.empty() && restarted.empty() && restarted_pes_.empty()) return;
   restarted_pes_ = std::move(restarted);
   silent_pes_ = std::move(silent);
+  review_backbone_imports(now);
+}
+
+void Speaker::review_backbone_imports(Time now) {
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {
     if (peer.is_reflector()) context.table.set_import_rules(peer.id(), peer.import_rules(context));
@@ -200,6 +204,11 @@ void Speaker::shut_down(Time now) {
 bool Speaker::has_taken_leave() const {
   return !running_ && (!monitor_ || monitor_->has_said_all()) &&
          std::ranges::all_of(peers_, [](const Peer& peer) { return peer.session().has_said_all(); });
+}
+
+bool Speaker::is_closing(const PeerKey& key) const {
+  const auto index = find(key);
+  return index && peers_[*index].session().is_closing_for_good();
 }
 
 void Speaker::fields(Saver& archive) {

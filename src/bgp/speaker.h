@@ -92,6 +92,7 @@ class Speaker {
 
   // It has been shut down, and every peer has acknowledged its NOTIFICATION.
   [[nodiscard]] bool has_taken_leave() const;
+  [[nodiscard]] bool is_closing(const PeerKey& key) const;  // see Session::is_closing_for_good()
 
   // While it is, the table may grow only a little, as if the customer's own limit were near.
   void set_host_full(bool full);
@@ -140,14 +141,15 @@ class Speaker {
   }
 
   PeerContext context_at(Time now) {
-    return {now,      table_,      recovery_,      random_,       beat_offset_,
-            budget(), silent_pes_, restarted_pes_, monitor_.get()};
+    return {now,      table_,      recovery_,      random_,        beat_offset_,
+            budget(), silent_pes_, restarted_pes_, monitor_.get(), internet_gateways_.preferred()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
   void begin_recovery(Time now, std::optional<Duration> outage);
   void redate_recovery(Time now, const ToldPeers& told);
   void apply_config(PeerContext& context);
+  void review_backbone_imports(Time now);
   void poll_peers(PeerContext& context, SegmentSink& out);
   void forget_retired_peers();
   void configure_monitor(Time now);

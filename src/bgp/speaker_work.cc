@@ -32,7 +32,8 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
     readers_awaited_until_ = kNever;
   review(context);
 
-  if (config_->outline().customer.internet == config::Internet::full) internet_gateways_.review(table_);
+  if (config_->outline().customer.internet != config::Internet::none && internet_gateways_.review(table_))
+    review_backbone_imports(now);
   if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
 
   has_work_ = now >= readers_awaited_until_;  // no timer is left to end that wait

@@ -8,6 +8,7 @@
 
 #include "base/address.h"
 #include "base/time.h"
+#include "config/identifiers.h"
 
 namespace perch::bgp {
 
@@ -15,6 +16,8 @@ namespace perch::bgp {
 struct KnownClient {
   Ipv4Address address;
   Duration outage{};  // at most so long ago, it was served and had recovered from every fault
+  std::vector<config::ExtendedCommunity> imports;
+  std::vector<config::ExtendedCommunity> exports;
 };
 
 struct ToldPeers {

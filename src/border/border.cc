@@ -20,6 +20,7 @@ void keep_in(std::set<Ipv4Address>& set, Ipv4Address address, bool was_in, bool 
 Border::Border(std::shared_ptr<const config::Packed> config, uint64_t seed)
     : config_(std::move(config)),
       id_(config_->outline().border().value_or(config::BorderId::a)),
+      sibling_(mix(seed)),
       random_{seed} {
   list_clusters();
 }
@@ -33,6 +34,7 @@ PeerContext Border::context_at(Time now) {
           rib_,
           restart_,
           random_,
+          stale_reflectors_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
           relays_stale_routes_};
 }
@@ -67,6 +69,11 @@ Peer& Border::add_peer(PeerContext& context, Ipv4Address address) {
 void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes) {
   const auto segment = tcp::decode(envelope.remote, envelope.local, bytes);
   if (!segment) return;
+  if (const bgp::SessionSettings& sibling = sibling_.session().settings();
+      envelope.remote == sibling.remote) {
+    if (!sibling_.on_segment(now, *segment)) refusals_.add(envelope, *segment, *sibling.md5_password);
+    return conclude(now);
+  }
   PeerContext context = context_at(now);
   Peer* peer = find(envelope.remote);
   if (peer == nullptr) {
@@ -121,6 +128,7 @@ void Border::apply_config(PeerContext& context) {
     }
     forget_if_gone(context, peer.address());
   });
+  sibling_.configure(context.now, context.config, running_);
   if (!site().borders) return;
   const uint64_t limit = uint64_t{site().borders->memory_mb} << 20;
   rib_.set_memory_limits(limit, limit / kUnimportedDivisor);
@@ -153,6 +161,7 @@ void Border::on_resolved(const bgp::PeerKey& key) {
 void Border::poll(Time now, bgp::SegmentSink& out) {
   refusals_.send(out);
   bgp::CircuitSink sink(site().core.vni, out);
+  sibling_.poll(now, sink);
   for (Cost cost = 0; !timers_.empty() && timers_.begin()->first <= now && cost + sink.cost() < kPollCost;
        cost += kPolledPeerCost) {
     const Ipv4Address address = timers_.begin()->second;
@@ -166,11 +175,12 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
-  return std::min(
-      {restart_.next_deadline(), paused_until_, timers_.empty() ? kNever : timers_.begin()->first});
+  return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
+                   timers_.empty() ? kNever : timers_.begin()->first});
 }
 
 void Border::resume(Time now, Duration outage) {
+  sibling_.resume(now, outage);
   for_each_peer([&](Peer& peer) {
     PeerContext context = context_at(now);
     peer.resume(context, outage);
@@ -183,7 +193,7 @@ void Border::resume(Time now, Duration outage) {
 void Border::restart(Time now, std::optional<Duration> outage, const std::optional<bgp::ToldPeers>& told) {
   const Time fault = std::min(outage ? now - *outage : kNever, restart_.fault());
   std::optional<std::vector<bgp::KnownClient>> clients;
-  if (running_ && restart_.knows_clients()) {
+  if (running_ && restart_.stage() != Restart::Stage::clients_unknown) {
     clients = known_clients(now, std::min(now, fault));
   } else if (told) {
     clients = told->clients;
@@ -205,17 +215,27 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
     restart_.await_outside(peer.address());
     peer.note_fault(restart_.fault());
   });
+  for (const bgp::KnownClient& client : std::move(clients).value_or(std::vector<bgp::KnownClient>())) {
+    if (!restart_.active() || client.imports.empty() || peers_.contains(client.address)) continue;
+    add_peer(context, client.address).expect(context, client.imports);
+    update_status(client.address);
+  }
   conclude(now);
 }
 
 std::vector<bgp::KnownClient> Border::known_clients(Time now, Time fault) const {
   std::vector<bgp::KnownClient> clients;
-  for (const Ipv4Address address : restart_.awaited_clients()) clients.push_back({address, now - fault});
+  const auto& awaited = restart_.awaited_clients();
   for (const auto& [address, entry] : peers_) {
     const bgp::Channel* channel = entry.peer.session().established();
     const Time heard =
         std::min(entry.peer.stale_since(), channel != nullptr ? channel->last_heard() : kNever);
-    if (entry.peer.is_client() && heard != kNever) clients.push_back({address, now - heard});
+    if (entry.peer.is_client() && heard != kNever && !awaited.contains(address))
+      clients.push_back({address, now - heard, rib_.interests(address), rib_.targets_sent_by(address)});
+  }
+  for (const auto& [address, exports] : awaited) {
+    clients.push_back({address, now - fault, {}, exports});
+    if (peers_.contains(address)) clients.back().imports = rib_.interests(address);
   }
   return clients;
 }
@@ -235,9 +255,7 @@ bool Border::has_taken_leave() const {
 
 bool Border::is_closing(Ipv4Address peer) const {
   const auto found = peers_.find(peer);
-  if (found == peers_.end()) return false;
-  const bgp::Session& session = found->second.peer.session();
-  return (session.settings().shutdown || session.idle_until() == kNever) && session.has_connections();
+  return found != peers_.end() && found->second.peer.session().is_closing_for_good();
 }
 
 void Border::fields(Saver& archive) { saved_fields(archive); }
@@ -287,6 +305,7 @@ void Border::conclude(Time now) {
     }
   }
   for (const Ipv4Address address : news.peers) update_status(address);
+  consult_sibling(now);
   if (has_outside_changed_) {
     has_outside_changed_ = false;
     flush_outvoted_reflectors();
@@ -308,13 +327,51 @@ void Border::flush_outvoted_reflectors() {
   }
 }
 
+void Border::consult_sibling(Time now) {
+  sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
+  for (const Ipv4Address address : sibling_.take_covered()) {
+    if (!outside_.contains(address)) continue;
+    peers_.at(address).peer.flush_stale(rib_);
+    update_status(address);
+  }
+  if (!has_outside_changed_) return;
+  Sibling::Peers lost;
+  std::ranges::copy_if(outside_, std::inserter(lost, lost.end()),
+                       [&](Ipv4Address each) { return peers_.at(each).peer.is_lost(); });
+  sibling_.ask(now, std::move(lost));
+}
+
+// A peer that only the other border has is stood in for by those of its role that only we have. The config
+// does not say by which of them, so all must be in step. They may have been lost together with it, so each
+// must have spoken since.
+bool Border::is_covered(Ipv4Address lost, Time since) const {
+  if (!running_ || !site().borders) return false;
+  const std::vector<config::BorderPeer>& peers = site().borders->peers;
+  const auto theirs = std::ranges::find(peers, lost, &config::BorderPeer::address);
+  if (theirs == peers.end() || theirs->is_peer_of(id_)) return false;
+  bool has_any = false;
+  for (const config::BorderPeer& ours : peers) {
+    if (ours.border != id_ || ours.role != theirs->role) continue;
+    const Peer& peer = peers_.at(ours.address).peer;
+    if (!peer.is_in_step() || peer.session().established()->last_heard() <= since) return false;
+    has_any = true;
+  }
+  return has_any;
+}
+
 void Border::tell_clients_of_stale_routes(Time now) {
-  const bool relays =
-      std::ranges::any_of(outside_, [&](Ipv4Address each) { return peers_.at(each).status.is_stale; });
-  if (relays == relays_stale_routes_) return;
+  bool relays = false;
+  std::vector<Ipv4Address> reflectors;
+  for (const Ipv4Address address : outside_) {
+    const Peer& peer = peers_.at(address).peer;
+    relays |= peer.has_stale_routes();
+    if (peer.has_stale_routes() && peer.is_reflector()) reflectors.push_back(address);
+  }
+  if (relays == relays_stale_routes_ && reflectors == stale_reflectors_) return;
   relays_stale_routes_ = relays;
+  stale_reflectors_ = std::move(reflectors);
   for_each_peer([&](Peer& peer) {
-    if (peer.is_client()) peer.send_membership(now, bgp::kRelaysStaleRoutes, relays);
+    if (peer.is_client()) peer.tell_of_stale_routes(context_at(now));
   });
 }
 

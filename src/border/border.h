@@ -10,6 +10,7 @@
 #include "base/token_bucket.h"
 #include "bgp/speaker.h"
 #include "border/peer.h"
+#include "border/sibling.h"
 
 namespace perch::border {
 
@@ -29,8 +30,6 @@ class Border {
   void restart(Time now, std::optional<Duration> outage, const std::optional<bgp::ToldPeers>& told = {});
   void shut_down(Time now);
   [[nodiscard]] bool has_taken_leave() const;
-
-  // Whether the session has been ended for good, and its connection has yet to close.
   [[nodiscard]] bool is_closing(Ipv4Address peer) const;
 
   // One slice of sweeping, reading and sending. It paces its own recovery.
@@ -86,7 +85,8 @@ class Border {
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
-            last_writer_, earlier_resets_, relays_stale_routes_, running_);
+            last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, stale_reflectors_,
+            reviewed_targets_);
   }
 
   PeerContext context_at(Time now);
@@ -104,6 +104,8 @@ class Border {
   // Each input ends with this, which passes on what it has changed.
   void conclude(Time now);
   void flush_outvoted_reflectors();
+  void consult_sibling(Time now);
+  [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;
   void tell_clients_of_stale_routes(Time now);
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
@@ -121,13 +123,16 @@ class Border {
   std::map<Ipv4Address, Entry> peers_;
   std::set<Ipv4Address> outside_;  // those that are not clients
   bgp::Refusals refusals_;
+  Sibling sibling_;
   Restart restart_;
-  TokenBucket pace_;            // of what a restart sends to reflectors
-  Time paused_until_ = kNever;  // while that waits for tokens
+  uint32_t reviewed_targets_ = 0;  // of its whole_targets(): those that the peers' statuses allow for
+  TokenBucket pace_;               // of what a restart sends to reflectors
+  Time paused_until_ = kNever;     // while that waits for tokens
   Random random_;
   Turns last_reader_;
   Turns last_writer_;
-  uint32_t earlier_resets_ = 0;  // before the last restart
+  uint32_t earlier_resets_ = 0;                // before the last restart
+  std::vector<Ipv4Address> stale_reflectors_;  // these two, as the clients were last told
   bool relays_stale_routes_ = false;
   bool running_ = false;
 

@@ -58,21 +58,22 @@ bool Border::can_send_updates(const Peer& peer) const {
 }
 
 void Border::advance_restart(Time now) {
-  using Stage = Restart::Stage;
-  const Stage before = restart_.stage();
-  const auto has_passed = [&](Stage stage) { return before < stage && stage <= restart_.stage(); };
-
-  // The routes came after the walks of an empty RIB had ended, and must still go before End-of-RIB.
-  restart_.advance(now, /*is_told=*/false);
-  if (restart_.stage() != before) {
-    for_each_peer([&](Peer& peer) {
-      if (has_passed(Stage::whole) || (has_passed(Stage::awaiting_outside) && !peer.is_client()))
-        rib_.count_pending_as_feed(peer.address());
-    });
+  const auto progress = [&] { return std::pair(restart_.stage(), restart_.awaits_every_target()); };
+  const auto before = progress();
+  for (; reviewed_targets_ < restart_.whole_targets().size(); ++reviewed_targets_) {
+    for (const Ipv4Address address : rib_.peers_that_want(restart_.whole_targets()[reviewed_targets_]))
+      update_status(address);
   }
   restart_.advance(now, std::ranges::none_of(outside_, [&](Ipv4Address address) {
-                     return peers_.at(address).peer.may_hold_stale_routes() || rib_.is_feeding(address);
+                     return peers_.at(address).peer.may_hold_stale_routes() || rib_.is_feeding(address) ||
+                            (paused_until_ != kNever && rib_.has_updates(address));
                    }));
+  if (progress() != before) {
+    for_each_peer([&](Peer& peer) {
+      // B's offer is what carries the site through a blackout, and an OPEN cannot be amended.
+      if (!restart_.active() && id_ == config::BorderId::b) peer.renew_offer();
+    });
+  }
 
   if (paused_until_ == kNever || (now < paused_until_ && restart_.active())) return;
   paused_until_ = kNever;

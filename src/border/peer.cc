@@ -18,6 +18,8 @@ constexpr Duration kBetweenBeats = 70ms;
 // Another vendor's router may leave out End-of-RIB for RT constraint (RFC 4684, 6).
 constexpr Duration kMembershipsWithin = 5s;
 
+}  // namespace
+
 bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
                                   const config::BorderPeer* outside) {
   const config::Site& site = own.site;
@@ -43,8 +45,6 @@ bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
           .md5_password =
               routing::Shared(outside != nullptr ? outside->md5_password : site.borders->client_password)};
 }
-
-}  // namespace
 
 bgp::SessionContext Peer::Listener::lend() {
   const auto beat = static_cast<int>(mix(peer_.address().value) % kBeats);
@@ -102,6 +102,13 @@ void Peer::note_fault(Time fault) {
     end_of_rib_by_ = std::min(end_of_rib_by_, fault + kEndOfRibAfter);
 }
 
+void Peer::expect(PeerContext& context, std::span<const Target> imports) {
+  for (const Target target : imports)
+    add_membership(context.rib, {Membership::kWholeLength, context.config.site.asn, target});
+  for (auto& [membership, is_stale] : memberships_) is_stale = true;
+  memberships_by_ = context.now + kOfferToClients;
+}
+
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
   Listener listener(*this, context);
   const auto reception = session_.on_segment(listener.lend(), segment);
@@ -123,10 +130,10 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   refresh_if_due(context);
 
   Listener listener(*this, context);
+  if (renews_offer_) session_.abort(listener.lend(), out);
   if (now >= end_of_rib_deadline()) {
     if (owes_end_of_rib_) {
       write_end_of_routes(now);
-      end_of_rib_by_ = now;
     } else if (session_.established() != nullptr) {
       // A reset overtakes what the peer has not read, and starts its timers.
       session_.abort(listener.lend(), out);
@@ -144,11 +151,16 @@ Time Peer::end_of_rib_deadline() const {
 }
 
 Time Peer::next_deadline(const Rib& rib) const {
+  if (renews_offer_) return Time{};
   Time refresh_at = kNever;
   if (session_.established() != nullptr && rib.lacks_routes_of(address()))
     refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
   return std::min(
       {session_.next_deadline(), stale_.deadline(), memberships_by_, end_of_rib_deadline(), refresh_at});
+}
+
+bool Peer::continues_predecessor(const PeerContext& context) const {
+  return context.restart.active() && may_hold_stale_routes() && context.now < end_of_rib_by_;
 }
 
 bgp::Open Peer::offer(const PeerContext& context) const {
@@ -165,9 +177,8 @@ bgp::Open Peer::offer(const PeerContext& context) const {
   } else {
     // The F bits are clear when the peer's old routes are overdue.
     const bool forwarding = context.now < end_of_rib_by_;
-    const bool continues_predecessor = restarted && may_hold_stale_routes() && forwarding;
-    bgp::offer_restart(open, continues_predecessor ? kReplacementsOffer : offer_of(context.id), restarted,
-                       forwarding);
+    bgp::offer_restart(open, continues_predecessor(context) ? kReplacementsOffer : offer_of(context.id),
+                       restarted, forwarding);
   }
   return open;
 }
@@ -179,6 +190,10 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   refresh_at_ = kNever;
   awaited_ = channel.families() - bgp::AfiSafiSet{AfiSafi::rt_constraint};
   owes_end_of_rib_ = true;
+  awaits_restart_ = context.restart.active();
+  fed_targets_ = ended_targets_ = 0;
+  has_fallen_silent_ = false;
+  has_short_offer_ = channel.graceful() && continues_predecessor(context);
   // Until End-of-RIB for them, the memberships of its last session count too.
   if (channel.families().has(AfiSafi::rt_constraint)) {
     memberships_by_ = context.now + (is_reflector() ? kMembershipsWithin : kEndOfRibAfter);
@@ -196,7 +211,8 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
   rib.stop_export(address());
   for (auto& [membership, is_stale] : memberships_) is_stale = true;
   memberships_by_ = channel.last_heard() + kOfferToClients;
-  owes_end_of_rib_ = owes_end_of_memberships_ = false;
+  owes_end_of_rib_ = owes_end_of_memberships_ = has_short_offer_ = renews_offer_ = false;
+  has_fallen_silent_ = context.now >= channel.last_heard() + channel.hold_time();
   awaited_ = {};
   if (!has_stale_routes()) stale_since_ = channel.last_heard();
 

@@ -24,9 +24,17 @@ struct PeerContext {
   Rib& rib;
   Restart& restart;
   Random& random;
+  std::span<const Ipv4Address> stale_reflectors;  // in order
   Time oldest_stale = kNever;        // since when a client has been gone whose routes are still passed on
   bool relays_stale_routes = false;  // of a peer outside
 };
+
+// Without `outside`, for a session inside the site.
+bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
+                                  const config::BorderPeer* outside);
+
+// Does nothing unless the session is up, with RT constraint.
+void send_membership(Time now, bgp::Session& session, Target target, bool is_announced);
 
 class Peer {
  public:
@@ -42,6 +50,11 @@ class Peer {
   void on_bfd(PeerContext& context, bool up, bool by_packet);
   // The peer may hold routes of ours that died at this time, which End-of-RIB must remove.
   void note_fault(Time fault);
+  // For a client of the last owner. The routes that it imports are gathered before it is back.
+  void expect(PeerContext& context, std::span<const Target> imports);
+  void flush_stale(Rib& rib) { stale_.flush_stale(routes(rib)); }
+  // Has the session opened again, gracefully, if it offers the peer less than a new one would.
+  void renew_offer() { renews_offer_ = has_short_offer_; }
 
   // False if the segment belongs to no connection, and deserves a reset.
   bool on_segment(PeerContext& context, const tcp::Segment& segment);
@@ -56,7 +69,10 @@ class Peer {
   size_t send_updates(PeerContext& context, Cost allowance, size_t most_prefixes);
   [[nodiscard]] bool can_send_end_of_rib(const Rib& rib, const Restart& restart) const;
   void send_end_of_rib(PeerContext& context);
-  void send_membership(Time now, Target target, bool is_announced);
+  void send_membership(Time now, Target target, bool is_announced) {
+    border::send_membership(now, session_, target, is_announced);
+  }
+  void tell_of_stale_routes(const PeerContext& context);  // see bgp::kRelaysStaleRoutes
   void ask_for_routes(PeerContext& context);
 
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
@@ -68,6 +84,9 @@ class Peer {
   // It is up, and has sent its whole table.
   [[nodiscard]] bool is_in_step() const { return session_.established() != nullptr && awaited_.empty(); }
   [[nodiscard]] bool has_stale_routes() const { return stale_.phase() != bgp::StaleRoutes::Phase::none; }
+  // Its stale routes are of no use if the other border has a peer in its place. Another site's border that
+  // has restarted is not lost: it keeps the routes of slow sandboxes for longer than its sibling may.
+  [[nodiscard]] bool is_lost() const { return has_stale_routes() && (is_reflector() || has_fallen_silent_); }
   [[nodiscard]] bool may_hold_stale_routes() const { return end_of_rib_by_ != kNever; }
   [[nodiscard]] Time stale_since() const { return has_stale_routes() ? stale_since_ : kNever; }
   // It has no connection, no routes and no memberships, so nothing is lost by forgetting it.
@@ -80,12 +99,16 @@ class Peer {
     archive(session_, stale_, memberships_, counters_, stale_since_, end_of_rib_by_, memberships_by_,
             refresh_at_, may_refresh_at_, role_, awaited_, only_external_, owes_end_of_rib_,
             owes_end_of_memberships_);
-    archive.require(session_.established() != nullptr || (!owes_end_of_rib_ && !owes_end_of_memberships_));
+    archive(fed_targets_, ended_targets_, awaits_restart_, has_fallen_silent_, has_short_offer_,
+            renews_offer_);
+    archive.require(session_.established() != nullptr ||
+                    (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_));
   }
 
  private:
   class Listener;
 
+  [[nodiscard]] bool continues_predecessor(const PeerContext& context) const;
   [[nodiscard]] bgp::Open offer(const PeerContext& context) const;
   void on_established(PeerContext& context, const bgp::Channel& channel);
   void on_down(PeerContext& context, const bgp::Channel& channel, bool graceful);
@@ -104,7 +127,10 @@ class Peer {
   // peer_output.cc
   void start_export(Rib& rib) const;
   [[nodiscard]] bool can_end_memberships(const Restart& restart) const;
+  [[nodiscard]] bool has_all_its_routes(const Restart& restart) const;
   [[nodiscard]] bool can_end_routes(const Rib& rib, const Restart& restart) const;
+  [[nodiscard]] bool can_end_targets(const Rib& rib, const Restart& restart) const;
+  void end_targets(PeerContext& context);
   void write_end_of_routes(Time now);
   void refresh_if_due(PeerContext& context);
   void send_all_memberships(PeerContext& context);
@@ -122,6 +148,12 @@ class Peer {
   Time may_refresh_at_{};
   std::optional<config::PeerRole> role_;  // none for a client
   bgp::AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
+  uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed
+  uint32_t ended_targets_ = 0;      // and those for which it has had End-of-RIB
+  bool awaits_restart_ = false;     // routes that we have got back since its session began are not yet so
+  bool has_fallen_silent_ = false;  // for its hold time, and has not come back
+  bool has_short_offer_ = false;
+  bool renews_offer_ = false;
   bool only_external_ = false;
   bool owes_end_of_rib_ = false;
   bool owes_end_of_memberships_ = false;

@@ -61,7 +61,14 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
       const auto changes = bgp::read_memberships(attributes_of(body));
       if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
       for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
-      for (const Membership& membership : changes->announced) add_membership(rib, membership);
+      for (const Membership& membership : changes->announced) {
+        if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
+            membership.origin == bgp::kEndOfTarget) {
+          rib.flush_stale_with(address(), membership.target);
+        } else {
+          add_membership(rib, membership);
+        }
+      }
     }
   }
   if (update.end_of_rib) on_end_of_rib(context, *update.end_of_rib);
@@ -104,10 +111,7 @@ std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel
 }
 
 void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
-  if (kind == AfiSafi::rt_constraint) {
-    context.restart.on_memberships(address());
-    return end_memberships(context.rib);
-  }
+  if (kind == AfiSafi::rt_constraint) return end_memberships(context.rib);
   if (!awaited_.has(kind)) return;
   awaited_.remove(kind);
   stale_.flush_stale(routes(context.rib), bgp::family_of(kind));

@@ -37,18 +37,41 @@ size_t Peer::send_updates(PeerContext& context, Cost allowance, size_t most_pref
 // ---- End-of-RIB
 
 bool Peer::can_end_memberships(const Restart& restart) const {
-  return owes_end_of_memberships_ && restart.stage() > Stage::awaiting_memberships;
+  return owes_end_of_memberships_ && restart.stage() != Stage::clients_unknown;
+}
+
+bool Peer::has_all_its_routes(const Restart& restart) const {
+  if (!is_client()) return restart.stage() >= Stage::awaiting_outside;
+  return !restart.awaits_every_target() && std::ranges::none_of(memberships_, [&](const auto& each) {
+    return restart.awaits(each.first.target);
+  });
 }
 
 // It removes whatever the peer still has from an earlier session, so all that we know must go first.
 bool Peer::can_end_routes(const Rib& rib, const Restart& restart) const {
-  if (!owes_end_of_rib_ || memberships_by_ != kNever) return false;
-  return restart.stage() >= (is_client() ? Stage::whole : Stage::awaiting_outside) &&
-         !rib.is_feeding(address());
+  return owes_end_of_rib_ && memberships_by_ == kNever && !rib.is_feeding(address()) &&
+         (!awaits_restart_ || has_all_its_routes(restart));
+}
+
+bool Peer::can_end_targets(const Rib& rib, const Restart& restart) const {
+  return role_ == config::PeerRole::site && owes_end_of_rib_ && memberships_by_ == kNever &&
+         session_.established()->families().has(AfiSafi::rt_constraint) &&
+         ended_targets_ < restart.whole_targets().size() && !rib.is_feeding(address());
 }
 
 bool Peer::can_send_end_of_rib(const Rib& rib, const Restart& restart) const {
-  return can_end_memberships(restart) || can_end_routes(rib, restart);
+  return can_end_memberships(restart) || can_end_routes(rib, restart) || can_end_targets(rib, restart);
+}
+
+// Ends the targets that were whole when the last feed began, and begins one for those that are whole now.
+void Peer::end_targets(PeerContext& context) {
+  const std::span<const Target> whole = context.restart.whole_targets();
+  Buffer messages;
+  for (; ended_targets_ < std::min<size_t>(fed_targets_, whole.size()); ++ended_targets_)
+    bgp::encode_membership(messages, bgp::kEndOfTarget, whole[ended_targets_], session_.settings().router_id);
+  if (!messages.empty()) session_.established()->write(context.now, messages);
+  if (fed_targets_ != whole.size()) context.rib.count_pending_as_feed(address());
+  fed_targets_ = static_cast<uint32_t>(whole.size());
 }
 
 void Peer::send_end_of_rib(PeerContext& context) {
@@ -58,7 +81,15 @@ void Peer::send_end_of_rib(PeerContext& context) {
     session_.established()->write(context.now, message);
     owes_end_of_memberships_ = false;
   }
-  if (can_end_routes(context.rib, context.restart)) write_end_of_routes(context.now);
+  if (can_end_targets(context.rib, context.restart)) end_targets(context);
+  if (awaits_restart_ && can_end_routes(context.rib, context.restart)) {
+    // Routes have come since the walk of an emptier RIB ended, and must still go first.
+    context.rib.count_pending_as_feed(address());
+    awaits_restart_ = false;
+  }
+  if (!can_end_routes(context.rib, context.restart)) return;
+  if (is_client() && context.relays_stale_routes) tell_of_stale_routes(context);
+  write_end_of_routes(context.now);
 }
 
 void Peer::write_end_of_routes(Time now) {
@@ -67,14 +98,15 @@ void Peer::write_end_of_routes(Time now) {
   bgp::encode_ends_of_rib(messages, channel.families());
   channel.write_end_of_rib(now, messages);
   owes_end_of_rib_ = false;
+  end_of_rib_by_ = std::max(end_of_rib_by_, now);  // one that is overdue still gets kDeliveryTime
 }
 
 // ---- Asking for routes
 
-void Peer::send_membership(Time now, Target target, bool is_announced) {
-  bgp::Channel* channel = session_.established();
+void send_membership(Time now, bgp::Session& session, Target target, bool is_announced) {
+  bgp::Channel* channel = session.established();
   if (channel == nullptr || !channel->families().has(AfiSafi::rt_constraint)) return;
-  const bgp::SessionSettings& settings = session_.settings();
+  const bgp::SessionSettings& settings = session.settings();
   Buffer message;
   if (is_announced) {
     bgp::encode_membership(message, settings.local_asn, target, settings.router_id);
@@ -84,10 +116,16 @@ void Peer::send_membership(Time now, Target target, bool is_announced) {
   channel->write(now, message);
 }
 
+void Peer::tell_of_stale_routes(const PeerContext& context) {
+  send_membership(context.now, bgp::kRelaysStaleRoutes, context.relays_stale_routes);
+  for (const Ipv4Address pe : context.rib.stale_next_hops(address(), context.stale_reflectors))
+    send_membership(context.now, bgp::notice(bgp::Notice::stale_pe, pe), true);
+}
+
 // Clients send all their routes whatever they are told, so only peers outside hear what the site imports.
 void Peer::send_all_memberships(PeerContext& context) {
   if (is_client()) {
-    if (context.relays_stale_routes) send_membership(context.now, bgp::kRelaysStaleRoutes, true);
+    if (context.relays_stale_routes) tell_of_stale_routes(context);
     return;
   }
   for (const Target target : context.rib.imported_targets()) send_membership(context.now, target, true);

@@ -15,46 +15,53 @@ constexpr Duration kDatesAgreeWithin = 5s;
 }  // namespace
 
 Restart::Restart(Time now, Time fault, const std::vector<bgp::KnownClient>* clients, Duration patience)
-    : fault_(fault), began_(now), stage_(Stage::awaiting_memberships), knows_clients_(clients != nullptr) {
+    : fault_(fault),
+      began_(now),
+      stage_(clients != nullptr ? Stage::awaiting_clients : Stage::clients_unknown),
+      awaits_every_target_(true) {
   if (clients == nullptr) return;
-  for (const auto& [address, outage] : *clients) {
-    await_client(address);
+  for (const bgp::KnownClient& client : *clients) {
+    if (!clients_.emplace(client.address, client.exports).second) continue;
+    for (const Target target : client.exports) ++exporters_[target];
     // The routes of a client that was lost before that had been withdrawn.
-    if (now - outage + patience + kDatesAgreeWithin > fault) fault_ = std::min(fault_, now - outage);
+    const Time lost_at = now - client.outage;
+    if (lost_at + patience + kDatesAgreeWithin > fault) fault_ = std::min(fault_, lost_at);
   }
 }
 
 void Restart::await_client(Ipv4Address client) {
-  if (stage_ <= Stage::awaiting_memberships) memberships_.insert(client);
-  if (stage_ <= Stage::awaiting_clients) clients_.insert(client);
-}
-
-void Restart::await_outside(Ipv4Address peer) {
-  if (stage_ <= Stage::awaiting_outside) outside_.insert(peer);
+  if (stage_ <= Stage::awaiting_clients) clients_.try_emplace(client);
 }
 
 void Restart::on_table(Ipv4Address peer) {
-  for (std::set<Ipv4Address>* awaited : {&memberships_, &clients_, &outside_}) awaited->erase(peer);
+  outside_.erase(peer);
+  const auto client = clients_.extract(peer);
+  if (!client) return;
+  for (const Target target : client.mapped()) {
+    if (--exporters_[target] != 0) continue;
+    exporters_.erase(target);
+    whole_targets_.push_back(target);
+  }
 }
 
 void Restart::advance(Time now, bool is_told) {
-  if (stage_ <= Stage::awaiting_clients && now >= next_deadline()) {
-    memberships_.clear();
-    knows_clients_ = true;
-    stage_ = Stage::awaiting_outside;
-  }
-  if (stage_ == Stage::awaiting_memberships && knows_clients_ && memberships_.empty())
-    stage_ = Stage::awaiting_clients;
+  if (stage_ <= Stage::awaiting_clients && now >= next_deadline()) stage_ = Stage::awaiting_outside;
   if (stage_ == Stage::awaiting_clients && clients_.empty()) stage_ = Stage::awaiting_outside;
-  if (stage_ == Stage::awaiting_outside && ((clients_.empty() && outside_.empty()) || now >= next_deadline()))
+  if (stage_ == Stage::awaiting_outside &&
+      ((clients_.empty() && outside_.empty()) || now >= next_deadline())) {
     stage_ = Stage::whole;
+    clients_.clear();
+    exporters_.clear();
+    outside_.clear();
+  }
+  awaits_every_target_ = stage_ == Stage::clients_unknown || !outside_.empty();
   if (stage_ == Stage::whole && (is_told || now >= next_deadline())) *this = {};
 }
 
 // Clients drop stale routes by their own timers. So after a late start their End-of-RIB can still wait.
 Time Restart::next_deadline() const {
   switch (stage_) {
-    case Stage::awaiting_memberships:
+    case Stage::clients_unknown:
     case Stage::awaiting_clients:
       return fault_ + kGiveUpAfter;
     case Stage::awaiting_outside:

@@ -1,32 +1,34 @@
 #pragma once
 
 // Graceful restart as the restarting side. A border restarts with no routes, and its End-of-RIB removes those
-// that its peers have kept. So it must know when it has them all again, and each step waits for the last:
+// that its peers have kept. So it must know when it has them all again. It is told its clients and their
+// targets, and no VPN waits for another where the peer's protocol allows that:
 //
-//   every client has named its targets  ->  peers outside are told that our memberships are complete
-//   every client has sent its table     ->  peers outside get End-of-RIB
-//   and so has every peer outside       ->  clients get End-of-RIB
+//   the clients that export a target have sent their tables  ->  other sites get End-of-RIB for that target
+//   so have those of all that a client imports, and the peers outside  ->  that client gets End-of-RIB
+//   every client has sent its table                          ->  peers outside get End-of-RIB
 //
-// No step waits for a later step of another site's border, so two sites can restart together.
+// What other sites get waits for nothing outside, so two sites can restart together.
 
+#include <map>
 #include <set>
 
 #include "bgp/told_peers.h"
+#include "border/path.h"
 #include "border/timing.h"
 
 namespace perch::border {
 
 class Restart {
  public:
-  enum class Stage : uint8_t { awaiting_memberships, awaiting_clients, awaiting_outside, whole, over };
+  enum class Stage : uint8_t { clients_unknown, awaiting_clients, awaiting_outside, whole, over };
 
   Restart() = default;
   // With no list of the clients, it waits for as long as it may.
   Restart(Time now, Time fault, const std::vector<bgp::KnownClient>* clients, Duration patience);
 
-  void await_client(Ipv4Address client);
-  void await_outside(Ipv4Address peer);
-  void on_memberships(Ipv4Address client) { memberships_.erase(client); }
+  void await_client(Ipv4Address client);  // that the list may have lacked
+  void await_outside(Ipv4Address peer) { outside_.insert(peer); }
   void on_table(Ipv4Address peer);  // or it will send none
 
   // `is_told`: no peer outside can hold routes from before the fault, nor has yet to be sent its table.
@@ -37,23 +39,30 @@ class Restart {
   [[nodiscard]] bool active() const { return stage_ != Stage::over; }
   // The earliest time at which a route that the last owner passed on can have died.
   [[nodiscard]] Time fault() const { return fault_; }
-  [[nodiscard]] bool knows_clients() const { return knows_clients_; }
-  [[nodiscard]] const std::set<Ipv4Address>& awaited_clients() const { return clients_; }
+
+  // Whether routes with any target at all may be missing, and whether a client's with this one may.
+  [[nodiscard]] bool awaits_every_target() const { return awaits_every_target_; }
+  [[nodiscard]] bool awaits(Target target) const { return exporters_.contains(target); }
+  // Those that were awaited and are no longer, in that order.
+  [[nodiscard]] std::span<const Target> whole_targets() const { return whole_targets_; }
+  // Each with the targets that it exports.
+  [[nodiscard]] const std::map<Ipv4Address, std::vector<Target>>& awaited_clients() const { return clients_; }
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(memberships_, clients_, outside_, fault_, began_, stage_, knows_clients_);
+    archive(clients_, exporters_, whole_targets_, outside_, fault_, began_, stage_, awaits_every_target_);
     archive.require(stage_ <= Stage::over);
   }
 
  private:
-  std::set<Ipv4Address> memberships_;  // each of these three holds the peers that are awaited
-  std::set<Ipv4Address> clients_;
-  std::set<Ipv4Address> outside_;
+  std::map<Ipv4Address, std::vector<Target>> clients_;
+  std::map<Target, uint32_t> exporters_;  // among those clients
+  std::vector<Target> whole_targets_;
+  std::set<Ipv4Address> outside_;  // that are awaited
   Time fault_ = kNever;
   Time began_{};
   Stage stage_ = Stage::over;
-  bool knows_clients_ = true;
+  bool awaits_every_target_ = false;
 };
 
 }  // namespace perch::border

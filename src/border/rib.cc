@@ -83,6 +83,24 @@ std::vector<Target> Rib::imported_targets() const {
   return imported;
 }
 
+std::vector<Target> Rib::interests(Ipv4Address peer) const {
+  std::vector<Target> targets;
+  for (const auto& [target, count] : peers_.at(peer).interests) targets.push_back(target);
+  return targets;
+}
+
+std::set<Ipv4Address> Rib::peers_that_want(Target target) const {
+  const auto use = targets_.find(target);
+  return use == targets_.end() ? std::set<Ipv4Address>() : use->second.peers;
+}
+
+std::vector<Target> Rib::targets_sent_by(Ipv4Address peer) const {
+  std::set<Target> targets;
+  for (const TableKey key : peers_.at(peer).sourced) targets.merge(std::set(tables_.at(key).targets));
+  targets.erase(kEveryTarget);
+  return {targets.begin(), targets.end()};
+}
+
 bool Rib::is_imported(const Targets& targets) const {
   return std::ranges::any_of(targets, [&](Target target) {
     const auto use = targets_.find(target);
@@ -300,6 +318,37 @@ void Rib::flush_stale_beside(Ipv4Address peer, Ipv4Address other) {
       sweeps_.insert(key);
     }
   }
+}
+
+void Rib::flush_stale_with(Ipv4Address peer, Target target) {
+  const auto use = targets_.find(target);
+  if (use == targets_.end()) return;
+  for (const TableKey key : use->second.tables) {
+    for (Source& source : tables_.at(key).routes.sources()) {
+      Source::Kind& kind = source.kind;
+      spent_ += kVisitCost;
+      if (source.routes == 0 || kind.peer != peer || !kind.stale ||
+          !std::ranges::binary_search(kind.targets, target))
+        continue;
+      kind.action = Action::flush;
+      sweeps_.insert(key);
+    }
+  }
+}
+
+// Only other sandboxes' matter to a client, and each of those has an RD and so a source of its own.
+std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders) const {
+  std::set<Ipv4Address> next_hops;
+  if (senders.empty()) return next_hops;
+  for (const TableKey key : peers_.at(client).subscribed) {
+    for (const Source& source : tables_.at(key).routes.sources()) {
+      const Source::Kind& kind = source.kind;
+      if (source.best_routes != 0 && kind.stale && kind.action != Action::flush &&
+          std::ranges::binary_search(senders, kind.peer))
+        next_hops.insert(source.first.next_hop);
+    }
+  }
+  return next_hops;
 }
 
 // Tables take turns, so a small customer's routes do not wait for a large one's.

@@ -55,6 +55,10 @@ class Rib {
   void remove_interest(Ipv4Address peer, Target target);
   [[nodiscard]] std::vector<Target> imported_targets() const;  // that any client wants
 
+  [[nodiscard]] std::vector<Target> interests(Ipv4Address peer) const;
+  [[nodiscard]] std::set<Ipv4Address> peers_that_want(Target target) const;
+  [[nodiscard]] std::vector<Target> targets_sent_by(Ipv4Address peer) const;
+
   // --- Routes in
 
   // A route for which there is no room is taken as withdrawn; see has_room().
@@ -70,6 +74,11 @@ class Rib {
 
   // Flushes the peer's stale routes in each table to which `other` sends routes too.
   void flush_stale_beside(Ipv4Address peer, Ipv4Address other);
+
+  void flush_stale_with(Ipv4Address peer, Target target);
+  // The next hops of the stale routes of those `senders`, which are in order, that a client is sent.
+  [[nodiscard]] std::set<Ipv4Address> stale_next_hops(Ipv4Address client,
+                                                      std::span<const Ipv4Address> senders) const;
 
   // Whether routes that are wanted, and that this peer has sent, were not kept; and whether they would be
   // now.

@@ -17,8 +17,14 @@ class RestartOrders {
     dated_at_ = std::clamp(Time{order.outage_at_ns() * 1ns}, now - 24h, now);
     bgp::ToldPeers& told = told_.emplace(bgp::ToldPeers{.outage = order.told_outage_ms() * 1ms});
     told.but_for.assign(order.untold().digests().begin(), order.untold().digests().end());
-    for (int i = 0; i < std::min(order.client_addresses_size(), order.client_outages_ms_size()); ++i)
-      told.clients.push_back({{order.client_addresses(i)}, order.client_outages_ms(i) * 1ms});
+    for (const proto::Assign::Client& listed : order.clients()) {
+      bgp::KnownClient client{{listed.address()}, listed.outage_ms() * 1ms};
+      for (const uint64_t each : listed.import_targets())
+        client.imports.push_back(config::ExtendedCommunity{each});
+      for (const uint64_t each : listed.export_targets())
+        client.exports.push_back(config::ExtendedCommunity{each});
+      told.clients.push_back(std::move(client));
+    }
   }
 
   // With its outages counted up to `now`.

@@ -58,7 +58,9 @@ PathId Importer::decide(const Prefix& prefix) {
 
 Held<PathId> Importer::accept(config::Set edit) {
   Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down)};
-  if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
+  const bool is_drained = paths_[source_].via.next_hop.is_internet && !rules_.preferred_gateways.empty() &&
+                          !has_next_hop_in(rules_.preferred_gateways);
+  if (is_drained || has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.
   if (rules_.graceful_shutdown) compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});
@@ -70,6 +72,11 @@ Held<PathId> Importer::accept(config::Set edit) {
   }
   const Held<EditId> edit_id = paths_.intern(Edit{std::move(edit)});
   return paths_.intern(Path{source_, received_, *edit_id, verdict}, attributes_);
+}
+
+PathId Importer::path_inside_vpn() {
+  if (*inside_vpn_ == kNoPath) inside_vpn_ = reject({Verdict::Kind::inside_vpn});
+  return *inside_vpn_;
 }
 
 Held<PathId> Importer::reject(Verdict verdict) {

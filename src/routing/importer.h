@@ -13,6 +13,8 @@ class Importer {
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
+  // In its place, for a route from the Internet that is_inside_vpn().
+  PathId path_inside_vpn();
 
  private:
   struct Outcome {
@@ -37,6 +39,7 @@ class Importer {
   Cost route_cost_;
   Policy::Terms narrowed_;
   absl::InlinedVector<Outcome, 2> outcomes_;
+  Held<PathId> inside_vpn_;
   PathId fixed_ = kNoPath;  // if the prefix makes no difference
 };
 

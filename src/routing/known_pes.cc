@@ -29,7 +29,7 @@ void KnownPes::withdraw(Ipv4Address address) {
   Slot& slot = slots_[slot_of(address)];
   PERCH_CHECK(slot.is_used());
   slot.expiry = now_ + kGraceAfterWithdrawal;
-  slot.is_leaving = false;
+  slot.is_leaving = true;
 }
 
 bool KnownPes::set_leaving(Ipv4Address address, bool is_leaving) {

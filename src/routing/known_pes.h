@@ -19,7 +19,7 @@ class KnownPes {
 
   [[nodiscard]] bool contains(Time now, Ipv4Address address) const { return now < expiry_of(address); }
   [[nodiscard]] Time expiry_of(Ipv4Address address) const { return slots_[slot_of(address)].expiry; }
-  // An Internet gateway that has withdrawn its default route; see bgp/internet_gateways.h.
+  // As an Internet gateway: it sends no default route. See bgp/internet_gateways.h.
   [[nodiscard]] bool is_leaving(Ipv4Address address) const { return slots_[slot_of(address)].is_leaving; }
   void for_each(auto visit) const {
     for (const Slot& slot : slots_) {
@@ -34,7 +34,7 @@ class KnownPes {
   Cost add(Ipv4Address address);
   // The PE's last imported route has gone.
   void withdraw(Ipv4Address address);
-  // Only a PE that has imported routes can be. Returns whether that is a change.
+  // A PE that has no imported route always is. Returns whether that is a change.
   bool set_leaving(Ipv4Address address, bool is_leaving);
 
   [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(slots_); }
@@ -49,7 +49,7 @@ class KnownPes {
  private:
   struct Slot {
     Ipv4Address address;
-    bool is_leaving = false;
+    bool is_leaving = true;
     Time expiry{};  // kNever while the PE has an imported route
 
     [[nodiscard]] bool is_used() const { return expiry != Time{}; }

@@ -10,7 +10,7 @@ size_t search_step(const std::vector<Peer>& peers) { return 1 + peers.size() / 6
 void fields(Ledger& ledger, auto& archive) {
   archive(ledger.peers, ledger.policies, ledger.local_prefixes, ledger.unwritten_routes, ledger.max_paths,
           ledger.upkeep, ledger.laps_owed, ledger.untidy, ledger.has_old_policies, ledger.known_pes,
-          ledger.next_hops);
+          ledger.next_hops, ledger.rechecks);
 }
 
 void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {

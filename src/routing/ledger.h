@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include <absl/container/inlined_vector.h>
 
@@ -19,6 +20,16 @@ struct Upkeep {
   bool wraps = true;      // it has yet to pass the end of the table
   bool thorough = false;  // it has more to do than flush, so it goes on when the last flushed route is gone
   std::optional<PathName> next_path;  // at `position`, if that prefix takes several slices
+};
+
+// Walks of the prefixes whose VPN route has come or gone, for the Internet's routes inside. See vpn_space.h.
+struct Rechecks {
+  bool is_enabled = false;  // the table has had such routes
+  std::set<Prefix> due;
+  Prefix current;                  // or the last
+  std::optional<Prefix> position;  // inside it
+
+  [[nodiscard]] bool has_work() const { return position || !due.empty(); }
 };
 
 using Policies = std::map<uint64_t, Policy>;  // by digest
@@ -40,6 +51,7 @@ struct Ledger {
   bool untidy = false;            // the log or a backlog may hold what nobody will read
   bool has_old_policies = false;  // when they were last counted
   KnownPes known_pes;
+  Rechecks rechecks;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 

@@ -70,6 +70,7 @@ struct Verdict {
     unreachable_next_hop,
     unusable,
     as_loop,
+    inside_vpn,
     dead_next_hop,
     rejected_by_term,
     no_term_accepts

@@ -48,6 +48,8 @@ std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
   switch (verdict.kind) {
     case Verdict::Kind::as_loop:
       return "our own AS is in the path";
+    case Verdict::Kind::inside_vpn:
+      return "it is from the Internet, and for private addresses or those of a route of the VPN";
     case Verdict::Kind::lost_next_hop:
       return "its next hop has long been silent, and so has the reflector";
     case Verdict::Kind::unreachable_next_hop:

@@ -1,6 +1,7 @@
 #include "routing/route_writer.h"
 
 #include "routing/backlog.h"
+#include "routing/vpn_space.h"
 
 namespace perch::routing {
 namespace {
@@ -54,6 +55,8 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
   step_.is_news = !paths.same_offer(step_.before, step_.after);
   step_.changes_fib =
       table_.fib_log != nullptr && table_.fib_log->is_enabled() && !forward_alike(paths, from, *to);
+  step_.changes_vpn_space =
+      table_.rechecks.is_enabled && is_vpn_route(paths, from) != is_vpn_route(paths, *to);
   step_.from = paths.hold(from);
   step_.to = std::move(to);
 }
@@ -82,6 +85,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
   if (step_.changes_fib) table_.fib_log->add_route(prefix);
+  if (step_.changes_vpn_space) request_recheck(table_, prefix);
 }
 
 void RouteWriter::count(Entry entry, Family family, int sign) {

@@ -27,6 +27,7 @@ class RouteWriter {
     PathId after = kNoPath;
     bool is_news = false;
     bool changes_fib = false;
+    bool changes_vpn_space = false;
   };
 
   void plan(Entry from, Held<Entry> to);

@@ -9,6 +9,7 @@
 #include "routing/route_writer.h"
 #include "routing/stretches.h"
 #include "routing/upkeep.h"
+#include "routing/vpn_space.h"
 
 namespace perch::routing {
 namespace {
@@ -151,7 +152,10 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
 
   RouteWriter writer(*state_);
   return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
-    writer.put(prefix, {id, via.rd}, importer.path_for(prefix));
+    const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
+    state_->rechecks.is_enabled |= is_specific;
+    const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
+    writer.put(prefix, {id, via.rd}, is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
   });
 }
 
@@ -298,7 +302,9 @@ uint64_t Table::queued_bytes() const {
 
 Cost Table::spent() const { return state_->spent; }
 
-bool Table::has_work() const { return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty(); }
+bool Table::has_work() const {
+  return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() || state_->rechecks.has_work();
+}
 
 bool Table::is_revising() const {
   return !state_->unwritten_routes.empty() || (state_->upkeep && state_->laps_owed > 0);
@@ -321,6 +327,7 @@ void Table::work() {
   tidy();
   if (is_congested()) return;
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
+  if (state_->rechecks.has_work()) run_rechecks(*state_);
   if (state_->upkeep) run_upkeep(*state_);
 }
 

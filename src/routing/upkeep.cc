@@ -2,6 +2,7 @@
 
 #include "routing/importer.h"
 #include "routing/route_writer.h"
+#include "routing/vpn_space.h"
 
 namespace perch::routing {
 namespace {
@@ -58,7 +59,8 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   }
   Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), path.source, *received, attributes,
                     table.spent);
-  return paths.hold(importer.path_for(prefix));
+  const bool is_filtered = paths[path.source].via.next_hop.is_internet && is_inside_vpn(table, prefix);
+  return paths.hold(is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
 }
 
 // Takes the paths from `from` on. Returns the one at which the slice ended, if it did.
@@ -99,6 +101,20 @@ bool take_care_of_all(TableState& table, std::span<const std::pair<Prefix, Entry
     return false;
   }
   return true;
+}
+
+// Imports again those of the prefix's paths from the Internet whose verdict a VPN route has outdated.
+void recheck(TableState& table, RouteWriter& writer, const Prefix& prefix) {
+  const bool is_inside = is_inside_vpn(table, prefix);
+  absl::InlinedVector<Held<PathId>, 4> revisited;
+  PathIds kept;
+  for (PathId path : table.paths.paths_of(Entry(table.entries.get(prefix)))) {
+    if (table.paths.source_of(path).via.next_hop.is_internet &&
+        is_inside != (table.paths[path].verdict.kind == Verdict::Kind::inside_vpn))
+      path = *revisited.emplace_back(revisit(table, prefix, path));
+    if (path != kNoPath) kept.push_back(path);
+  }
+  if (!revisited.empty()) writer.set(prefix, std::move(kept));
 }
 
 bool has_flushed_routes(const TableState& table) {
@@ -152,6 +168,24 @@ void request_revisit(TableState& table) {
   table.upkeep->thorough = true;
   table.laps_owed = kLapsToBeSure;
   table.upkeep->next_path.reset();
+}
+
+// The prefixes take turns, so one that flaps keeps no other waiting.
+void run_rechecks(TableState& table) {
+  Rechecks& walk = table.rechecks;
+  RouteWriter writer(table);
+  for (const Cost until = table.spent + kSliceCost / 4; walk.has_work() && table.spent < until;) {
+    if (!walk.position) {
+      const auto next = walk.due.upper_bound(walk.current);
+      walk.position = walk.current =
+          walk.due.extract(next == walk.due.end() ? walk.due.begin() : next).value();
+    }
+    const Prefix prefix = *walk.position;
+    recheck(table, writer, prefix);
+    walk.position =
+        table.entries.visit(prefix, [&](const Prefix& each, uint64_t /*value*/) { return each == prefix; });
+    if (walk.position && !walk.current.contains(*walk.position)) walk.position.reset();
+  }
 }
 
 void run_upkeep(TableState& table) {

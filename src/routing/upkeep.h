@@ -18,5 +18,6 @@ void request_flush(TableState& table);
 void request_revisit(TableState& table);
 
 void run_upkeep(TableState& table);
+void run_rechecks(TableState& table);
 
 }  // namespace perch::routing

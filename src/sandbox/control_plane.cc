@@ -124,7 +124,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   [[nodiscard]] bool is_closing_bgp(const IpAddress& neighbour) const override {
-    return plane_.border_ && plane_.border_->is_closing(neighbour.v4());
+    if (plane_.border_) return plane_.border_->is_closing(neighbour.v4());
+    const forwarding::Interface* on = links_.interfaces()->facing(neighbour);
+    return on != nullptr && speaker_.is_closing({on->vni, neighbour});
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }

@@ -15,7 +15,7 @@ TEST(Crowd, AmongFiveThousandClientsARouteAndAMoveCostWhatTheyDoAmongTwo) {
       crowd.announce(Crowd::client(number), number, {{target(1 + number / 2)}}, 1);
     }
     crowd.run_for(1ms, 1ms);
-    EXPECT_LT(crowd.move(), 1000 * clients);
+    EXPECT_LT(crowd.move(), 1000 * (clients + 1));  // and the session to the other border
 
     const size_t segments = crowd.segments_sent();
     crowd.announce(Crowd::client(0), 0, {{target(1)}}, 2);

@@ -258,6 +258,57 @@ TEST_F(Internet, AGatewayIsLeftWithItsDefaultRouteThoughItsTableIsStillThere) {
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129").size(), 2);
 }
 
+TEST_F(Internet, ASandboxThatStartsAfterADrainAvoidsThatGatewayToo) {
+  gateways[0]->configure(now,
+                         [](config::Customer& customer) { customer.static_routes.resize(kTableRoutes); });
+  stranger->crash();
+  run_for(1s);
+  stranger->start_replacement(now, 1s);
+  run_for(3s);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, SoDoesOneWithADefaultRouteOfItsOwn) {
+  const std::vector<config::StaticRoute> all = gateways[0]->config().customer.static_routes;
+  stranger->configure(
+      now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("0.0.0.0/0")}); });
+  gateways[0]->configure(now,
+                         [](config::Customer& customer) { customer.static_routes.resize(kTableRoutes); });
+  run_for(1s);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+  gateways[0]->configure(now, [&](config::Customer& customer) { customer.static_routes = all; });
+  run_for(1s);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129").size(), 2);
+}
+
+TEST_F(Internet, AVpnsAggregateBeatsMoreSpecificRoutesWhicheverComesFirst) {
+  const auto add_route = [&](Router* router, const char* text) {
+    router->configure(now,
+                      [&](config::Customer& customer) { customer.static_routes.push_back({prefix(text)}); });
+    run_for(1s);
+  };
+  Router& partner = add_office(0, 2);
+  add_route(&partner, "8.0.0.0/8");
+  give_shadow(stranger);
+  stranger->hand_over(now);
+  add_route(gateways[0], "8.1.0.0/24");
+  for (const char* destination : {"8.0.1.1", "8.1.0.1"})
+    EXPECT_EQ(fate_of(stranger, {"203.0.113.129", destination}), at(&partner));
+
+  partner.shut_down(now);
+  run_for(1s);
+  EXPECT_EQ(routes_at(stranger), 2 * (kTableRoutes + 2) + 1);
+}
+
+TEST_F(Internet, ARouteToPrivateAddressesDoesNotBeatEvenTheVpnsDefault) {
+  stranger->configure(
+      now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("0.0.0.0/0")}); });
+  gateways[0]->configure(
+      now, [](config::Customer& customer) { customer.static_routes.push_back({prefix("10.1.0.0/16")}); });
+  run_for(1s);
+  EXPECT_EQ(fate_of(stranger, {"27.0.0.1", "10.1.0.1"}), at(stranger));
+}
+
 TEST_F(Internet, TheChecksSurviveAMove) {
   give_shadow(west);
   west->hand_over(now);

@@ -54,12 +54,12 @@ TEST_F(Losses, ItsRoutesGoBy120SecondsThoughTheBordersReplacementWaitsForItAndTh
     borders[0]->crash();
     has_copy ? borders[0]->restart_shadow(now, 0s) : replace_border(borders[0], 0s, 60s);
     run_for(45s);
-    borders[0]->crash();
+    for (Router* lost : {borders[0], borders[1]}) lost->crash();  // or B would stand in for A
     run_for(fault + 115s - now);
     EXPECT_EQ(seen_outside()["received"], kRoutes);
 
     west->start_replacement(now, 115s);
-    replace_border(borders[0], 10s);
+    for (Router* lost : {borders[0], borders[1]}) replace_border(lost, 10s);
     run_for(10s);
     ASSERT_TRUE(is_whole());
   }
@@ -96,6 +96,100 @@ TEST_F(Losses, ALostReflectorsRoutesDoNotOutvoteTheOthersWithdrawals) {
   first.crash();
   second.configure(now, [](config::Customer& customer) { customer.static_routes.pop_back(); });
   EXPECT_EQ(watch(east, 10s), kRoutes - 1);
+}
+
+TEST_F(Losses, NorDoTheyIfEachBorderHasOnlyOneReflector) {
+  const std::array reflectors{&add_reflector(1), &add_reflector(1)};
+  for (Router* border : {borders[2], borders[3]}) {
+    border->configure_site(now, [&](config::Site& site) {
+      site.borders->peers = {peering_with(*reflectors[0]), peering_with(*reflectors[1])};
+      for (const config::BorderId id : config::kBorderIds) site.borders->peers[raw(id)].border = id;
+    });
+  }
+  cuts = [&](const Sent& frame) {  // as sandboxes, they would be clients of the other border
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return packet && std::ranges::any_of(std::array{0U, 1U}, [&](uint32_t each) {
+             return packet->source.v4() == peering_with(*reflectors[each]).address &&
+                    packet->destination.v4() == address(1, 2 - each);
+           });
+  };
+  run_for(10s);
+  ASSERT_EQ(east->owner().summary().routes, 2 * kRoutes);
+  reflectors[0]->crash();
+  reflectors[1]->configure(now, [](config::Customer& customer) { customer.static_routes = {}; });
+  give_shadow(borders[3]);
+  borders[3]->hand_over(now);
+  EXPECT_EQ(watch(east, 9s + kKeepalive), 0);
+}
+
+TEST_F(Losses, NorDoThoseOfAnotherSitesBorderThatIsLostForGood) {
+  borders[1]->crash();
+  set_routes(west, 0);
+  EXPECT_EQ(watch(east, 9s + kKeepalive), kRoutes);
+}
+
+// The reflector's routes lead to itself, and its replacement answers probes but reaches no border.
+TEST_F(Losses, ARestartedPesOldRoutesGoBy120SecondsThoughItsReflectorIsLostBeforeItsEndOfRib) {
+  Router& reflector = add_reflector(1);
+  for (Router* border : {borders[2], borders[3]})
+    border->configure_site(
+        now, [&](config::Site& site) { site.borders->peers.push_back(peering_with(reflector)); });
+  run_for(15s);
+  for (Router* restarted : {&reflector, west}) {
+    restarted->crash();
+    restarted->start_replacement(now, 0s);
+  }
+  run_for(10s);
+  reflector.configure(now, [](config::Customer& customer) { customer.identity.label = config::Label{98}; });
+  run_for(50s);  // in a new session, which offers 110 s
+  cuts = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return packet && packet->protocol == wire::Protocol::tcp &&
+           packet->source.v4() == reflector.config().customer.identity.address;
+  };
+  EXPECT_EQ(watch(east, 45s), 3 * kRoutes);
+  EXPECT_EQ(watch(east, 15s), 2 * kRoutes) << "the west's routes came another way, and stay";
+}
+
+TEST_F(Losses, ABlackoutOf60SecondsLosesNoRouteThoughBorderBWasReplacedBefore) {
+  const nlohmann::json updates = peer_of(east, address(1, 2))["counters"]["updates_received"];
+  borders[1]->crash();
+  replace_border(borders[1], 0s);
+  run_for(20s);
+  EXPECT_EQ(peer_of(east, address(1, 2))["counters"]["updates_received"], updates.get<int>() + 4)
+      << "kRelaysStaleRoutes came and went twice, and no route did";
+  for (Router* lost : {borders[0], borders[1], west, west_annex, stranger}) lost->crash();
+  EXPECT_EQ(watch(east, 60s), 2 * kRoutes);
+}
+
+TEST_F(Losses, AVpnThatStaysAwayDelaysNoOthersEndOfRib) {
+  for (Router* lost : {borders[0], borders[1], stranger}) lost->crash();
+  set_routes(west, kRoutes - 1);
+  set_routes(east, kRoutes - 2);
+  run_for(2s);
+  for (Router* lost : {borders[0], borders[1]}) replace_border(lost, 2s);
+  EXPECT_EQ(watch(east, 8s), 2 * kRoutes - 1);
+  EXPECT_EQ(routes_at(west_annex), 2 * kRoutes - 3);
+}
+
+TEST_F(Losses, ASiteThatIsCutOffKeepsFarRoutesForTheOfferAndResetsNoSandboxThoughItsBordersMove) {
+  cuts = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    const Prefix pool = east->config().site.core.sandbox_addresses;
+    return packet && pool.contains(packet->source) != pool.contains(packet->destination);
+  };
+  const Time fault = now;
+  EXPECT_EQ(watch(west, 20s), 2 * kRoutes);
+  for (Router* border : {borders[0], borders[1]}) give_shadow(border);
+  borders[0]->hand_over(now);
+  borders[1]->crash();
+  borders[1]->resume_shadow(now);
+  EXPECT_EQ(watch(west, fault + border::offer_of(config::BorderId::b) - kKeepalive - now), 2 * kRoutes);
+  EXPECT_EQ(watch(west, kKeepalive + 100ms), kRoutes);
+  cuts = nullptr;
+  EXPECT_TRUE(run_until([&] { return is_whole(); }, 20s));
+  for (Router* office : {west, west_annex, east}) EXPECT_EQ(office->owner().resets(), 0);
+  for (const uint32_t border : {0, 1}) EXPECT_EQ(seen_outside(border)["resets"], 1);
 }
 
 TEST_F(Losses, ABorderThatLosesBothHostsWithdrawsNothing) {
@@ -157,7 +251,7 @@ TEST_F(Losses, TheBordersOfTwoSitesRestartTogether) {
   run_for(1s);
   for (Router* lost : {borders[0], borders[1]}) replace_border(lost, 1s);
   for (Router* lost : {borders[2], borders[3]})
-    lost->start_replacement(now, 1s, {{.clients = {{*east->config().customer.identity.address}}}});
+    lost->start_replacement(now, 1s, {{.clients = {as_client(east)}}});
   EXPECT_EQ(watch(east, 6s), 2 * kRoutes);
   for (Router* lost : borders) EXPECT_FALSE(lost->owner().summary().recovering);
 }

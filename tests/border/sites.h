@@ -126,12 +126,16 @@ class Sites : public testing::Test, public Net {
     ASSERT_TRUE(run_until([&] { return router->has_shadow(); }));
   }
 
+  static bgp::KnownClient as_client(const Router* office, Duration outage = 0s) {
+    const config::Customer& customer = office->config().customer;
+    return {*customer.identity.address, outage, customer.vpn.import_targets, customer.vpn.export_targets};
+  }
+
   // As the leader would start one of the west's borders. `west` has been out for `west_outage`.
   void replace_border(Router* border, Duration outage, Duration west_outage = 0s) {
     bgp::ToldPeers told;
     for (const Router* office : {west, west_annex, stranger})
-      told.clients.push_back(
-          {*office->config().customer.identity.address, office == west ? west_outage : 0s});
+      told.clients.push_back(as_client(office, office == west ? west_outage : 0s));
     border->start_replacement(now, outage, told);
   }
 

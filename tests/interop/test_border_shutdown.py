@@ -3,8 +3,10 @@
 from contextlib import closing
 
 import pytest
+from backbone import Backbone
 from borders import BehindBorders
-from test_borders import BFD, bfd_sessions_up, start_vpn
+from routers import Bird
+from test_borders import A, BFD, bfd_sessions_up, start_vpn
 from world import eventually
 
 
@@ -34,3 +36,22 @@ def test_reflectors_with_bfd_drop_the_sites_routes_after_a_removal(world, remain
         net.site_config = remaining
         net.apply()
         eventually(lambda: not any(each.routes() for each in net.reflectors), within_s=10)
+
+
+class BirdWithGracefulBfd(Bird):
+    def customer_config(self):
+        return super().customer_config().replace("bfd on", "bfd graceful")
+
+
+@pytest.mark.parametrize("change", ["shutdown", "removal"])
+def test_a_customers_router_with_bfd_drops_its_routes_too(world, change):
+    with closing(Backbone(world, BirdWithGracefulBfd)) as net:
+        customer = net.add_customer("acme", static_routes=[{"prefix": A}])
+        link = customer.add_router(65001, bfd={"interval_ms": 1000}, session={"bfd": True, "bfd_ms": 1000})
+        net.start()
+        eventually(lambda: link.router.bfd_is_up() and A in link.router.prefixes())
+        link.neighbour["shutdown"] = True
+        if change == "removal":
+            customer.config["neighbours"].clear()
+        net.apply()
+        eventually(lambda: not link.router.routes(), within_s=20)

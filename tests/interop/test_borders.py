@@ -83,6 +83,44 @@ def test_reflectors_notice_nothing_of_a_whole_patch(world):
         assert_nobody_noticed(net, near, far, before)
 
 
+def hosts_of(net, name):
+    return {net.site.customer(name)[seat] for seat in ("owner", "shadow")}
+
+
+@pytest.mark.parametrize("reflector", [Bird, Frr, Gobgp], ids=lambda daemon: daemon.name)
+def test_a_border_that_lost_both_hosts_costs_a_reflector_no_route_and_offers_its_whole_time_again(world, reflector):
+    with closing(BehindBorders(world, reflector, GATEWAYS[:1], {"border": "b"}, hosts=6)) as net:
+        net.add_customer("acme", static_routes=[{"prefix": A}])
+        net.start(wait=False)
+        net.wait_until_well()
+        eventually(lambda: A in net.reflector.prefixes())
+        net.site.kill(*hosts_of(net, "border:b"))
+        held = []
+
+        def offers_85_seconds():
+            held.append(net.reflector.prefixes())
+            session = net.site.peers("border:b")[REFLECTOR]["session"]
+            return session["end_of_rib_sent"] and session["restart_sent"]["restart_s"] + net.hold_s == 85
+
+        eventually(offers_85_seconds, within_s=90)
+        assert all(A in prefixes for prefixes in held)
+
+
+def test_reflectors_notice_nothing_of_a_customer_that_restarts_with_the_same_routes(world):
+    with closing(BehindBorders(world, hosts=6)) as net:
+        near, far = start_vpn(net)
+        while hosts_of(net, "near") in [hosts_of(net, border) for border in BORDERS]:
+            net.site.move("near")
+            net.wait_until_well()
+        before, connections = net.seen_by_reflectors(), near.router.connections()
+        net.site.kill(*hosts_of(net, "near"))
+        eventually(lambda: near.router.connections() not in (connections, set()))
+        near.router.announce(Route(B))
+        eventually(lambda: all(net.site.peers("near")[each]["session"]["end_of_rib_sent"] for each in BORDERS.values()))
+        expected = [(connections, [count + 1 for count in counts]) for connections, counts in before]
+        eventually(lambda: all(B in each.prefixes() for each in net.reflectors) and net.seen_by_reflectors() == expected)
+
+
 def test_a_new_customer_needs_no_new_config_and_is_sent_only_if_it_is_external(world):
     with closing(BehindBorders(world, peer={"vpns": "external"})) as net:
         net.add_customer("inner", static_routes=[{"prefix": A}])
@@ -99,6 +137,7 @@ def test_a_new_customer_needs_no_new_config_and_is_sent_only_if_it_is_external(w
 
 def test_a_lone_site_needs_no_reflector(world):
     with closing(BehindBorders(world, addresses=[])) as net:
+        del net.site_config["borders"]
         _, far = start_vpn(net)
         net.site.move("border:a")
         net.expect(lambda: far.reaches("10.1.0.1"))
@@ -147,13 +186,17 @@ def test_a_reflector_sends_the_borders_the_routes_of_another_pe(world, reflector
         pe.machine.attach(CORE_VNI, [f"{PE}/16"], [net.gateways[0].address])
         net.apply()
         printed = net.site.perch(f"reflector-config {reflector.name}")
+        family = "[[peer-groups.afi-safis]]\n"  # only GoBGP has RT constraint, and its printed config leaves it off
+        printed = printed.replace(family, f'{family}config = {{afi-safi-name = "rtc"}}\n{family}', 1)
         net.reflector.reflect(printed.replace(BORDERS["border:b"], PE))  # the PE is its client in that one's place
         office.router.serve(65001, [office.session], office.theirs)
         eventually(lambda: pe.open(pe.dial(REFLECTOR), ASN, [VPNV4, VPNV6]))
+        pe.send(announcement(C, [100], rd=8, target=2))
         pe.send(announcement(A, [100], rd=9) + announcement(A6, [100], rd=9))
         net.expect_prefixes(office.router, A, A6)
         pe.send(withdrawal(A, rd=9))
         net.expect_prefixes(office.router, A6)
+        assert net.site.peers("border:a")[REFLECTOR]["received"] == (1 if reflector is Gobgp else 2)
 
 
 def test_a_site_changes_from_reflectors_to_borders_unnoticed(world):

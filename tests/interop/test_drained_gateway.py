@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from backbone import Backbone
 from routers import Bird
 from test_internet_access import DEFAULTS, TABLE, attach
@@ -21,7 +20,6 @@ def add_customer(net, name, network):
     return lambda: link.router.run(pings).count(" 1 received") == FLOWS
 
 
-@pytest.mark.known_bug("G397", "the drained gateway gets traffic")
 def test_a_drained_gateway_gets_no_traffic_from_a_sandbox_that_starts_later(world):
     with closing(Backbone(world, Bird, hosts=4)) as net:
         targets = {"table": "64500:901", "defaults": "64500:902", "customers": "64500:903"}

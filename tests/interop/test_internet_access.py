@@ -3,8 +3,11 @@
 from contextlib import closing
 
 import pytest
-from backbone import Backbone
+from backbone import ASN, CORE_VNI, REFLECTOR, Backbone
+from borders import BORDERS, BehindBorders
 from routers import Bird, Route
+from speaker import VPNV4, Speaker
+from test_other_pes import PE, announcement
 from world import eventually
 
 TABLE = ["8.8.8.0/24", "2001:4860::/32"]
@@ -58,6 +61,28 @@ def test_customers_reach_the_internet_only_from_their_public_prefixes_through_mo
         small.router.announce(Route("203.0.113.7/32", communities=frozenset({BLACKHOLE})))
         eventually(lambda: all(BLACKHOLE in each.router.route("203.0.113.7/32").communities for each in upstreams))
         assert [link.router.connections() for link in net.links] == connections
+
+
+def test_a_pe_behind_a_reflector_feeds_the_internet_as_a_vpn_but_gets_no_route_into_a_customers(world):
+    with closing(BehindBorders(world, addresses=[REFLECTOR], peer={"vpns": "external"})) as net:
+        net.site_config["borders"]["internet_targets"] = TARGETS
+        office = attach(net, "large", 65002, [OTHERS_PUBLIC, "25.0.0.0/8"], [],
+                        internet="full", public_prefixes=[OTHERS_PUBLIC])
+        pe = Speaker(world.machine("pe"))
+        pe.machine.attach(CORE_VNI, [f"{PE}/16"], [net.gateways[0].address])
+        net.apply()
+        net.reflector.reflect(net.site.perch("reflector-config bird").replace(BORDERS["border:b"], PE))
+        office.router.serve(65002, [office.session], office.theirs, office.routes)
+        eventually(lambda: pe.open(pe.dial(REFLECTOR), ASN, [VPNV4]))
+        for prefix, target in ("25.1.0.0/16", 901), (PRIVATE, 901), (TABLE[0], 901), (DEFAULTS[0], 902):
+            pe.send(announcement(prefix, [100], rd=9, target=target))
+        eventually(lambda: office.router.prefixes() == {TABLE[0], DEFAULTS[0]})
+        eventually(lambda: OTHERS_PUBLIC in net.reflector.prefixes())
+        assert "25.0.0.0/8" not in net.reflector.prefixes()
+
+        net.site.move("large")
+        office.router.withdraw("25.0.0.0/8")
+        eventually(lambda: office.router.prefixes() == {TABLE[0], DEFAULTS[0], "25.1.0.0/16"})
 
 
 def test_only_a_blackhole_route_reaches_the_upstream_router_despite_no_export(world):

@@ -22,9 +22,9 @@ def tagged(prefix, labels, rd):
     return bytes([8 * len(tag) + plain[0]]) + tag + plain[1:]
 
 
-def announcement(prefix, labels, rd, preference=200, tunnel=None):
+def announcement(prefix, labels, rd, preference=200, tunnel=None, target=1):
     family, next_hop = (VPNV6, "::ffff:" + PE) if ":" in prefix else (bgp.VPNV4, PE)
-    communities = struct.pack("!HHI", 2, ASN, 1) + (struct.pack("!HIH", 0x030c, 0, tunnel) if tunnel else b"")
+    communities = struct.pack("!HHI", 2, ASN, target) + (struct.pack("!HIH", 0x030c, 0, tunnel) if tunnel else b"")
     return bgp.update(bgp.encode_attributes({
         bgp.ORIGIN: b"\0", bgp.AS_PATH: b"", bgp.LOCAL_PREF: bgp.numbers(preference),
         bgp.EXTENDED_COMMUNITIES: communities,

@@ -1,5 +1,6 @@
 #include "controller/site/dispatch.h"
 
+#include "config/internet.h"
 #include "config/shared.h"
 #include "controller/site/leases.h"
 #include "controller/site/outages.h"
@@ -165,8 +166,14 @@ class Dispatcher {
     for (const auto& [name, id] : cell_.ids) {
       const Customer& client = cell_.customers.at(id);
       if (client.deleted || client.keeps_crashing() || config::is_border_name(name)) continue;
-      assign.add_client_addresses(client.config().identity.address.value_or(Ipv4Address{}).value);
-      assign.add_client_outages_ms(static_cast<uint32_t>(longest_outage(client, host.heard_at) / 1ms));
+      proto::Assign::Client& listed = *assign.add_clients();
+      listed.set_address(client.config().identity.address.value_or(Ipv4Address{}).value);
+      listed.set_outage_ms(static_cast<uint32_t>(longest_outage(client, host.heard_at) / 1ms));
+      const config::Site& site = *customer_.committed.site;
+      for (const auto each : config::imported_targets(site, client.config()))
+        listed.add_import_targets(raw(each));
+      for (const auto each : config::exported_targets(site, client.config()))
+        listed.add_export_targets(raw(each));
     }
   }
 

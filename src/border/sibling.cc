@@ -1,0 +1,94 @@
+#include "border/sibling.h"
+
+#include "border/peer.h"
+
+namespace perch::border {
+
+using bgp::Notice;
+
+class Sibling::Listener final : public bgp::SessionListener {
+ public:
+  Listener(Sibling& sibling, Time now) : sibling_(sibling), now_(now) {}
+
+  bgp::SessionContext lend() { return {now_, *this, sibling_.random_, {}}; }
+
+  [[nodiscard]] bgp::Open offer() const override {
+    const bgp::SessionSettings& settings = sibling_.session_.settings();
+    return {.asn = settings.local_asn,
+            .hold_s = settings.hold_s,
+            .router_id = settings.router_id,
+            .families = settings.families,
+            .four_byte_as = true};
+  }
+
+  void on_established(const bgp::Channel& /*channel*/) override {
+    for (const Ipv4Address peer : sibling_.lost_) sibling_.send(now_, Notice::lost_peer, peer, true);
+  }
+
+  void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override { sibling_.questions_.clear(); }
+  void on_route_refresh(bgp::AfiSafi /*kind*/) override {}
+
+  std::optional<bgp::Notification> on_update(bgp::Channel& /*channel*/, Bytes body) override {
+    const auto changes = bgp::read_memberships(attributes_of(body));
+    if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
+    for (const Membership& each : changes->withdrawn) sibling_.questions_.erase(subject_of(each));
+    for (const Membership& each : changes->announced) {
+      const Ipv4Address peer = subject_of(each);
+      if (each.target == notice(Notice::lost_peer, peer)) sibling_.questions_[peer] = now_;
+      if (each.target == notice(Notice::covered_peer, peer) && sibling_.lost_.contains(peer))
+        sibling_.covered_.insert(peer);
+    }
+    return std::nullopt;
+  }
+
+ private:
+  Sibling& sibling_;
+  Time now_;
+};
+
+void Sibling::configure(Time now, const config::Router& own, bool is_running) {
+  Listener listener(*this, now);
+  if (!is_running || !own.site.borders)
+    return session_.stop(listener.lend(), {bgp::ErrorCode::deconfigured}, kNever);
+  const bool is_first = own.border() == config::BorderId::a;
+  bgp::SessionSettings settings =
+      settings_for(own, own.site.borders->addresses.at(is_first ? 1 : 0), nullptr);
+  settings.passive = false;
+  session_.configure(listener.lend(), std::move(settings));
+  if (session_.idle_until() == kNever) session_.release(now);
+}
+
+bool Sibling::on_segment(Time now, const tcp::Segment& segment) {
+  Listener listener(*this, now);
+  const auto reception = session_.on_segment(listener.lend(), segment);
+  while (session_.read(listener.lend())) continue;
+  session_.drop_old_connections();
+  return reception != bgp::Session::Reception::unwanted;
+}
+
+void Sibling::poll(Time now, tcp::SegmentSink& out) {
+  Listener listener(*this, now);
+  if (now >= session_.next_deadline()) session_.poll(listener.lend(), out);
+}
+
+void Sibling::ask(Time now, Peers lost) {
+  std::vector<Ipv4Address> changed;
+  std::ranges::set_symmetric_difference(lost, lost_, std::back_inserter(changed));
+  lost_ = std::move(lost);
+  for (const Ipv4Address peer : changed) send(now, Notice::lost_peer, peer, lost_.contains(peer));
+}
+
+void Sibling::answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time)> is_covered) {
+  for (auto next = questions_.begin(); next != questions_.end();) {
+    const auto [peer, since] = *next++;
+    if (!is_covered(peer, since)) continue;
+    send(now, Notice::covered_peer, peer, true);
+    questions_.erase(peer);
+  }
+}
+
+void Sibling::send(Time now, Notice kind, Ipv4Address peer, bool is_announced) {
+  send_membership(now, session_, notice(kind, peer), is_announced);
+}
+
+}  // namespace perch::border

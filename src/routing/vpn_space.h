@@ -1,0 +1,23 @@
+#pragma once
+
+// Keeps the Internet's routes out of a VPN's addresses. Both share one table, in which the longest match
+// wins, so an upstream's more specific route would otherwise draw the VPN's packets. Such a route is filtered
+// for as long as a route of the customer or its VPN covers it. See
+// journal/bug-internet-route-inside-a-vpn.md.
+
+#include "routing/state.h"
+
+namespace perch::routing {
+
+// Whether the entry forwards, and not to the Internet.
+inline bool is_vpn_route(const Paths& paths, Entry entry) {
+  return !entry.hops().empty() && !paths.hops(entry.hops()).front().is_internet;
+}
+
+// Whether the prefix is private (RFC 6890), or is more specific than a VPN route other than the default.
+bool is_inside_vpn(TableState& table, const Prefix& prefix);
+
+// The prefix has gained or lost its VPN route.
+void request_recheck(TableState& table, const Prefix& prefix);
+
+}  // namespace perch::routing
