@@ -30,6 +30,7 @@ class TreeReader {
     } else if constexpr (kIsOptional<T>) {
       return read<Special>(node, value.emplace());
     } else if constexpr (kIsList<T>) {
+      value.clear();  // of its default
       return read_list(node, [&](const Node& item) { return read<Special>(item, value.emplace_back()); });
     } else if constexpr (std::same_as<T, Communities>) {
       return read_list(node, [&](const Node& item) { return read_community(item, value); });

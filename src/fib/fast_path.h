@@ -329,8 +329,10 @@ PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, Ref circuit, 
   const u64 way = mac != 0 ? once(next.way) : once(out.mtu);
   if (way == 0) return punt_toward(memory, p, circuit);
   const u32 overhead = link_header_bytes(p) - kEthernetBytes;
-  if ((p.more_segments != 0 ? p.segment_bytes : p.packet_bytes) + overhead > (way & 0xffff))
-    return p.may_fragment != 0 ? punt_toward(memory, p, circuit) : refuse(memory, p, Drop::too_big);
+  if ((p.more_segments != 0 ? p.segment_bytes : p.packet_bytes) + overhead > (way & 0xffff)) {
+    if (p.may_fragment == 0) return refuse(memory, p, Drop::too_big);
+    return mac != 0 ? punt_toward(memory, p, circuit) : Verdict::punt;
+  }
   if (mac == 0) return ask_for_neighbour(memory, p, out);
   p.is_bundled = once(out.is_bundled);
   p.neighbour_mac = mac & (Adjacency::kResolved - 1);
@@ -426,9 +428,9 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
   Charge charge{};
   if (once(in.is_policed_in) != 0 && !police(in.policer_in, p, received_bytes(p), charge))
     return drop(memory, p, Drop::policer);
-  const Nanos packet_cost = cost_of(p, 1 + p.more_segments, once(vrf.data_pps));
-  if (packet_cost != 0 && !take(vrf.data, p.now, packet_cost, kBurst))
-    return drop(memory, p, Drop::data_limit);
+  const u32 data_pps = once(vrf.data_pps);
+  const Nanos packet_cost = cost_of(p, 1 + p.more_segments, data_pps);
+  if (data_pps != 0 && !take(vrf.data, p.now, packet_cost, kBurst)) return drop(memory, p, Drop::data_limit);
   const Verdict verdict = p.is_unusual != 0 ? punt_unusual(memory, p) : route(memory, p);
   // What the sandbox forwards has paid here too, so the two paths share one rate. But it pays only once.
   if (verdict == Verdict::punt && p.stage == Stage::kernel) {

@@ -33,12 +33,12 @@ PERCH_FIB_INLINE bool police(Policer& policer, Packet& p, u32 frame_bytes, Charg
     if (share != 0 && take(policer.priority, p.now, cost, kRateBurst)) {
       charge.priority = cost;
       p.service = Service::priority;
-      if (charge.all != 0) pay(policer.all, once(policer.all.paid_until), p.now, charge.all);
+      pay(policer.all, once(policer.all.paid_until), p.now, charge.all);
       return true;
     }
     p.traffic_class &= kEcnBits;
   }
-  return charge.all == 0 || take(policer.all, p.now, charge.all, kRateBurst);
+  return take(policer.all, p.now, charge.all, kRateBurst);
 }
 
 PERCH_FIB_INLINE void refund(Policer& policer, Charge charge) {

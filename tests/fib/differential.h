@@ -213,6 +213,17 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     return marked.has_value();
   }
 
+  // The gate polices an unusual packet without knowing whether an ACL denies it, or which way it takes. And
+  // it charges what it punts toward a circuit without knowing whether the sandbox finds it too big.
+  [[nodiscard]] bool may_have_paid_differently(const Packet& packet) const {
+    if (packet.verdict == Verdict::send) return false;
+    if (packet.is_unusual != 0 && verdict_ == wire::Verdict{raw(Drop::acl_in)}) return true;
+    const Ref exit = packet.hop.ref() != 0 ? fib_.memory().at<Adjacency>(packet.hop.ref()).circuit : 0;
+    if (exit == 0 || fib_.memory().at<CircuitRecord>(exit).is_policed_out == 0) return false;
+    return (packet.is_unusual != 0 || verdict_ == wire::Verdict{raw(Drop::too_big)}) &&
+           (packet.verdict == Verdict::punt || packet.drop == Drop::policer_out);
+  }
+
   static test::Sent without_tags(const test::Sent& tagged) {
     Buffer copy;
     wire::Frame frame = tagged.frame();
@@ -254,13 +265,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     const std::string sandbox = fmt::format("the sandbox sent {} frames with verdict {}", sent.size(),
                                             verdict_ ? raw(*verdict_) : -1);
 
-    // The gate polices an unusual packet without knowing whether an ACL denies it, or which way it takes.
-    const bool may_differ = verdict_ == wire::Verdict{raw(Drop::acl_in)} ||
-                            packet.hop.kind() == Hop::connected || packet.hop.kind() == Hop::neighbour;
-    const bool was_policed = packet.verdict == Verdict::punt || packet.drop == Drop::policer_out ||
-                             verdict_ == wire::Verdict{raw(Drop::acl_in)};
-    if (packet.is_unusual != 0 && may_differ && was_policed && packet.verdict != Verdict::send) {
-      now_ += 1s;
+    if (may_have_paid_differently(packet)) {
+      now_ += 3s;  // which fills every bucket
       return "";
     }
     if (packet.verdict == Verdict::punt) {
