@@ -73,9 +73,6 @@ void each_field(Archive& archive, T& aggregate) {
 
 }  // namespace archive_detail
 
-// Long runs of bytes that travel beside an archive, in order, so that saving does not have to copy them.
-using Attachments = std::deque<SharedBytes>;
-
 class Saver {
  public:
   static constexpr bool kLoading = false;
@@ -94,15 +91,9 @@ class Saver {
 
   [[nodiscard]] Format format() const { return format_; }
 
-  // Without this, attach() saves the bytes in place.
-  void collect_attachments(Attachments& attachments) { attachments_ = &attachments; }
-  void attach(const SharedBytes& content) {
-    constexpr size_t kShortBytes = 256;
-    const bool apart = attachments_ != nullptr && content.bytes().size() > kShortBytes;
-    save(apart);
-    if (!apart) return save(content.bytes());
-    attachments_->push_back(content);
-  }
+  // These two differ only in tagged_archive.h.
+  void advisory(const auto&... values) { (save(values), ...); }
+  void attach(const SharedBytes& content) { save(content.bytes()); }
 
   // Later than format() if something had to be left out that was not empty.
   [[nodiscard]] Format needed() const { return needed_; }
@@ -156,7 +147,6 @@ class Saver {
   Appender out_;
   Format format_;
   Format needed_ = format_;
-  Attachments* attachments_ = nullptr;
 };
 
 class Loader {
@@ -177,17 +167,10 @@ class Loader {
   }
 
   [[nodiscard]] Format format() const { return format_; }
-  void use_attachments(Attachments& attachments) { attachments_ = &attachments; }
+  void advisory(auto&... values) { (load(values), ...); }
   void attach(SharedBytes& content) {
-    if (!get<bool>()) {
-      const auto bytes = get<Bytes>();
-      content = {bytes.empty() ? nullptr : std::make_shared<Buffer>(copy_of(bytes))};
-    } else if (attachments_ == nullptr || attachments_->empty()) {
-      in_.fail();
-    } else {
-      content = std::move(attachments_->front());
-      attachments_->pop_front();
-    }
+    const auto bytes = get<Bytes>();
+    content = {bytes.empty() ? nullptr : std::make_shared<Buffer>(copy_of(bytes))};
   }
 
   Reader& in() { return in_; }
@@ -292,7 +275,6 @@ class Loader {
 
   Reader in_;
   Format format_;
-  Attachments* attachments_ = nullptr;
 };
 
 Buffer save(const auto& value) {
@@ -301,20 +283,11 @@ Buffer save(const auto& value) {
   return out;
 }
 
-// Appends what `write(Saver&)` saves, in `wanted` or, if that would lose something, in the first later format
-// that does not. An older reader then refuses it, which is better than being told a part of the truth.
-Format save_whole(Buffer& out, Format wanted, const auto& write) {
-  const size_t start = out.size();
-  Saver saver(out, wanted);
-  write(saver);
-  if (saver.needed() == wanted) return wanted;
-  out.resize(start);
-  return save_whole(out, saver.needed(), write);
-}
-
 Format format_needed(const auto& value) {
   Buffer scratch;
-  return save_whole(scratch, kFormats.oldest, [&](Saver& saver) { saver(value); });
+  Saver saver(scratch, kFormats.oldest);
+  saver(value);
+  return saver.needed();
 }
 
 // Nothing unless `bytes` are exactly one T.

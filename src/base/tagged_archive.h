@@ -7,8 +7,14 @@
 // So once a structure is released, its fields keep their places and new ones go last. A new field that an
 // earlier release may not overlook is marked with `since`; see TaggedSaver::needed().
 //
+// A sandbox's state needs no such marks. Each of its fields is *critical* unless it is blank (zero, empty or
+// kNever), or is listed as `a.advisory(field_)`. One bit of the key says so, and a loader refuses a critical
+// field that it does not know.
+//
 // A range or an optional is a message whose field 1 repeats, and a variant is one with only the field of its
 // alternative. journal/tagged-records.md has the reasons.
+
+#include <typeinfo>
 
 #include "base/archive.h"
 
@@ -16,23 +22,37 @@ namespace perch {
 namespace archive_detail {
 
 enum class WireType : uint8_t { varint = 0, length_delimited = 2 };
+inline constexpr uint8_t kCriticalBit = 4;
 
 constexpr uint64_t field_key(uint64_t tag, WireType type) { return tag << 3 | raw(type); }
 
 template <class T>
-concept Number =
-    std::is_enum_v<T> || std::integral<T> || kIs<T, std::chrono::duration> || kIs<T, std::chrono::time_point>;
+concept Temporal = kIs<T, std::chrono::duration> || kIs<T, std::chrono::time_point>;
+template <class T>
+concept Number = std::is_enum_v<T> || std::integral<T> || Temporal<T>;
+
+// Signals carry long lists of switches, which must fit one record of the fabric. So these have no tags.
+template <class T>
+concept AddressList = std::same_as<T, std::vector<Ipv4Address>>;
 
 template <class T>
 inline constexpr WireType kWireType = Number<T> ? WireType::varint : WireType::length_delimited;
 
+// What attach() saves: short content itself, or else its place among the attachments.
+using Attached = std::variant<Bytes, uint64_t>;
+
 }  // namespace archive_detail
+
+// Long runs of bytes that travel beside an archive, so that saving does not have to copy them.
+using Attachments = std::deque<SharedBytes>;
 
 class TaggedSaver {
  public:
   static constexpr bool kLoading = false;
 
-  explicit TaggedSaver(Buffer& out) : out_(out) {}
+  enum class Fields : uint8_t { advisory, critical };
+
+  explicit TaggedSaver(Buffer& out, Fields fields = Fields::advisory) : out_(out), fields_(fields) {}
 
   void operator()(const auto&... values) { (save_field(++last_tag_, values), ...); }
   void require(bool /*condition*/) {}
@@ -44,27 +64,53 @@ class TaggedSaver {
     (*this)(value);
   }
 
-  // The oldest format whose readers overlook nothing that matters.
+  void advisory(const auto&... values) {
+    const Fields outer = std::exchange(fields_, Fields::advisory);
+    (*this)(values...);
+    fields_ = outer;
+  }
+
+  // Without this, attach() saves the bytes in place.
+  void collect_attachments(Attachments& attachments) { attachments_ = &attachments; }
+  void attach(const SharedBytes& content) {
+    constexpr size_t kShortBytes = 256;
+    if (attachments_ == nullptr || content.bytes().size() <= kShortBytes)
+      return (*this)(archive_detail::Attached(content.bytes()));
+    (*this)(archive_detail::Attached(attachments_->size()));
+    attachments_->push_back(content);
+  }
+
+  // The oldest format whose readers overlook nothing that is marked with `since`.
   [[nodiscard]] Format needed() const { return needed_; }
 
  private:
   template <class T>
   void save_field(uint64_t tag, const T& value) {
-    Appender(out_).varint(field_key(tag, archive_detail::kWireType<T>));
-    if constexpr (archive_detail::Number<T>) {
+    using namespace archive_detail;
+    const size_t key_at = out_.size();
+    Appender(out_).varint(field_key(tag, kWireType<T>));
+    bool is_blank = false;
+    if constexpr (Number<T>) {
       Saver{out_}(value);
+      is_blank = value == T{};
+      if constexpr (Temporal<T>) is_blank |= value == T::max();
     } else {
       Appender(out_).u8(0);
       const size_t start = out_.size();
       const uint64_t outer_tag = std::exchange(last_tag_, 0);
-      save_content(value);
+      const size_t critical_before = critical_fields_;
+      is_blank = !save_content(value) && critical_fields_ == critical_before;
       last_tag_ = outer_tag;
       write_length_before(start);
     }
+    if (is_blank || fields_ == Fields::advisory) return;
+    out_[key_at] |= kCriticalBit;
+    ++critical_fields_;
   }
 
+  // Returns whether the value holds something, even if all its fields are blank.
   template <class T>
-  void save_content(const T& value) {
+  bool save_content(const T& value) {
     using namespace archive_detail;
     static_assert(
         !requires { typename T::hasher; }, "a hash table has no stable order");
@@ -72,19 +118,35 @@ class TaggedSaver {
       const_cast<T&>(value).fields(*this);
     } else if constexpr (std::same_as<T, IpAddress>) {
       append(out_, value.bytes());
+      return value != IpAddress{};
     } else if constexpr (Nullable<T> || kIs<T, std::shared_ptr>) {
       if (value) save_field(1, *value);
+      return static_cast<bool>(value);
     } else if constexpr (kIs<T, std::variant>) {
       std::visit([&](const auto& held) { save_field(value.index() + 1, held); }, value);
+      return value.index() != 0;
     } else if constexpr (kIs<T, std::pair>) {
       (*this)(value.first, value.second);
-    } else if constexpr (ByteRange<T>) {
-      append(out_, {reinterpret_cast<const uint8_t*>(value.data()), value.size()});
     } else if constexpr (std::ranges::range<T>) {
-      for (const auto& element : value) save_field(1, element);
+      return save_range(value);
     } else {
       each_field(*this, value);
     }
+    return false;
+  }
+
+  template <class T>
+  bool save_range(const T& range) {
+    using namespace archive_detail;
+    if constexpr (ByteRange<T>) {
+      append(out_, {reinterpret_cast<const uint8_t*>(range.data()), range.size()});
+    } else if constexpr (AddressList<T>) {
+      for (const Ipv4Address address : range) Appender(out_).u32(address.value);
+    } else {
+      for (const auto& element : range) save_field(1, element);
+    }
+    if constexpr (FixedArray<T> && ByteRange<T>) return range != T{};
+    return !FixedArray<T> && !std::ranges::empty(range);
   }
 
   // One byte was left for the length, which is nearly always enough.
@@ -98,7 +160,10 @@ class TaggedSaver {
   }
 
   Buffer& out_;
+  Fields fields_;
+  Attachments* attachments_ = nullptr;
   uint64_t last_tag_ = 0;
+  size_t critical_fields_ = 0;
   Format needed_ = kTenantFormat;  // the first with tags
 };
 
@@ -106,39 +171,78 @@ class TaggedLoader {
  public:
   static constexpr bool kLoading = true;
 
-  explicit TaggedLoader(Bytes message) : in_(message) {}
+  // The innermost structure that could not be loaded.
+  struct Refusal {
+    const std::type_info* structure = nullptr;
+    uint64_t unknown_field = 0;  // if it has a critical one of a later release
+  };
+
+  explicit TaggedLoader(Bytes message, const Attachments* attachments = nullptr)
+      : in_(message), attachments_(attachments) {}
 
   void operator()(auto&... values) { (load_field(++last_tag_, values), ...); }
   void require(bool condition) { in_.require(condition); }
+  [[nodiscard]] bool ok() const { return in_.ok(); }
   [[nodiscard]] static Format format() { return kFormats.newest; }
   void since(Format /*first*/, auto& value) { (*this)(value); }
+  void advisory(auto&... values) { (*this)(values...); }
 
-  // Skips the fields of later releases. False if the message was malformed.
-  [[nodiscard]] bool finish() {
-    using enum archive_detail::WireType;
-    while (!in_.empty()) {
-      const auto key = in_.get<uint64_t>();
-      const uint64_t tag = key >> 3;
-      require(tag > last_tag_ && (key == field_key(tag, varint) || key == field_key(tag, length_delimited)));
-      const auto number_or_length = in_.get<uint64_t>();
-      if (key == field_key(tag, length_delimited)) in_.in().skip(number_or_length);
-    }
-    return in_.ok();
+  template <class T>
+  T get() {
+    T value{};
+    (*this)(value);
+    return value;
   }
+
+  void attach(SharedBytes& content) {
+    const auto attached = get<archive_detail::Attached>();
+    if (const Bytes* bytes = std::get_if<Bytes>(&attached)) {
+      content = {bytes->empty() ? nullptr : std::make_shared<Buffer>(copy_of(*bytes))};
+      return;
+    }
+    const uint64_t place = std::get<uint64_t>(attached);
+    if (attachments_ == nullptr || place >= attachments_->size()) return require(false);
+    content = (*attachments_)[place];
+  }
+
+  // Skips the fields of later releases. False if one of them is critical, or the message was malformed.
+  [[nodiscard]] bool finish() {
+    using namespace archive_detail;
+    while (!in_.empty()) {
+      const auto marked_key = in_.get<uint64_t>();
+      const uint64_t key = marked_key & ~uint64_t{kCriticalBit};
+      const uint64_t tag = key >> 3;
+      const bool has_length = key == field_key(tag, WireType::length_delimited);
+      require(tag > last_tag_ && (has_length || key == field_key(tag, WireType::varint)));
+      if (ok() && marked_key != key) refusal_.unknown_field = tag;
+      require(marked_key == key);
+      const auto number_or_length = in_.get<uint64_t>();
+      if (has_length) in_.in().skip(number_or_length);
+    }
+    return ok();
+  }
+
+  [[nodiscard]] const Refusal& refusal() const { return refusal_; }
 
  private:
   [[nodiscard]] uint64_t next_tag() { return Reader(in_.in()).varint() >> 3; }
 
   template <class T>
   void load_field(uint64_t tag, T& value) {
+    using namespace archive_detail;
     if (next_tag() != tag) return;
-    require(in_.get<uint64_t>() == field_key(tag, archive_detail::kWireType<T>));
-    if constexpr (archive_detail::Number<T>) {
+    require((in_.get<uint64_t>() & ~uint64_t{kCriticalBit}) == field_key(tag, kWireType<T>));
+    if constexpr (Number<T>) {
       in_(value);
+    } else if constexpr (std::same_as<T, Bytes>) {
+      in_(value);  // a view into the input
     } else {
-      TaggedLoader content(in_.get<Bytes>());
+      TaggedLoader content(in_.get<Bytes>(), attachments_);
       content.load_content(value);
-      require(content.finish());
+      if (content.finish()) return;
+      refusal_ = content.refusal_;
+      if (refusal_.structure == nullptr) refusal_.structure = &typeid(T);
+      require(false);
     }
   }
 
@@ -172,6 +276,12 @@ class TaggedLoader {
     if (!in_.empty()) load_field(1, value.emplace());
   }
 
+  template <class T>
+  void load_container(std::unique_ptr<T>& value) {
+    value = in_.empty() ? nullptr : std::make_unique<T>();
+    if (value) load_field(1, *value);
+  }
+
   template <class... Ts>
   void load_container(std::variant<Ts...>& value) {
     const uint64_t tag = next_tag();
@@ -190,8 +300,12 @@ class TaggedLoader {
     } else if constexpr (ByteRange<T>) {
       const Bytes bytes = in_.in().take(in_.in().remaining());
       range.assign(bytes.begin(), bytes.end());
+    } else if constexpr (AddressList<T>) {
+      range.clear();
+      while (!in_.empty()) range.push_back({in_.in().u32()});
     } else {
       range.clear();
+      if constexpr (requires { range.reserve(1); }) range.reserve(count_fields());
       while (next_tag() == 1) {
         typename Element<T>::Type element{};
         load_field(1, element);
@@ -200,19 +314,41 @@ class TaggedLoader {
     }
   }
 
+  // So that a loaded vector has no room to spare. A forged count cannot make us allocate much.
+  size_t count_fields() {
+    size_t count = 0;
+    for (Reader rest = in_.in(); !rest.empty() && count < 1024; ++count) {
+      const bool has_length = (rest.varint() & raw(archive_detail::WireType::length_delimited)) != 0;
+      const uint64_t number_or_length = rest.varint();
+      if (has_length) rest.skip(number_or_length);
+    }
+    return count;
+  }
+
   Loader in_;
+  const Attachments* attachments_;
   uint64_t last_tag_ = 0;
+  Refusal refusal_;
 };
+
+Buffer save_tagged(const auto& value, TaggedSaver::Fields fields = TaggedSaver::Fields::advisory) {
+  Buffer out;
+  TaggedSaver{out, fields}(value);
+  return out;
+}
 
 // Nothing unless `bytes` begin with one T.
 template <class T>
 std::optional<T> load_tagged(Bytes bytes) {
-  if (Reader(bytes).varint() != field_key(1, archive_detail::kWireType<T>)) return std::nullopt;
+  if (Reader(bytes).varint() >> 3 != 1) return std::nullopt;
   TaggedLoader loader(bytes);
   T value{};
   loader(value);
   if (!loader.finish()) return std::nullopt;
   return value;
 }
+
+// Names what a loader has refused, as in "this build lacks field 26 of bgp::Peer".
+std::string to_string(const TaggedLoader::Refusal& refusal);
 
 }  // namespace perch

@@ -211,13 +211,7 @@ bool Speaker::is_closing(const PeerKey& key) const {
   return index && peers_[*index].session().is_closing_for_good();
 }
 
-void Speaker::fields(Saver& archive) {
-  saved_fields(archive);
-  archive(next_deadline_, has_work_, has_paced_work_);
-}
-
-void Speaker::fields(Loader& archive) {
-  saved_fields(archive);
+bool Speaker::finish_loading(bool is_sound) {
   peers_.shrink_to_fit();
   size_t bound = 0;
   for (const auto& [key, config] : PeerConfig::all_of(*config_)) {
@@ -226,11 +220,13 @@ void Speaker::fields(Loader& archive) {
     peers_[*index].rebind(config);
     ++bound;
   }
-  archive.require(bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size());
-  for (const Peer& peer : peers_) archive.require(peer.fits(table_));
-  if (!archive.ok()) peers_.clear();
+  is_sound = is_sound && bound + std::ranges::count_if(peers_, &Peer::retired) == peers_.size() &&
+             std::ranges::all_of(peers_, [this](const Peer& peer) { return peer.fits(table_); });
+  if (!is_sound) peers_.clear();
+  const std::tuple loaded(next_deadline_, has_work_, has_paced_work_);
   glance_at_all();
-  archive(next_deadline_, has_work_, has_paced_work_);
+  std::tie(next_deadline_, has_work_, has_paced_work_) = loaded;
+  return is_sound;
 }
 
 std::optional<size_t> Speaker::find(const PeerKey& key) const {

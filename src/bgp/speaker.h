@@ -121,8 +121,12 @@ class Speaker {
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the
   // saved one had and a complete copy of its table.
-  void fields(Saver& archive);
-  void fields(Loader& archive);
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(next_deadline_, has_work_, has_paced_work_);
+    saved_fields(archive);
+    if constexpr (Archive::kLoading) archive.require(finish_loading(archive.ok()));
+  }
 
  private:
   // What is asked about a peer too often to go and look.
@@ -139,6 +143,8 @@ class Speaker {
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
+
+  bool finish_loading(bool is_sound);
 
   PeerContext context_at(Time now) {
     return {now,      table_,      recovery_,      random_,        beat_offset_,

@@ -258,17 +258,17 @@ bool Border::is_closing(Ipv4Address peer) const {
   return found != peers_.end() && found->second.peer.session().is_closing_for_good();
 }
 
-void Border::fields(Saver& archive) { saved_fields(archive); }
-
-void Border::fields(Loader& archive) {
-  saved_fields(archive);
+bool Border::finish_loading(bool is_sound) {
   for (const auto& [address, entry] : peers_)
-    archive.require(entry.peer.address() == address && rib_.has_peer(address));
-  for (const Ipv4Address address : outside_) archive.require(peers_.contains(address));
-  archive.require(rib_.peer_count() == peers_.size());
-  if (!archive.ok()) return peers_.clear();
+    is_sound &= entry.peer.address() == address && rib_.has_peer(address);
+  for (const Ipv4Address address : outside_) is_sound &= peers_.contains(address);
+  if (!is_sound || rib_.peer_count() != peers_.size()) {
+    peers_.clear();
+    return false;
+  }
   for_each_peer([](Peer& /*peer*/) {});
   has_outside_changed_ = false;
+  return true;
 }
 
 // ---- What follows from the peers

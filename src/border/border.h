@@ -49,8 +49,11 @@ class Border {
   bool dismantle() { return rib_.dismantle(); }
 
   // Everything but the config. The RIB's pages become attachments.
-  void fields(Saver& archive);
-  void fields(Loader& archive);
+  template <class Archive>
+  void fields(Archive& archive) {
+    saved_fields(archive);
+    if constexpr (Archive::kLoading) archive.require(finish_loading(archive.ok()));
+  }
 
  private:
   // What is asked about a peer too often to go and look.
@@ -89,6 +92,7 @@ class Border {
             reviewed_targets_);
   }
 
+  bool finish_loading(bool is_sound);
   PeerContext context_at(Time now);
   [[nodiscard]] const config::Site& site() const { return config_->outline().site; }
   [[nodiscard]] const config::BorderPeer* config_of(Ipv4Address address) const;

@@ -1,7 +1,7 @@
 #include "fib/stream.h"
 
-#include "base/archive.h"
 #include "base/prefix_codec.h"
+#include "base/tagged_archive.h"
 
 namespace perch::fib {
 namespace {
@@ -45,12 +45,13 @@ bool unpack(Bytes packed, std::vector<Route>& routes) {
 }  // namespace
 
 Buffer encode(const Update& update) {
-  return save(PackedUpdate{update.neighbours, update.pes, update.groups, pack(update.routes),
-                           static_cast<uint32_t>(update.released_groups.size()), update.allows_transit});
+  return save_tagged(PackedUpdate{update.neighbours, update.pes, update.groups, pack(update.routes),
+                                  static_cast<uint32_t>(update.released_groups.size()),
+                                  update.allows_transit});
 }
 
 std::optional<Update> decode(Bytes bytes) {
-  std::optional<PackedUpdate> packed = load<PackedUpdate>(bytes);
+  std::optional<PackedUpdate> packed = load_tagged<PackedUpdate>(bytes);
   const auto is_beyond_limit = [](const Group& group) { return raw(group.id) > kMaxGroupId; };
   if (!packed || packed->released_groups > kMaxGroupId ||
       std::ranges::any_of(packed->groups, is_beyond_limit))
@@ -65,3 +66,17 @@ std::optional<Update> decode(Bytes bytes) {
 }
 
 }  // namespace perch::fib
+
+namespace perch {
+
+template <>
+Buffer save(const fib::Message& value) {
+  return save_tagged(value);
+}
+
+template <>
+std::optional<fib::Message> load(Bytes bytes, Format /*format*/) {
+  return load_tagged<fib::Message>(bytes);
+}
+
+}  // namespace perch

@@ -12,6 +12,7 @@
 
 #include <variant>
 
+#include "base/archive.h"
 #include "base/bytes.h"
 #include "fib/update.h"
 
@@ -86,3 +87,13 @@ Buffer encode(const Update& update);
 std::optional<Update> decode(Bytes bytes);
 
 }  // namespace perch::fib
+
+namespace perch {
+
+// It has tagged fields, as it passes between releases.
+template <>
+Buffer save(const fib::Message& value);
+template <>
+std::optional<fib::Message> load(Bytes bytes, Format format);
+
+}  // namespace perch

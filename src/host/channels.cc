@@ -1,7 +1,5 @@
 #include "host/channels.h"
 
-#include "base/archive.h"
-
 namespace perch::host {
 namespace {
 
@@ -11,7 +9,6 @@ constexpr int kTicksBetweenPings = 7;
 constexpr int kTicksBetweenPartnersPings = 2;
 constexpr int kTicksUntilPartnerIsSilent = 6;
 constexpr size_t kMostWaiting = 24;  // too few for an owner to think its follower is falling behind
-constexpr size_t kMaxScratchBytes = 1 << 20;
 
 }  // namespace
 
@@ -24,7 +21,7 @@ runtime::StreamId Channels::open(const ownership::Process& peer, Lane lane) {
   if (stream == runtime::StreamId{}) {
     stream = network_.connect(peer.endpoint);
     channels_[stream] = {peer.incarnation};
-    send(stream, {.body = Open{self_, peer.incarnation}});
+    send(stream, {.body = Open{self_, peer.incarnation, build_}});
   }
   return stream;
 }
@@ -33,10 +30,7 @@ void Channels::send(runtime::StreamId stream, const Message& message) {
   const auto channel = channels_.find(stream);
   if (channel == channels_.end()) return;
   send_waiting(stream, channel->second);
-  Saver{scratch_}(message);
-  network_.send(stream, scratch_);
-  scratch_.clear();
-  if (scratch_.capacity() > kMaxScratchBytes) scratch_.shrink_to_fit();
+  network_.send(stream, save(message));
 }
 
 void Channels::send_in_company(runtime::StreamId stream, const Message& message) {
@@ -64,12 +58,17 @@ std::optional<Incarnation> Channels::peer_on(runtime::StreamId stream) const {
   return found == channels_.end() ? std::nullopt : std::optional(found->second.peer);
 }
 
+bool Channels::is_from_other_build(runtime::StreamId stream) const {
+  const auto found = channels_.find(stream);
+  return found != channels_.end() && found->second.is_from_other_build;
+}
+
 std::optional<Channels::Received> Channels::receive(runtime::StreamId stream, Bytes bytes) {
   auto message = load<Message>(bytes);
   const auto channel = channels_.find(stream);
   const Open* open = message ? std::get_if<Open>(&message->body) : nullptr;
   if (channel == channels_.end() && open != nullptr && open->to == self_) {
-    channels_[stream] = {open->from};
+    channels_[stream] = {open->from, open->build != build_};
     send(stream, {.body = Ping{}});
     return std::nullopt;
   }

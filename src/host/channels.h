@@ -24,8 +24,8 @@ class Channels {
 
   using OnClosed = std::function<void(runtime::StreamId)>;
 
-  Channels(Incarnation self, runtime::Network& network, OnClosed on_closed)
-      : self_(self), network_(network), on_closed_(std::move(on_closed)) {}
+  Channels(Incarnation self, runtime::Network& network, OnClosed on_closed, std::string build = {})
+      : self_(self), build_(std::move(build)), network_(network), on_closed_(std::move(on_closed)) {}
   ~Channels();
   Channels(const Channels&) = delete;
 
@@ -37,6 +37,9 @@ class Channels {
 
   // Whom the stream's Open has named, which may be a lie.
   [[nodiscard]] std::optional<Incarnation> peer_on(runtime::StreamId stream) const;
+
+  // Only for a stream that the peer has opened.
+  [[nodiscard]] bool is_from_other_build(runtime::StreamId stream) const;
 
   struct Received {
     Incarnation from{};
@@ -76,6 +79,7 @@ class Channels {
  private:
   struct Channel {
     Incarnation peer{};
+    bool is_from_other_build = false;
     int silent_ticks = 0;  // ticks, not time, so that a stall of our own does not count
     int idle_ticks = 0;    // since we last sent
     bool has_answered = false;
@@ -87,6 +91,7 @@ class Channels {
   void tick();
 
   Incarnation self_;
+  std::string build_;
   runtime::Network& network_;
   OnClosed on_closed_;
   std::map<runtime::StreamId, Channel> channels_;
@@ -94,7 +99,6 @@ class Channels {
   std::map<Incarnation, int> partners_;  // the ticks since each was heard, with or without a stream
   std::vector<ownership::Process> trials_;
   bool has_first_answer_ = false;
-  Buffer scratch_;
   Time tick_at_{};
   std::deque<std::pair<Time, runtime::StreamId>> waits_;  // when each began; some have ended
 };

@@ -21,11 +21,14 @@ constexpr Duration kSpareTail = 3s;
 // The TCP buffers of many slow peers are still on their way for a while after the snapshot.
 constexpr Duration kTailForACopy = 20s;
 
+// A checkpoint costs many times what a batch does, so inputs that no segment waits for, as BFD's, share one.
+constexpr Duration kUnawaitedCheckpointGap = 100ms;
+
 }  // namespace
 
 void Feed::on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow) {
   std::erase_if(subscribers_, [host](const Subscriber& s) { return s.host == host; });
-  subscribers_.push_back({stream, host, follow});
+  subscribers_.push_back({stream, host, follow, channels_.is_from_other_build(stream)});
 }
 
 void Feed::on_applied(Time now, runtime::StreamId stream, Position position) {
@@ -67,16 +70,39 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
   for (const Subscriber& subscriber : subscribers_) channels_.hurry(subscriber.stream);
 }
 
-Time Feed::poll(Time now, Epoch epoch, Incarnation shadow) {
+Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
   dismiss_lagging_reserve(now);
-  bool blocked = false;
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
+  }
+  if (checkpoint_due_at(awaited) <= now) journal_.checkpoints()->append(now, journal_.head());
+  bool blocked = false;
+  for (Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) blocked |= !send_batches(subscriber);
   }
   trim(now, shadow);
   if (blocked) return now + 1ms;
-  return journal_.first_index() <= journal_.head().index ? now + ownership::kSyncAckTimeout : kNever;
+  const bool has_tail = journal_.first_index() <= journal_.head().index;
+  return std::min(checkpoint_due_at(awaited), has_tail ? now + ownership::kSyncAckTimeout : kNever);
+}
+
+// A checkpoint is written when a follower is ready for it. So the busier the hosts, the fewer there are.
+Time Feed::checkpoint_due_at(Awaited awaited) const {
+  const CheckpointLog* log = journal_.checkpoints();
+  if (log == nullptr || log->head() == journal_.head()) return kNever;
+  // Each is written and applied in one step, which must stay short.
+  if (awaited == Awaited::by_handover || log->unlogged_cost() > kCrowdedCost) return Time{};
+  Time due_at = kNever;
+  for (const Subscriber& subscriber : subscribers_) {
+    if (!subscriber.is_other_build || subscriber.state != State::following ||
+        subscriber.applied < log->head().index)
+      continue;
+    if (awaited == Awaited::by_segments || log->unlogged_cost() > 0 ||
+        subscriber.joined_at >= log->appended_at())
+      return log->paced_until();
+    due_at = log->paced_until() + kUnawaitedCheckpointGap;
+  }
+  return due_at;
 }
 
 void Feed::dismiss_lagging_reserve(Time now) {
@@ -90,10 +116,10 @@ void Feed::dismiss_lagging_reserve(Time now) {
 
 void Feed::answer(Time now, Subscriber& subscriber) {
   const auto& [request, epoch, have] = subscriber.request;
-  if (!have || !journal_.leads_on_from(*have)) {
-    subscriber.state = State::copying;
-    return channels_.send(subscriber.stream, {customer_, CopyFirst{request}});
-  }
+  const CheckpointLog* log = journal_.checkpoints();
+  const bool leads_on = have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have)
+                                                           : journal_.leads_on_from(*have));
+  if (!leads_on) return ask_to_copy(subscriber);
   subscriber.state = State::following;
   subscriber.sent = have->index;
   subscriber.applied = have->index;
@@ -101,29 +127,63 @@ void Feed::answer(Time now, Subscriber& subscriber) {
   channels_.send(subscriber.stream, {customer_, Following{request, journal_.head().index}});
 }
 
+void Feed::ask_to_copy(Subscriber& subscriber) {
+  subscriber.state = State::copying;
+  channels_.send(subscriber.stream,
+                 {customer_, CopyFirst{subscriber.request.request, subscriber.is_other_build}});
+}
+
 // False if the stream is full.
 bool Feed::send_batches(Subscriber& subscriber) {
-  const uint64_t last = std::min(journal_.head().index, subscriber.applied + kWindowBatches);
-  const bool behind = subscriber.sent + 1 < journal_.head().index;
-  for (; subscriber.sent < last; ++subscriber.sent) {
+  const CheckpointLog* log = journal_.checkpoints();
+  const Position head = subscriber.is_other_build && log != nullptr ? log->head() : journal_.head();
+  const uint64_t last = std::min(head.index, subscriber.applied + kWindowBatches);
+  const bool behind = subscriber.sent + 1 < head.index;
+  while (subscriber.sent < last) {
     if (journal_.cost_between(subscriber.applied + 1, subscriber.sent) > kWindowCost) return true;
     if (channels_.backlog(subscriber.stream) > kMaxBacklogBytes) return false;
-    const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
-    if (entry == nullptr) {
-      subscriber.state = State::copying;
-      channels_.send(subscriber.stream, {customer_, CopyFirst{subscriber.request.request}});
-      return true;
-    }
-    const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(),
-                                         entry->bytes, entry->is_quick}};
-    (entry->position == unhurried_ || subscriber.host == reserve_) && !behind
-        ? channels_.send_in_company(subscriber.stream, batch)
-        : channels_.send(subscriber.stream, batch);
+    if (subscriber.is_other_build ? send_next_checkpoint(subscriber) : send_next_batch(subscriber, behind))
+      continue;
+    ask_to_copy(subscriber);
+    return true;
   }
-  if (subscriber.marker && subscriber.sent == journal_.head().index) {
+  if (subscriber.marker && subscriber.sent == journal_.head().index && may_pass_marker(subscriber.host)) {
     channels_.send(subscriber.stream, {customer_, *std::exchange(subscriber.marker, std::nullopt)});
   }
   return true;
+}
+
+// These two return false if the subscriber's next one has been trimmed.
+bool Feed::send_next_batch(Subscriber& subscriber, bool behind) {
+  const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
+  if (entry == nullptr) return false;
+  const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes,
+                                       entry->is_quick, journal_.checkpoints() != nullptr}};
+  if ((entry->position == unhurried_ || subscriber.host == reserve_) && !behind) {
+    channels_.send_in_company(subscriber.stream, batch);
+  } else {
+    channels_.send(subscriber.stream, batch);
+  }
+  ++subscriber.sent;
+  return true;
+}
+
+bool Feed::send_next_checkpoint(Subscriber& subscriber) {
+  const CheckpointLog* log = journal_.checkpoints();
+  const CheckpointLog::Entry* entry = log != nullptr ? log->find_after(subscriber.sent) : nullptr;
+  if (entry == nullptr) return false;
+  channels_.send(subscriber.stream,
+                 {customer_, Checkpoint{entry->previous, entry->position, entry->bytes, entry->is_quick}});
+  subscriber.sent = entry->position.index;
+  return true;
+}
+
+// A next owner can bring a shadow of its own build up to date from its tail of the journal. Between builds it
+// has no such tail, so the next shadow must have reached the marker first, or it would need a new copy.
+bool Feed::may_pass_marker(Incarnation next_owner) const {
+  if (journal_.checkpoints() == nullptr || next_shadow_ == next_owner) return true;
+  const Status shadow = status_of(next_shadow_);
+  return shadow.progress != Progress::following || shadow.applied == journal_.head().index;
 }
 
 void Feed::trim(Time now, Incarnation shadow) {
@@ -136,7 +196,11 @@ void Feed::trim(Time now, Incarnation shadow) {
     spare |= subscriber.state != State::following;
     if (subscriber.state == State::copying) tail = kTailForACopy;
   }
-  journal_.trim_below(wanted_from, spare ? now - tail : kNever);
+  const Time keep_since = spare ? now - tail : kNever;
+  journal_.trim_below(wanted_from, keep_since);
+  if (journal_.checkpoints() == nullptr) return;
+  journal_.checkpoints()->trim_below(wanted_from, keep_since);
+  if (!spare && std::ranges::none_of(subscribers_, &Subscriber::is_other_build)) journal_.end_checkpoints();
 }
 
 void Feed::end(Epoch epoch) {

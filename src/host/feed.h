@@ -1,6 +1,7 @@
 #pragma once
 
 // An owner's journal on its way to the shadow, and to any host that is about to become one or take over.
+// A follower of another build is sent checkpoints instead.
 
 #include "host/channels.h"
 #include "host/journal.h"
@@ -29,8 +30,14 @@ class Feed {
   // Sends the marker to `host` behind all that has been written, and lets nothing wait for anyone.
   void pass(const ownership::Marker& marker, Incarnation host);
 
+  // The shadow of the latest term. See may_pass_marker().
+  void set_next_shadow(Incarnation host) { next_shadow_ = host; }
+
+  // What waits for the followers to have the journal's head.
+  enum class Awaited : uint8_t { by_nothing, by_segments, by_handover };
+
   // Answers and sends, and trims the journal. Only while serving at `epoch`.
-  Time poll(Time now, Epoch epoch, Incarnation shadow);
+  Time poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited = Awaited::by_nothing);
 
   // Dismisses those who follow `epoch` or an earlier one.
   void end(Epoch epoch);
@@ -61,6 +68,7 @@ class Feed {
     runtime::StreamId stream{};
     Incarnation host{};
     Follow request;
+    bool is_other_build = false;
     State state = State::asked;
     bool cramped = false;
     uint64_t sent = 0;
@@ -72,7 +80,12 @@ class Feed {
 
   void dismiss_lagging_reserve(Time now);
   void answer(Time now, Subscriber& subscriber);
+  void ask_to_copy(Subscriber& subscriber);
   bool send_batches(Subscriber& subscriber);
+  bool send_next_batch(Subscriber& subscriber, bool behind);
+  bool send_next_checkpoint(Subscriber& subscriber);
+  [[nodiscard]] Time checkpoint_due_at(Awaited awaited) const;
+  [[nodiscard]] bool may_pass_marker(Incarnation next_owner) const;
   void trim(Time now, Incarnation shadow);
 
   CustomerId customer_;
@@ -80,6 +93,7 @@ class Feed {
   Channels& channels_;
   std::vector<Subscriber> subscribers_;
   Incarnation reserve_{};
+  Incarnation next_shadow_{};
   Position unhurried_;
   Incarnation lost_{};  // the latest whose stream closed
   Time spare_until_{};  // as a follower whose stream has broken may come back

@@ -59,13 +59,16 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    download_.reset();
                  },
                  [&](const CopyFirst& answer) {
-                   if (answers(answer.request)) start_download(now);
+                   if (answers(answer.request)) start_download(now, answer.is_other_build);
                  },
                  [&](const NotServing& answer) {
                    if (answers(answer.request)) retry(now, kRetry);
                  },
                  [&](const Batch& batch) {
                    if (following) on_batch(now, batch);
+                 },
+                 [&](const Checkpoint& checkpoint) {
+                   if (following) on_checkpoint(now, checkpoint);
                  },
                  [&](const ownership::Marker& marker) {
                    if (following) marker_ = marker;
@@ -96,13 +99,26 @@ void Follower::on_batch(Time now, const Batch& batch) {
   make_room(bytes, batch.bytes.size());
   append(bytes, batch.bytes);
   queue_.push_back({batch.position, batch.wanted_from, std::move(bytes), batch.is_quick});
+  has_other_builds_ = batch.has_other_builds;
 }
 
-void Follower::start_download(Time now) {
+void Follower::on_checkpoint(Time now, const Checkpoint& checkpoint) {
+  if (checkpoint.previous != received() || checkpoint.position.index <= checkpoint.previous.index ||
+      holding_.sandbox() == nullptr)
+    return retry(now, kAtOnce);
+  queue_.push_back({.position = checkpoint.position,
+                    .bytes = copy_of(checkpoint.bytes),
+                    .is_quick = checkpoint.is_quick,
+                    .is_checkpoint = true});
+}
+
+void Follower::start_download(Time now, bool is_other_build) {
   state_ = State::copying;
   if (download_) return;
+  downloads_from_other_build_ = is_other_build;
   // The preferred source spares the owner, but gets one try.
-  const bool preferred = preferred_source_ && preferred_source_->incarnation != tried_source_;
+  const bool preferred =
+      !is_other_build && preferred_source_ && preferred_source_->incarnation != tried_source_;
   if (preferred) tried_source_ = preferred_source_->incarnation;
   const ownership::Process& source = preferred ? *preferred_source_ : owner_;
   spdlog::info("event=copying customer={} from={}", raw(customer_), source.node);
@@ -142,7 +158,7 @@ void Follower::replay_run(Time now) {
   while (!queue_.empty() && queue_.front().is_quick) is_sound = replay_one(now);
   if (is_sound) host_.channels.send(stream_, {customer_, Applied{holding_.journal().head()}});
   report_room(now);
-  if (outgrows_host(now)) stop_for_room();
+  if (is_sound && outgrows_host(now)) stop_for_room();
 }
 
 // The allowance is larger than an owner's on a full host, so that with both hosts full the session that grows
@@ -176,21 +192,30 @@ bool Follower::replay_one(Time now) {
   Queued batch = std::move(queue_.front());
   queue_.pop_front();
   const Cost spent_before = holding_.sandbox()->spent();
-  if (const auto replayed = holding_.sandbox()->replay(now, batch.bytes, host_.spoken); !replayed) {
+  holding_.journal().end_checkpoints();  // of its own time as the owner
+  const Result<> replayed = batch.is_checkpoint ? holding_.apply_checkpoint(now, batch.position, batch.bytes)
+                                                : holding_.sandbox()->replay(now, batch.bytes);
+  if (!replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
-    ++divergences_;
-    ++host_.tally.copies_diverged;
-    host_.tally.last_diverged = customer_;
+    note_divergence(batch.is_checkpoint ? replayed.error().message : "");
     holding_.mark_astray();
     queue_.clear();
     retry(now, kRetryAfterError);
     return false;
   }
+  if (batch.is_checkpoint) return true;
   host_.network.note_work(holding_.sandbox()->spent() - spent_before);
   holding_.append(now, batch.position, std::move(batch.bytes));
   holding_.journal().trim_below(batch.wanted_from);
   return true;
+}
+
+void Follower::note_divergence(std::string refusal) {
+  refusal_ = std::move(refusal);
+  ++divergences_;
+  ++host_.tally.copies_diverged;
+  host_.tally.last_diverged = customer_;
 }
 
 void Follower::add_chunk(Time now) {
@@ -199,15 +224,17 @@ void Follower::add_chunk(Time now) {
   download_.reset();
   if (!built) {
     spdlog::error("event=copy_failed customer={} cause=\"{}\"", raw(customer_), built.error().message);
+    if (downloads_from_other_build_) note_divergence(built.error().message);
     return retry(now, kRetryAfterError);
   }
   spdlog::info("event=copied customer={} bytes={}", raw(customer_), bytes_copied_);
-  holding_.replace(std::move(built->sandbox), built->position);
+  holding_.replace(std::move(built->sandbox), built->position, downloads_from_other_build_);
   size_when_host_filled_.reset();  // the leader has planned for the copy as it is
   retry(now, kAtOnce);
 }
 
 void Follower::finish(Time now) {
+  if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
   while (!queue_.empty()) replay_one(now);
   unsubscribe();
   download_.reset();

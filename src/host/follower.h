@@ -2,7 +2,7 @@
 
 // Keeps a copy in step with whoever serves: asks for the journal from where the copy stands, and fetches a
 // new copy first if the journal does not lead on from there. The old copy is kept meanwhile, as stale routes
-// are better than none.
+// are better than none. An owner of another build sends checkpoints in place of its journal.
 
 #include <list>
 
@@ -41,6 +41,12 @@ class Follower {
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
   [[nodiscard]] uint32_t divergences() const { return divergences_; }
 
+  // Why it has refused the state of an owner of another build, if that is what its last divergence was.
+  [[nodiscard]] const std::string& refusal() const { return refusal_; }
+
+  // The owner, or another of its followers, is of another build than this host.
+  [[nodiscard]] bool has_other_builds() const { return has_other_builds_ || holding_.is_from_other_build(); }
+
  private:
   enum class State : uint8_t { idle, asked, copying, following };
   struct Queued {
@@ -48,13 +54,15 @@ class Follower {
     uint64_t wanted_from = 0;
     Buffer bytes;
     bool is_quick = false;
+    bool is_checkpoint = false;
   };
 
   [[nodiscard]] Position received() const {
     return queue_.empty() ? holding_.journal().head() : queue_.back().position;
   }
   void on_batch(Time now, const Batch& batch);
-  void start_download(Time now);
+  void on_checkpoint(Time now, const Checkpoint& checkpoint);
+  void start_download(Time now, bool is_other_build);
   void judge_source(Time now);
   void add_chunk(Time now);
   void report_room(Time now);
@@ -62,6 +70,7 @@ class Follower {
   void stop_for_room();
   void replay_run(Time now);
   bool replay_one(Time now);
+  void note_divergence(std::string refusal);
   void retry(Time now, Duration after);
   void unsubscribe();
 
@@ -73,6 +82,8 @@ class Follower {
   ownership::Process owner_;
   State state_ = State::idle;
   bool said_cramped_ = false;
+  bool has_other_builds_ = false;  // by the last batch
+  bool downloads_from_other_build_ = false;
   std::optional<uint64_t> size_when_host_filled_;
   bool is_out_of_room_ = false;  // it follows no more until the host has room
   runtime::StreamId stream_{};
@@ -89,6 +100,7 @@ class Follower {
   uint64_t bytes_judged_ = 0;
   Time judge_source_at_ = kNever;
   uint32_t divergences_ = 0;
+  std::string refusal_;
 };
 
 }  // namespace perch::host

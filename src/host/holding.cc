@@ -2,7 +2,8 @@
 
 namespace perch::host {
 
-void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position) {
+void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position,
+                      bool is_from_other_build) {
   // The new copy may come from a history that never saw the latest config.
   if (sandbox_ && !assigned_ &&
       sandbox_->config().outline().revision > sandbox->config().outline().revision) {
@@ -12,9 +13,27 @@ void Holding::replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position positi
   sandbox_ = std::move(sandbox);
   journal_.reset(position);
   if (journal_.has_history()) note_fib_changes(host_.network.now());
+  if (is_from_other_build) checkpoint_reader_ = std::make_unique<sandbox::CheckpointReader>();
+}
+
+Result<> Holding::apply_checkpoint(Time now, Position position, Bytes checkpoint) {
+  end_uploads();
+  journal_.reset(position);
+  // Nothing says which entries have changed, so a gate whose table is older will be sent a whole one.
+  fib_history_.clear();
+  if (!checkpoint_reader_) checkpoint_reader_ = std::make_unique<sandbox::CheckpointReader>();
+  Result<> applied = checkpoint_reader_->apply(now, checkpoint, *sandbox_, host_.spoken);
+  if (applied) {
+    note_fib_changes(now);
+  } else {
+    assigned_ = std::make_unique<config::Router>(latest_config());
+    discard();
+  }
+  return applied;
 }
 
 void Holding::append(Time now, Position position, Buffer batch) {
+  checkpoint_reader_.reset();
   journal_.append(now, position, std::move(batch), sandbox_->spent());
   note_fib_changes(now);
 }
@@ -27,10 +46,15 @@ void Holding::note_fib_changes(Time now) {
     fib_history_.add(now, journal_.head(), log, sandbox_->fib_source(now).table.prefixes());
 }
 
-void Holding::mark_astray() {
+void Holding::end_uploads() {
   for (const Upload& upload : std::exchange(uploads_, {})) {
     host_.channels.send(upload.stream(), {customer_, NoCopy{upload.request()}});
   }
+}
+
+void Holding::mark_astray() {
+  end_uploads();
+  checkpoint_reader_.reset();
   journal_.reset({});
   fib_history_.clear();
 }
@@ -54,7 +78,10 @@ const config::Router* Holding::unapplied_config() {
 void Holding::on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch) {
   if (fetch.first) {
     end_upload(stream);
-    if (!journal_.has_history()) return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
+    // The receiver might replay the owner's journal, and so needs the state exactly as the owner's build has
+    // it.
+    if (!journal_.has_history() || is_from_other_build())
+      return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
     uploads_.emplace_back(stream, fetch.request, *sandbox_, host_);
   }
   const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
@@ -91,7 +118,11 @@ void Holding::end_losing_uploads(Time now) {
 void Holding::upload(Time now) {
   const auto next = std::ranges::min_element(uploads_, {}, &Upload::due_at);
   if (next == uploads_.end() || next->due_at() > now) return;
-  if (next->send_chunk(now, customer_, journal_.head(), host_)) uploads_.erase(next);
+  const bool had_snapshot = next->has_snapshot();
+  const bool has_ended = next->send_chunk(now, customer_, journal_.head(), host_);
+  if (!had_snapshot && next->has_snapshot() && host_.channels.is_from_other_build(next->stream()))
+    journal_.admit_other_build(now, *sandbox_, host_.format);
+  if (has_ended) uploads_.erase(next);
 }
 
 }  // namespace perch::host

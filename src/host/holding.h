@@ -26,7 +26,14 @@ class Holding {
   }
   FibHistory& fib_history() { return fib_history_; }
 
-  void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position);
+  void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position,
+               bool is_from_other_build = false);
+
+  // After an error there is no sandbox.
+  Result<> apply_checkpoint(Time now, Position position, Bytes checkpoint);
+
+  // The sandbox's present state was saved by another build.
+  [[nodiscard]] bool is_from_other_build() const { return checkpoint_reader_ != nullptr; }
 
   [[nodiscard]] std::unique_ptr<sandbox::Sandbox> take() {
     mark_astray();
@@ -62,6 +69,7 @@ class Holding {
 
  private:
   void discard();
+  void end_uploads();
   void note_fib_changes(Time now);
 
   CustomerId customer_;
@@ -71,6 +79,7 @@ class Holding {
   FibHistory fib_history_;
   std::unique_ptr<config::Router> assigned_;
   std::vector<Upload> uploads_;
+  std::unique_ptr<sandbox::CheckpointReader> checkpoint_reader_;
 };
 
 }  // namespace perch::host

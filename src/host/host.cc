@@ -38,7 +38,8 @@ class Host final : public node::Member {
       : Member(settings, proto::ROLE_HOST, network),
         // Short turns make short rounds, and so the small bundles that lingering is there to prevent.
         quantum_(std::max(kTurn, settings.linger / 2)),
-        channels_(settings.self.incarnation, network, std::bind_front(&Host::on_channel_closed, this)),
+        channels_(settings.self.incarnation, network, std::bind_front(&Host::on_channel_closed, this),
+                  settings.build),
         surroundings_{network,          fabric(),        channels_,       format(),
                       settings.formats, Pacer(settings), Pacer(settings), Room(settings)},
         replicas_(settings.self.incarnation, surroundings_),

@@ -8,6 +8,7 @@
 #include "base/cost.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "host/checkpoint_log.h"
 
 namespace perch::host {
 
@@ -32,6 +33,17 @@ class Journal {
   void reset(Position head) {
     trim_below(head_.index + 1);
     head_ = head;
+    end_checkpoints();
+  }
+
+  // Null unless the copy is an owner's, and has followers of other builds.
+  [[nodiscard]] CheckpointLog* checkpoints() const { return checkpoints_.get(); }
+  void end_checkpoints() { checkpoints_.reset(); }
+
+  // A copy of another build that stands at the head will be able to follow from there.
+  void admit_other_build(Time now, sandbox::Sandbox& source, const Format& format) {
+    if (checkpoints_) return checkpoints_->admit_follower(now, head_);
+    checkpoints_ = std::make_unique<CheckpointLog>(now, source, head_, format);
   }
 
   void append(Time now, Position position, Buffer bytes, Cost spent = 0) {
@@ -80,6 +92,7 @@ class Journal {
   boost::circular_buffer<Entry> entries_;  // grows and shrinks by halves
   size_t bytes_ = 0;
   Cost spent_ = 0;
+  std::unique_ptr<CheckpointLog> checkpoints_;
 };
 
 }  // namespace perch::host

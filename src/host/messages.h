@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "base/archive.h"
 #include "ownership/signals.h"
 
 namespace perch::host {
@@ -16,6 +17,7 @@ enum class Request : uint32_t {};
 struct Open {
   Incarnation from{};
   Incarnation to{};
+  std::string build;  // of the host that opens it
 };
 struct Ping {};
 
@@ -33,6 +35,7 @@ struct Following {
 // The journal does not lead on from what the follower has. The owner keeps its tail until it is asked again.
 struct CopyFirst {
   Request request{};
+  bool is_other_build = false;  // so the copy must come from the owner itself
 };
 struct NotServing {
   Request request{};
@@ -42,7 +45,15 @@ struct Batch {
   Position position;
   uint64_t wanted_from = 0;  // the oldest batch that any follower may still need
   Bytes bytes;
-  bool is_quick = false;  // it has no long work
+  bool is_quick = false;          // it has no long work
+  bool has_other_builds = false;  // among the followers, so whoever takes over must write checkpoints
+};
+// In place of batches, for a follower of another build.
+struct Checkpoint {
+  Position previous;
+  Position position;
+  Bytes bytes;
+  bool is_quick = false;
 };
 struct Applied {
   Position position;
@@ -72,8 +83,18 @@ struct EndCopy {};
 struct Message {
   CustomerId customer{};
   std::variant<Open, Ping, Follow, Following, CopyFirst, NotServing, Batch, Applied, ownership::Marker,
-               Unfollow, Fetch, Chunk, NoCopy, EndCopy, Cramped>
+               Unfollow, Fetch, Chunk, NoCopy, EndCopy, Cramped, Checkpoint>
       body;
 };
 
 }  // namespace perch::host
+
+namespace perch {
+
+// It has tagged fields, as it passes between releases.
+template <>
+Buffer save(const host::Message& value);
+template <>
+std::optional<host::Message> load(Bytes bytes, Format format);
+
+}  // namespace perch

@@ -114,6 +114,7 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   const std::pair span(term.oldest().epoch, term.members.epoch);
   if (term.members.epoch > fsm_.latest_term()) term_assigned_at_ = now;
   fsm_.assign(term);
+  feed_.set_next_shadow(term.members.shadow ? term.members.shadow->incarnation : Incarnation{});
   restart_orders_.take(now, order);
   is_shadow_ = false;
   term.for_each_term(
@@ -173,7 +174,10 @@ void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, c
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
                    // A copy may brake an owner's routing, which a reserve is not worth.
-                   if (!fetch.first || is_entitled() || (is_reserve && !fsm_.is_owner()))
+                   const bool may_fetch = is_entitled() || (is_reserve && !fsm_.is_owner());
+                   // Only an owner writes the checkpoints that a copy of another build goes on with.
+                   const bool could_follow = fsm_.is_owner() || !host_.channels.is_from_other_build(stream);
+                   if (!fetch.first || (may_fetch && could_follow))
                      return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },
@@ -326,6 +330,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
     report.set_promotion_proof(proof.data(), proof.size());
   report.set_bytes_copied(follower_.bytes_copied());
   report.set_divergences(follower_.divergences());
+  if (!follower_.refusal().empty()) report.set_refusal(follower_.refusal());
   if (sandbox() == nullptr) return;
   const sandbox::Summary summary = sandbox()->summary();
   report.set_revision_in_effect(raw(summary.revision));

@@ -38,6 +38,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   const bool resumes = has_reached(serve.high_water_mark);
   if (sandbox() == nullptr) start_from_config(now, serve);
   sandbox::Sandbox& sandbox = *holding_.sandbox();
+  if (resumes && follower_.has_other_builds())
+    holding_.journal().admit_other_build(now, sandbox, host_.format);
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];
   tally();
   tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());
@@ -92,7 +94,7 @@ void Replica::stop(Time now, const ownership::Marker& marker, Incarnation next_o
     write_journal(now, /*with_counters=*/true);
   }
   feed_.pass(marker, next_owner);
-  feed_.poll(now, fsm_.epoch(), fsm_.shadow());
+  feed_.poll(now, fsm_.epoch(), fsm_.shadow(), Feed::Awaited::by_handover);
 }
 
 void Replica::step_down(Time now) {
@@ -187,7 +189,9 @@ Time Replica::serve(Time now) {
     if (sandbox.has_journal() || now >= outbox_.probe_at()) write_journal(now, now >= counters_at_);
   }
   const Incarnation shadow = fsm_.shadow();
-  const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow);
+  using enum Feed::Awaited;
+  const Feed::Awaited awaited = !is_running() ? by_handover : outbox_.empty() ? by_nothing : by_segments;
+  const Time feed_at = feed_.poll(now, fsm_.epoch(), shadow, awaited);
   const Time publish_at = publish(now, hears_gate);
   outbox_.set_gates_table(publication_ ? publication_->applied_through() : UINT64_MAX);
   const Time release_at = outbox_.release(

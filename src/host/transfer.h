@@ -19,6 +19,7 @@ class Upload {
 
   void on_fetch(Time now, const Surroundings& host);
   [[nodiscard]] Time due_at() const;
+  [[nodiscard]] bool has_snapshot() const { return sender_->has_snapshot(); }
   [[nodiscard]] bool is_outpaced() const { return sender_->is_outpaced(); }
 
   // Until when the sandbox should change no routes, so that the copy gains on it.

@@ -1,6 +1,6 @@
 #include "node/member.h"
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "ownership/timing.h"
 
 namespace perch::node {
@@ -141,8 +141,8 @@ void Member::on_lead(Time now, const proto::Lead& lead) {
 
 std::optional<config::Router> Member::config_in(const proto::Assign& order) const {
   const Format format = format_or(order.config_format(), Format{});
-  if (!settings_.formats.has(format)) return std::nullopt;
-  return load<config::Router>(bytes_of(order.config()), format);
+  if (format > settings_.formats.newest) return std::nullopt;
+  return load_tagged<config::Router>(bytes_of(order.config()));
 }
 
 void Member::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {

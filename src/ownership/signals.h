@@ -7,6 +7,7 @@
 #include <span>
 #include <variant>
 
+#include "base/archive.h"
 #include "base/time.h"
 #include "ownership/term.h"
 
@@ -237,3 +238,13 @@ using Signal = std::variant<Ready, LeaveRequest, Marker, Stopped, CaughtUp, Leav
                             Farewell, LeaseRequest, LeaseGrant>;
 
 }  // namespace perch::ownership
+
+namespace perch {
+
+// It has tagged fields, as it passes between releases.
+template <>
+Buffer save(const ownership::Signal& value);
+template <>
+std::optional<ownership::Signal> load(Bytes bytes, Format format);
+
+}  // namespace perch

@@ -15,6 +15,8 @@
 // name << 2 | flag << 1 | 1, and a prefix follows. In the routes, the flag says that the name is a list's,
 // and no name removes the prefix. In a backlog, the flag says that the prefix is present. Otherwise it is a
 // Record << 1.
+//
+// A structure within a record has tagged fields, so that it can pass between releases.
 
 #include <tuple>
 
@@ -35,9 +37,9 @@ enum class Record : uint8_t {
   log_begin,    // earlier changes are gone
   change,       // the next in the log
   forget,       // up to so many more of the oldest names of each kind will not be used again
-  prefix_list,  // a config::PrefixList
-  policy,       // its terms, and the digests of the lists that they name
-  ledger,       // the Ledger, and three sums to check the rest by
+  prefix_list,  // its digest, and a config::PrefixList
+  policy,       // its digest, its terms, and the digests of the lists that they name
+  ledger,       // the Ledger, and two sums to check the rest by
 
   // Only if there are feeds.
   select_early,  // a peer

@@ -1,6 +1,6 @@
 #include <boost/container/static_vector.hpp>
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "routing/backlog.h"
 #include "routing/copy.h"
 #include "routing/copy_format.h"
@@ -73,18 +73,22 @@ class TableReceiver::Stream {
  public:
   Result<std::optional<Table>> add(Bytes chunk) {
     if (ended_) return fail("the copy of the table has already ended");
-    in_ = Loader(chunk);
-    while (!in_.empty() && !ended_) read_record();
-    in_.require(in_.empty());
-    add_waiting_routes();
-    if (!in_.ok()) {
-      ended_ = true;
-      return fail("the copy of the table is malformed");
-    }
+    if (const auto read = read_chunk(chunk); !read) return read.error();
     if (!ended_) return std::optional<Table>();
     Table table;
     std::swap(table.state_, table_);
     return std::optional(std::move(table));
+  }
+
+  // The table is lent to the stream, which leaves it as a whole copy would.
+  Result<> apply_changes(Bytes changes, Table& table, Policies& policies) {
+    PERCH_CHECK(table.state_->copies.empty());
+    std::swap(table.state_, table_);
+    kept_policies_ = &policies;
+    take_back_backlogs();
+    const Result<> read = read_chunk(changes);
+    std::swap(table.state_, table_);
+    return read && !ended_ ? fail("the changes of the table are cut short") : read;
   }
 
   bool dismantle() {
@@ -96,6 +100,34 @@ class TableReceiver::Stream {
 
  private:
   Paths& paths() { return table_->paths; }
+
+  [[nodiscard]] bool has_only_changes() const { return kept_policies_ != nullptr; }
+
+  Result<> read_chunk(Bytes chunk) {
+    in_ = Loader(chunk);
+    while (!in_.empty() && !ended_) read_record();
+    in_.require(in_.empty());
+    add_waiting_routes();
+    if (in_.ok()) return Ok{};
+    ended_ = true;
+    if (refusal_) return fail("the copy of the table is refused: {}", to_string(*refusal_));
+    return fail("the copy of the table is malformed");
+  }
+
+  template <class T>
+  T read_tagged() {
+    TaggedLoader loader(in_.get<Bytes>());
+    T value = loader.get<T>();
+    finish(loader);
+    return value;
+  }
+
+  void finish(TaggedLoader& loader) {
+    if (!in_.ok() || loader.finish()) return;
+    refusal_ = loader.refusal();
+    if (refusal_->structure == nullptr) refusal_->structure = &typeid(Ledger);
+    in_.require(false);
+  }
 
   void read_record() {
     const auto head = in_.get<uint64_t>();
@@ -118,7 +150,8 @@ class TableReceiver::Stream {
       case Record::gather:
         return gather_slice();
       case Record::feeds:
-        return in_(feeds_);
+        feeds_ = read_tagged<FeedsRecord>();
+        return;
       case Record::log_begin:
         return table_->log.skip_to(paths(), std::min(in_.get<uint64_t>(), kMostChanges));
       case Record::change:
@@ -176,13 +209,13 @@ class TableReceiver::Stream {
 
   void read_source() {
     const auto reused = in_.get<uint64_t>();
-    const auto source = in_.get<Source>();
+    const auto source = read_tagged<Source>();
     define(reused, is_well_formed(source) ? paths().intern(source) : Held<SourceId>());
   }
 
   void read_edit() {
     const auto reused = in_.get<uint64_t>();
-    auto edit = in_.get<Edit>();
+    auto edit = read_tagged<Edit>();
     if (in_.ok()) define(reused, paths().intern(std::move(edit)));
   }
 
@@ -257,23 +290,21 @@ class TableReceiver::Stream {
   }
 
   void read_prefix_list() {
-    const auto source = in_.get<config::PrefixList>();
-    if (!in_.ok()) return;
-    const PrefixList list(source);
-    prefix_lists_.emplace(list.digest(), list);
+    const auto digest = in_.get<uint64_t>();
+    const auto source = read_tagged<config::PrefixList>();
+    if (in_.ok()) prefix_lists_.emplace(digest, PrefixList(source));
   }
 
   void read_policy() {
-    Policy::Definition definition{.terms = in_.get<std::vector<config::Term>>()};
+    const auto senders_digest = in_.get<uint64_t>();
+    Policy::Definition definition{.terms = read_tagged<std::vector<config::Term>>()};
     for (const uint64_t digest : in_.get<std::vector<uint64_t>>()) {
       const auto list = prefix_lists_.find(digest);
       if (list == prefix_lists_.end()) return in_.require(false);
       definition.prefix_lists.push_back(list->second);
     }
     in_.require(std::ranges::all_of(definition.terms, [](const auto& term) { return is_well_formed(term); }));
-    if (!in_.ok()) return;
-    const Policy policy(std::move(definition));
-    policies_.emplace(policy.digest(), policy);
+    if (in_.ok()) policies_.emplace(senders_digest, Policy(std::move(definition)));
   }
 
   // --- The maps and the log
@@ -317,8 +348,26 @@ class TableReceiver::Stream {
     FeedOrder& order = table_->feeds.order;
     if (order.next() != Prefix{})
       order.on_change(paths(), prefix, paths().offer_of(old), paths().offer_of(entry));
+    if (has_only_changes()) [[unlikely]] {
+      count_entry(entry, +1);
+      count_entry(old, -1);
+    }
     tallies_.add(paths(), old, prefix.family(), -1);
     paths().release(old);
+  }
+
+  // A whole copy is counted at its end instead, by its tallies.
+  void count_entry(Entry entry, int sign) {
+    paths().for_each_path(entry, [&](PathId path) {
+      count_paths(paths().source_of(path), sign, paths()[path].verdict.accepted() ? sign : 0);
+    });
+  }
+
+  void count_paths(const Source& source, int64_t received, int64_t accepted) {
+    if (source.peer == kNoPeer) return;
+    table_->next_hops.count_paths(source, received);
+    table_->routes += received;
+    table_->count_next_hop(source.via, received, accepted);
   }
 
   void set_backlog(const Prefix& prefix, uint64_t value) {
@@ -357,7 +406,10 @@ class TableReceiver::Stream {
   void read_ledger() {
     ended_ = true;
     forget(SIZE_MAX);
-    table_->load(in_, policies_);
+    if (has_only_changes() && !policies_.empty()) *kept_policies_ = policies_;
+    TaggedLoader ledger(in_.get<Bytes>());
+    table_->load(ledger, has_only_changes() ? *kept_policies_ : policies_);
+    finish(ledger);
     if (!in_.ok()) return;
     const bool had_old_policies = table_->has_old_policies;
     table_->count_policies();
@@ -366,12 +418,22 @@ class TableReceiver::Stream {
     // What we built must add up to what the sender has.
     in_.require(in_.get<uint64_t>() == table_->log.end());
     in_.require(in_.get<uint64_t>() == table_->entries.size());
-    in_.require(in_.get<uint64_t>() == paths().memory_bytes());
     in_.require(table_->peers.size() <= raw(kNoPeer) && table_->max_paths > 0);
     for (const Peer& peer : table_->peers) in_.require(is_well_formed(peer, table_->log));
     for (const auto& route : table_->unwritten_routes) in_.require(is_well_formed(route));
     for (const Prefix& prefix : table_->local_prefixes) in_.require(prefix == prefix.network());
-    in_.require(in_.ok() && tallies_agree() && hand_out_backlogs() && resume_feeds());
+    in_.require(in_.ok() && (has_only_changes() ? totals_agree() : tallies_agree()));
+    in_.require(in_.ok() && hand_out_backlogs() && resume_feeds());
+  }
+
+  bool totals_agree() {
+    // A ledger must not be able to hide a PE that has routes.
+    for (const auto& [address, pe] : table_->remote_pes) {
+      if (pe.accepted_paths != 0) table_->known_pes.add(address);
+    }
+    uint64_t routes = 0;
+    for (const Peer& peer : table_->peers) routes += uint64_t{peer.in.ipv4.held()} + peer.in.ipv6.held();
+    return routes == table_->routes;
   }
 
   bool tallies_agree() {
@@ -391,12 +453,20 @@ class TableReceiver::Stream {
         Inbound& in = counted[raw(source.peer)][family];
         if (tally.received > 0 && source.generation > in.generation) return false;
         in.tally_of(source.generation).add(tally);
-        table_->next_hops.count_paths(source, tally.received);
-        table_->routes += tally.received;
-        table_->count_next_hop(source.via, tally.received, tally.accepted);
+        count_paths(source, tally.received, tally.accepted);
       }
     }
     return std::ranges::equal(counted, table_->peers, {}, {}, &Peer::in);
+  }
+
+  void take_back_backlogs() {
+    for (size_t index = 0; index < table_->peers.size(); ++index) {
+      PrefixMap& backlog = table_->peers[index].backlog;
+      if (!backlog.empty()) backlogs_[{PeerId(index)}] = std::exchange(backlog, {});
+    }
+    for (auto& [peer, feed] : table_->feeds.of) backlogs_[{peer, true}] = std::move(feed.early);
+    table_->feeds.of.clear();
+    table_->backlogs = table_->backlog_bytes = 0;
   }
 
   bool hand_out_backlogs() {
@@ -426,8 +496,10 @@ class TableReceiver::Stream {
 
   std::unique_ptr<TableState> table_ = std::make_unique<TableState>();
   FeedsRecord feeds_;
-  std::map<uint64_t, PrefixList> prefix_lists_;  // by digest
-  Policies policies_;
+  std::map<uint64_t, PrefixList> prefix_lists_;  // by their digests in the sender's build
+  Policies policies_;                            // likewise
+  Policies* kept_policies_ = nullptr;            // from one set of changes to the next
+  std::optional<TaggedLoader::Refusal> refusal_;
   std::map<MapName, PrefixMap> backlogs_;  // until the ledger brings the peers
   Tallies tallies_;
   NamesOfEachKind<ReceivedNames> names_;
@@ -444,5 +516,9 @@ TableReceiver::~TableReceiver() = default;
 Result<std::optional<Table>> TableReceiver::add(Bytes chunk) { return stream_->add(chunk); }
 
 bool TableReceiver::dismantle() { return stream_->dismantle(); }
+
+Result<> TableUpdater::apply(Bytes changes, Table& copy) {
+  return TableReceiver::Stream().apply_changes(changes, copy, policies_);
+}
 
 }  // namespace perch::routing

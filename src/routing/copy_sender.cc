@@ -1,6 +1,7 @@
+#include <ranges>
 #include <set>
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "routing/backlog.h"
 #include "routing/copy.h"
 #include "routing/copy_format.h"
@@ -16,6 +17,9 @@ constexpr size_t kGrowBy = 4 << 10;
 constexpr Cost kByteCost = 50;
 constexpr Cost kPathCost = 100;
 constexpr uint64_t kChangesDroppedAtOnce = 2048;
+constexpr uint32_t kMostNames = 1u << 30;
+
+Buffer tagged(const auto& value) { return save_tagged(value, TaggedSaver::Fields::critical); }
 
 template <class Id>
 struct Names {
@@ -52,9 +56,10 @@ struct Names {
 
 class TableSender::Stream final : FreeListener {
  public:
-  explicit Stream(TableState& table) : table_(table) {
+  Stream(TableState& table, Start start) : table_(table) {
     table_.copies.push_back(&progress_);
     table_.paths.add_listener(*this);
+    if (start == Start::with_changes) skip_walks();
   }
   ~Stream() override {
     std::erase(table_.copies, &progress_);
@@ -62,7 +67,25 @@ class TableSender::Stream final : FreeListener {
   }
 
   [[nodiscard]] bool is_outpaced() const { return progress_.is_in_debt(); }
-  [[nodiscard]] bool is_spoiled() const { return progress_.is_spoiled(); }
+  [[nodiscard]] bool is_spoiled() const {
+    return progress_.is_spoiled() ||
+           std::apply([](auto&... kind) { return ((kind.newest > kMostNames) || ...); }, names_);
+  }
+
+  // Each set of changes is a stream of its own, but for the policies, which the receiver keeps until it is
+  // sent others.
+  Buffer take_changes() {
+    if (!std::ranges::equal(std::views::keys(table_.policies_in_use()), sent_policies_)) {
+      sent_policies_.clear();
+      sent_lists_.clear();
+    }
+    Buffer changes;
+    for (bool has_ended = false; !has_ended;) has_ended = next(1 << 20, changes);
+    std::apply([](auto&... kind) { ((kind.forgotten = kind.newest), ...); }, names_);
+    codec_ = {};
+    selected_ = kRoutes;
+    return changes;
+  }
 
   bool next(size_t size, Buffer& out) {
     progress_.pay(size);
@@ -78,8 +101,21 @@ class TableSender::Stream final : FreeListener {
   }
 
  private:
+  // A map that is empty now is walked when it has something.
+  void skip_walks() {
+    sends_only_changes_ = has_sent_pools_ = true;
+    progress_[kRoutes].next.reset();
+    for (size_t index = 0; index < table_.peers.size(); ++index) {
+      if (!table_.peers[index].backlog.empty()) progress_[{PeerId(index)}].next.reset();
+    }
+    for (const auto& [peer, feed] : table_.feeds.of) progress_[{peer, true}].next.reset();
+    log_begin_ = table_.log.begin();
+    log_end_ = table_.log.end();
+  }
+
   bool send() {
-    if (!std::apply([&](auto&... kind) { return (kind.make_room(table_.paths) && ...); }, names_))
+    if (!sends_only_changes_ &&
+        !std::apply([&](auto&... kind) { return (kind.make_room(table_.paths) && ...); }, names_))
       return false;
     has_sent_pools_ =
         has_sent_pools_ || (send_pool<AttributesId>() && send_pool<PathId>() && send_pool<ListId>());
@@ -189,7 +225,8 @@ class TableSender::Stream final : FreeListener {
 
   // A slice is as much work for the receiver as a full chunk.
   bool have_order_gathered() {
-    if (table_.feeds.gathered == Prefix{} || gathered_ + FeedOrder::kSlice >= table_.entries.size())
+    if (sends_only_changes_ || table_.feeds.gathered == Prefix{} ||
+        gathered_ + FeedOrder::kSlice >= table_.entries.size())
       return true;
     if (is_full()) return false;
     put(Record::gather);
@@ -240,7 +277,7 @@ class TableSender::Stream final : FreeListener {
         lists.push_back(list.digest());
       }
       if (is_full()) return false;
-      put(Record::policy, policy.definition().terms, lists);
+      put(Record::policy, digest, tagged(policy.definition().terms), lists);
       charge(policy.compile_cost());
       sent_policies_.insert(digest);
     }
@@ -251,8 +288,7 @@ class TableSender::Stream final : FreeListener {
   bool send_prefix_list(const PrefixList& list) {
     if (sent_lists_.contains(list.digest())) return true;
     if (is_full()) return false;
-    put(Record::prefix_list);
-    put_bytes(list.archived());
+    put(Record::prefix_list, list.digest(), tagged(Loader(list.archived()).get<config::PrefixList>()));
     sent_lists_.insert(list.digest());
     return true;
   }
@@ -262,16 +298,14 @@ class TableSender::Stream final : FreeListener {
     for (const auto& [peer, feed] : table_.feeds.of) {
       if (table_.peer(peer).feeding) record.feeding.emplace(peer, feed.next);
     }
-    if (!record.feeding.empty() || record.steps_to_shed > 0) put(Record::feeds, record);
+    if (!record.feeding.empty() || record.steps_to_shed > 0) put(Record::feeds, tagged(record));
   }
 
   void send_ledger() {
-    put(Record::ledger);
     Buffer ledger;
-    Saver saver(ledger);
+    TaggedSaver saver(ledger, TaggedSaver::Fields::critical);
     table_.save(saver);
-    saver(table_.log.end(), table_.entries.size(), table_.paths.memory_bytes());
-    put_bytes(ledger);
+    put(Record::ledger, ledger, table_.log.end(), table_.entries.size());
   }
 
   void prefetch(const PrefixMap::Slice& slice) {
@@ -336,8 +370,8 @@ class TableSender::Stream final : FreeListener {
     return given.name;
   }
 
-  void send_definition(uint32_t reused, const Source& source) { put(Record::source, reused, source); }
-  void send_definition(uint32_t reused, const Edit& edit) { put(Record::edit, reused, edit); }
+  void send_definition(uint32_t reused, const Source& source) { put(Record::source, reused, tagged(source)); }
+  void send_definition(uint32_t reused, const Edit& edit) { put(Record::edit, reused, tagged(edit)); }
   void send_definition(uint32_t reused, const PackedAttributes& attributes) {
     put_numbers({head_of(Record::attributes), reused, attributes.bytes().size()});
     put_bytes(attributes.bytes());
@@ -360,6 +394,7 @@ class TableSender::Stream final : FreeListener {
   CopyProgress progress_;
   NamesOfEachKind<Names> names_;
   PrefixCodec codec_;
+  bool sends_only_changes_ = false;
   bool has_sent_pools_ = false;
   MapName selected_ = kRoutes;
   uint64_t log_begin_ = 0;  // as the receiver has it
@@ -377,12 +412,15 @@ class TableSender::Stream final : FreeListener {
   Buffer scratch_;
 };
 
-TableSender::TableSender(Table& source) : stream_(std::make_unique<Stream>(*source.state_)) {}
+TableSender::TableSender(Table& source, Start start)
+    : stream_(std::make_unique<Stream>(*source.state_, start)) {}
 TableSender::~TableSender() = default;
 
 bool TableSender::is_outpaced() const { return stream_->is_outpaced(); }
 
 bool TableSender::is_spoiled() const { return stream_->is_spoiled(); }
+
+Buffer TableSender::take_changes() { return stream_->take_changes(); }
 
 bool TableSender::next(size_t size, Buffer& out) { return stream_->next(size, out); }
 

@@ -1,5 +1,8 @@
 #include "routing/ledger.h"
 
+#include "base/tagged_archive.h"
+#include "routing/stretches.h"
+
 namespace perch::routing {
 namespace {
 
@@ -48,9 +51,9 @@ Policies Ledger::policies_in_use() {
   return used;
 }
 
-void Ledger::save(Saver& out) { fields(*this, out); }
+void Ledger::save(TaggedSaver& out) { fields(*this, out); }
 
-void Ledger::load(Loader& in, const Policies& known) {
+void Ledger::load(TaggedLoader& in, const Policies& known) {
   fields(*this, in);
   peers.shrink_to_fit();
 
@@ -66,6 +69,7 @@ void Ledger::load(Loader& in, const Policies& known) {
     user = Shared(std::move(value));
   });
   for_each_user_of_a_policy(*this, [&](auto& user) { user = share(*user); });
+  for (Peer& peer : peers) renew_digests(peer.out);
 }
 
 }  // namespace perch::routing

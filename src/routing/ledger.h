@@ -11,6 +11,11 @@
 #include "routing/paths.h"
 #include "routing/peer.h"
 
+namespace perch {
+class TaggedLoader;
+class TaggedSaver;
+}  // namespace perch
+
 namespace perch::routing {
 
 // A walk that goes once round the table from wherever it stood when it was last asked for.
@@ -62,9 +67,9 @@ struct Ledger {
   // Those of the config, and earlier ones that a peer has yet to be taken off.
   [[nodiscard]] Policies policies_in_use();
 
-  // Only the digests of the policies are saved.
-  void save(Saver& out);
-  void load(Loader& in, const Policies& known);
+  // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.
+  void save(TaggedSaver& out);
+  void load(TaggedLoader& in, const Policies& known);
 };
 
 }  // namespace perch::routing

@@ -64,14 +64,17 @@ void advance_sweep(Outbound& out, const std::optional<Prefix>& end) {
 
 bool is_well_formed(const Outbound& out) {
   const auto& stretches = out.stretches;
-  const auto is_sound = [](const Stretch& stretch) {
-    return stretch.start == stretch.start.network() && stretch.digest == rendering_digest(*stretch.view);
-  };
+  const auto is_sound = [](const Stretch& stretch) { return stretch.start == stretch.start.network(); };
   if (out.waiting && !(out.sweeping() && is_sound(*out.waiting) && out.waiting->start == Prefix{}))
     return false;
   return stretches.size() <= Outbound::kMostStretches && std::ranges::all_of(stretches, is_sound) &&
          (stretches.empty() || stretches.front().start == Prefix{}) &&
          std::ranges::is_sorted(stretches, {}, &Stretch::start) && out.length_limit == length_limits(out);
+}
+
+void renew_digests(Outbound& out) {
+  for (Stretch& stretch : out.stretches) stretch.digest = rendering_digest(*stretch.view);
+  if (out.waiting) out.waiting->digest = rendering_digest(*out.waiting->view);
 }
 
 }  // namespace perch::routing

@@ -2,11 +2,11 @@
 
 #include "routing/copy.h"
 #include "sandbox/seal.h"
-#include "sandbox/state.h"
+#include "sandbox/snapshot.h"
 
 // A chunk is the format version and the size of a chunk of the table, four bytes each, and then that chunk.
 // Once the table has ended, a list of the snapshot's attachments follows. The last chunk goes on with the
-// config, the clock, the meters and the rest of the control plane. Each is sealed.
+// config and the snapshot. Each is sealed.
 
 namespace perch::sandbox {
 namespace {
@@ -14,26 +14,15 @@ namespace {
 constexpr size_t kHeaderBytes = 8;
 constexpr size_t kAttachedBytesInAChunk = 128 << 10;  // they are only copied, so a chunk takes more
 
-struct Snapshot {
-  Format format{};
-  Buffer state;
-  Attachments attachments;  // those not yet sent
-};
-
 }  // namespace
 
 struct CopySender::State {
   explicit State(Sandbox::State& from) : source(from), table(std::in_place, from.control.table()) {}
 
-  void take_snapshot(Time now, Format format) {
+  void take_snapshot(Time now) {
     table.reset();
-    Snapshot& taken = snapshot.emplace();
-    taken.format = save_whole(taken.state, format, [&](Saver& out) {
-      taken.attachments.clear();
-      out.collect_attachments(taken.attachments);
-      out(input::Configure{source.control.config()}, source.clock(now), source.forwarder.meters(),
-          source.control);
-    });
+    config = source.control.config();
+    snapshot = Snapshot::of(now, source);
   }
 
   // True if that was all of it.
@@ -45,13 +34,14 @@ struct CopySender::State {
     Saver out(chunk);
     out(count);
     for (; count > 0; --count, left.pop_front()) out(left.front().bytes());
-    if (left.empty()) append(chunk, snapshot->state);
+    if (left.empty()) out(save_config(*config), snapshot->state);
     return left.empty();
   }
 
   Sandbox::State& source;
-  std::optional<routing::TableSender> table;  // until the snapshot
-  std::optional<Snapshot> snapshot;
+  std::optional<routing::TableSender> table;     // until the snapshot
+  std::optional<Snapshot> snapshot;              // with the attachments that are not yet sent
+  std::shared_ptr<const config::Packed> config;  // as of the snapshot
 };
 
 CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source.state_)) {}
@@ -64,13 +54,10 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   Chunk chunk{Buffer(kHeaderBytes)};
   if (state.table) {
     const bool ended = state.table->next(size, chunk.bytes);
-    if (ended) state.take_snapshot(now, format);
+    if (ended) state.take_snapshot(now);
   }
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
-  if (state.snapshot) {
-    format = state.snapshot->format;
-    chunk.last = state.send_snapshot(chunk.bytes);
-  }
+  if (state.snapshot) chunk.last = state.send_snapshot(chunk.bytes);
   Writer header(chunk.bytes);
   header.u32(raw(format));
   header.u32(table_bytes);
@@ -109,22 +96,18 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
     state_->table = *std::move(table);
   }
 
-  Loader in(header.rest(), Format(format));
+  Loader in(header.rest());
   for (const Bytes bytes : in.get<std::vector<Bytes>>())
     state_->attachments.push_back({std::make_shared<Buffer>(copy_of(bytes))});
   if (!in.ok()) return fail("the copy's buffers are malformed");
   if (in.empty()) return std::unique_ptr<Sandbox>();
-  in.use_attachments(state_->attachments);
-  const auto config = in.get<input::Configure>().config;
-  const auto clock = in.get<Time>();
-  auto meters = in.get<forwarding::Meters>();
-  if (!in.ok()) return fail("the copy's config is malformed");
-  auto copy = std::make_unique<Sandbox::State>(config, *std::exchange(state_->table, std::nullopt), 0);
-  in(copy->control);
-  in.require(copy->control.progress().time <= clock && clock < kEndOfTime);
-  in.require(in.empty() && copy->forwarder.set_meters(std::move(meters)));
-  if (!in.ok()) return fail("the copy's sessions are malformed");
-  copy->set_clock(now, clock);
+  const auto config = load_config(in.get<Bytes>(), spoken);
+  if (!config) return config.error();
+  const auto snapshot = in.get<Bytes>();
+  if (!in.ok() || !in.empty()) return fail("the copy's snapshot is malformed");
+  auto copy = std::make_unique<Sandbox::State>(*config, *std::exchange(state_->table, std::nullopt), 0);
+  const auto restored = Snapshot::restore(now, snapshot, std::exchange(state_->attachments, {}), *copy);
+  if (!restored) return restored.error();
   return std::unique_ptr<Sandbox>(new Sandbox(std::move(copy)));
 }
 

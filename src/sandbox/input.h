@@ -1,6 +1,6 @@
 #pragma once
 
-// Everything that can happen to a control plane. The order of the alternatives is part of the format.
+// Everything that can happen to a control plane.
 
 #include <memory>
 #include <variant>

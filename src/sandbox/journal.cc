@@ -16,7 +16,7 @@ uint64_t step_between(Time before, Time time) { return static_cast<uint64_t>((ti
 void JournalWriter::open(const Progress& start) {
   if (!batch_.empty()) return;
   batch_.reserve(256);
-  Saver{batch_}(kFormats.newest, start);
+  Saver{batch_}(start);
 }
 
 void JournalWriter::add(const Progress& before, Time time, const Input& input) {
@@ -24,39 +24,18 @@ void JournalWriter::add(const Progress& before, Time time, const Input& input) {
   Saver{batch_}(step_between(before.time, time), input);
 }
 
-// Which format will do is known only at the end, so a site that is held back pays for writing a batch twice.
-Buffer JournalWriter::close(const Progress& now, const Outcome& outcome, Format format) {
+Buffer JournalWriter::close(const Progress& now, const Outcome& outcome) {
   open(now);
   Saver{batch_}(kEndOfInputs, outcome);
   seal(batch_);
-  Buffer newest = std::exchange(batch_, {});
-  if (outcome.meters) newest.shrink_to_fit();  // an idle host keeps the last batch
-  if (format == kFormats.newest) return newest;
-  const auto batch = read_batch(newest);
-  return batch ? write_batch(*batch, format) : newest;
+  if (outcome.meters) batch_.shrink_to_fit();  // an idle host keeps the last batch
+  return std::exchange(batch_, {});
 }
 
-Buffer write_batch(const Batch& batch, Format format) {
-  Buffer bytes;
-  save_whole(bytes, format, [&](Saver& out) {
-    out(out.format(), batch.start);
-    Time before = batch.start.time;
-    for (const auto& [time, input] : batch.inputs)
-      out(step_between(std::exchange(before, time), time), input);
-    out(kEndOfInputs, batch.outcome);
-  });
-  seal(bytes);
-  return bytes;
-}
-
-Result<Batch> read_batch(Bytes bytes, Formats spoken) {
+Result<Batch> read_batch(Bytes bytes) {
   const auto content = unseal(bytes);
   if (!content) return fail("a journal batch is damaged");
-  Loader header(*content);
-  const auto format = header.get<uint32_t>();
-  if (!spoken.has(format))
-    return fail("the journal has format {}, and we speak {}", format, to_string(spoken));
-  Loader in(header.in().rest(), Format(format));
+  Loader in(*content);
   Batch batch{in.get<Progress>()};
   Time time = batch.start.time;
   in.require(kBirth <= time && time < kEndOfTime);

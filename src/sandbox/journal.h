@@ -1,9 +1,8 @@
 #pragma once
 
-// A journal batch: the format version and where the batch starts; each input, behind the time since the one
-// before; a zero; the outcome; and a seal.
+// A journal batch: where the batch starts; each input, behind the time since the one before; a zero; the
+// outcome; and a seal. Only the build that wrote a batch reads it, so its layout is no part of any format.
 
-#include "base/format.h"
 #include "base/result.h"
 #include "forwarding/meters.h"
 #include "sandbox/input.h"
@@ -31,7 +30,7 @@ struct Outcome {
 class JournalWriter {
  public:
   void add(const Progress& before, Time time, const Input& input);
-  [[nodiscard]] Buffer close(const Progress& now, const Outcome& outcome, Format format);
+  [[nodiscard]] Buffer close(const Progress& now, const Outcome& outcome);
   [[nodiscard]] bool empty() const { return batch_.empty(); }
 
  private:
@@ -47,9 +46,6 @@ struct Batch {
   Outcome outcome;
 };
 
-Result<Batch> read_batch(Bytes bytes, Formats spoken = kFormats);
-
-// In a later format, if `format` cannot hold it all.
-Buffer write_batch(const Batch& batch, Format format);
+Result<Batch> read_batch(Bytes bytes);
 
 }  // namespace perch::sandbox

@@ -197,16 +197,16 @@ void Sandbox::forget_echo(uint32_t token) { state_->forwarder.forget_echo(token)
 
 bool Sandbox::has_journal() const { return !state_->journal.empty(); }
 
-Buffer Sandbox::take_journal(Time now, bool with_counters, Format format) {
+Buffer Sandbox::take_journal(Time now, bool with_counters) {
   Outcome outcome{state_->control.digest(), state_->clock(now)};
   if (with_counters) outcome.meters = state_->forwarder.meters();
-  return state_->journal.close(state_->control.progress(), outcome, format);
+  return state_->journal.close(state_->control.progress(), outcome);
 }
 
-Result<> Sandbox::replay(Time now, Bytes batch, Formats spoken) {
+Result<> Sandbox::replay(Time now, Bytes batch) {
   State& state = *state_;
   if (state.diverged) return fail("the copy has diverged from its owner");
-  auto read = read_batch(batch, spoken);
+  auto read = read_batch(batch);
   if (!read) return read.error();
   if (read->start != state.control.progress()) {
     return fail("a batch that follows input {} does not fit a copy at input {}", read->start.inputs,

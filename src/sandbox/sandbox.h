@@ -127,13 +127,14 @@ class Sandbox {
   // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
   // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.
   [[nodiscard]] bool has_journal() const;
-  [[nodiscard]] Buffer take_journal(Time now, bool with_counters, Format format = kFormats.newest);
+  [[nodiscard]] Buffer take_journal(Time now, bool with_counters);
 
   // --- As a follower.
 
+  // Only for a batch that this build has written; between builds, see checkpoint.h.
   // Fails if the batch is malformed or its outcome differs from the owner's. The copy then still forwards,
   // and can restart(), but must not resume.
-  Result<> replay(Time now, Bytes batch, Formats spoken = kFormats);
+  Result<> replay(Time now, Bytes batch);
 
   // Forwards a data packet, or refuses it by ICMP, and changes no journalled state. Anything else is dropped.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
@@ -170,10 +171,13 @@ class Sandbox {
   // small. Nothing but this and the destructor may be called afterwards.
   bool dismantle();
 
+  struct State;  // see state.h
+
  private:
   friend class CopySender;
   friend class CopyReceiver;
-  struct State;
+  friend class CheckpointWriter;
+  friend class CheckpointReader;
   explicit Sandbox(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;
 };

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/tagged_archive.h"
 #include "bgp/recovery.h"
 #include "bgp/update_writer.h"
 #include "border/border.h"
@@ -105,12 +106,11 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
   size_t move() {
     Buffer state;
     Attachments pages;
-    Saver saver(state);
+    TaggedSaver saver(state);
     saver.collect_attachments(pages);
     saver(*border_);
     border_ = std::make_unique<Border>(config_, 2);
-    Loader loader(state);
-    loader.use_attachments(pages);
+    TaggedLoader loader(state, &pages);
     loader(*border_);
     PERCH_CHECK(loader.ok());
     return state.size();

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.h"
+#include "base/tagged_archive.h"
 
 namespace perch::border {
 namespace {
@@ -64,15 +65,14 @@ TEST(PackedMap, ASnapshotSharesItsPagesAndMissesLaterChanges) {
   for (int i = 0; i < 20'000; ++i) change_both(random, 0.9, map, plain);
   Buffer saved;
   Attachments pages;
-  Saver saver(saved);
+  TaggedSaver saver(saved);
   saver.collect_attachments(pages);
   saver(map);
   EXPECT_LT(saved.size(), map.memory_bytes() / 100);
 
   const Plain at_snapshot = plain;
   for (int i = 0; i < 20'000; ++i) change_both(random, 0.5, map, plain);
-  Loader loader(saved);
-  loader.use_attachments(pages);
+  TaggedLoader loader(saved, &pages);
   EXPECT_EQ(contents(loader.get<PackedMap>()), at_snapshot);
   EXPECT_EQ(contents(map), plain);
 }

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "../sim/cheap_credentials.h"
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "config/route_targets.h"
 #include "ownership/promotion_proof.h"
 #include "ownership/timing.h"
@@ -85,7 +85,7 @@ void ScriptedNode::on_closed(runtime::StreamId stream, runtime::CloseReason) {
 void ScriptedNode::assign(const proto::Assign& order) {
   stage_.on_assign(order);
   const CustomerId id{order.customer()};
-  auto config = load<config::Router>(bytes_of(order.config()), Format(order.config_format()));
+  auto config = load_tagged<config::Router>(bytes_of(order.config()));
   if (!config && !held_.contains(id)) return void(dropped_.insert(id));
   Holding& holding = held_[id];
   if (config) holding.config = *config;

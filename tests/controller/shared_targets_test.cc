@@ -41,7 +41,7 @@ class SharedTargets : public testing::Test, protected TestSite {
   SharedTargets() {
     stage.on_assign = [this, check = stage.on_assign](const proto::Assign& order) {
       check(order);
-      if (const auto config = load<config::Router>(bytes_of(order.config())))
+      if (const auto config = load_tagged<config::Router>(bytes_of(order.config())))
         configs_run_.push_back(config->customer);
     };
   }

@@ -2,7 +2,7 @@
 
 // A real I/O node and a real host that share one customer, with the test for their leader and their network.
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "config/site.h"
 #include "host/host.h"
 #include "io/io_node.h"
@@ -74,7 +74,7 @@ class GateAndHost {
     node.on_message(kLeader, bytes_of(order.SerializeAsString()));
     order.mutable_assign()->set_customer(raw(kCustomer));
     order.mutable_assign()->set_config_format(raw(kFormats.newest));
-    order.mutable_assign()->set_config(std::string(text_of(save(router))));
+    order.mutable_assign()->set_config(std::string(text_of(save_tagged(router))));
     ownership::to_proto({{Epoch{2}, kGate, host_owns ? kHost : kOther, host_owns ? kOther : kHost}},
                         *order.mutable_assign()->mutable_term());
     node.on_message(kLeader, bytes_of(order.SerializeAsString()));

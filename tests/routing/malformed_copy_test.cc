@@ -2,15 +2,16 @@
 
 #include <gtest/gtest.h>
 
+#include "base/tagged_archive.h"
 #include "fixtures.h"
 #include "routing/copy_format.h"
 
 namespace perch::routing::testing {
 namespace {
 
-bool is_accepted(Record record, const auto&... fields) {
+bool is_accepted(Record record, const auto& definition, const auto&... fields) {
   Buffer chunk;
-  Saver{chunk}(uint64_t{raw(record)} << 1, fields...);
+  Saver{chunk}(uint64_t{raw(record)} << 1, /*digest=*/uint64_t{1}, save_tagged(definition), fields...);
   return static_cast<bool>(TableReceiver().add(chunk));
 }
 

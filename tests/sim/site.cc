@@ -77,6 +77,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
           .introducer = std::make_shared<CheapCredentials>(
               security::Identity{machine.name(), role, machine.address()}, machine.life() / 2,
               [&machine] { machine.charge(kHandshakeCost); })};
+      settings.build = shape_.builds[machine.name()];
       for (const Machine* controller : controllers_)
         settings.controllers.push_back({controller->address(), kFabricPort});
       return make(settings, machine);

@@ -24,6 +24,7 @@ struct Shape {
   Ipv4Address first_address{0x7f010001};  // of the controllers; the next two /24s have I/O nodes and hosts
   std::function<Core&()> next_core;       // asked once for each node; without it, nodes take no time
   size_t table_bytes = SIZE_MAX;          // that each I/O node has for forwarding tables, at most
+  std::map<std::string, std::string> builds;  // of the nodes whose builds have names
 };
 
 class Site {
@@ -40,6 +41,7 @@ class Site {
 
   // From the node's next start on.
   void set_formats(const std::string& node, Formats formats) { shape_.formats[node] = formats; }
+  void set_build(const std::string& node, std::string build) { shape_.builds[node] = std::move(build); }
 
   // What a host finds when it looks at its own memory. It is zero until then.
   void set_resident_bytes(const std::string& host, uint64_t bytes) { resident_bytes_[host] = bytes; }

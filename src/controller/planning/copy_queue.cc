@@ -43,11 +43,15 @@ class Lanes {
   std::map<std::tuple<Incarnation, Way, bool>, int> used_;
 };
 
-// The shadow, to spare the owner, unless its lane is full.
+// The shadow, to spare the owner, unless its lane is full. Between builds only the owner will do.
 const Process* choose_source(const Cell& cell, const Customer& customer, const Waiting& move, Lanes& lanes) {
   const auto has_room = [&](const Process& host) { return lanes.has_room(host, Lanes::Way::out, move); };
   const Process* shadow = customer.standing_shadow();
-  if (shadow && customer.in_step(*shadow) && cell.fleet.up(*shadow) && has_room(*shadow)) {
+  const auto has_owners_build = [&](const Process& host) {
+    return cell.fleet.share_a_build(host, *customer.serving());
+  };
+  if (shadow && customer.in_step(*shadow) && cell.fleet.up(*shadow) && has_room(*shadow) &&
+      has_owners_build(*shadow) && has_owners_build(customer.move(move.seat)->to)) {
     return shadow;
   }
   return has_room(*customer.serving()) ? customer.serving() : nullptr;

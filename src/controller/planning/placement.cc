@@ -441,9 +441,11 @@ class Search {
     const char* kind = vacancy_.seat == Seat::gate ? "I/O node" : "host";
     const std::string* unlike = is_serving_owner() ? customer_.divergences.first_host() : nullptr;
     if (unlike && nearest <= Misfit::diverges) {
-      return fail(
-          "its copies on {} keep diverging from {}, and no other host will do; do their releases differ?",
-          *unlike, customer_.serving()->node);
+      if (const std::string& refusal = customer_.divergences.refusal_by(*unlike); !refusal.empty())
+        return fail("{} cannot take it from {}, and no other host will do: {}", *unlike,
+                    customer_.serving()->node, refusal);
+      return fail("its copies on {} keep diverging from {}, and no other host will do", *unlike,
+                  customer_.serving()->node);
     }
     switch (nearest) {
       case Misfit::memory:

@@ -199,8 +199,9 @@ class Dispatcher {
           config::router_of(customer_.id, committed.revision, *committed.site, committed.stored->config);
       // Only a border needs its peers, and their passwords.
       if (router.site.borders && !router.border()) router.site.borders->peers.clear();
-      config_format_ =
-          save_whole(config_, cell_.fleet.site_format().format, [&](Saver& out) { out(router); });
+      TaggedSaver out(config_);
+      out(router);
+      config_format_ = out.needed();
     }
     assign.set_config(config_.data(), config_.size());
     assign.set_config_format(raw(config_format_));

@@ -1,8 +1,8 @@
 #pragma once
 
 // The hosts whose copies of a customer have lately ceased to match its owner. A copy that diverges once is
-// simply made again. If it does so again, the two hosts most likely run releases that behave differently, and
-// a copy there protects nothing, though it is in step for a moment each time.
+// simply made again. If it does so again, as when its build cannot hold the owner's state, a copy there
+// protects nothing, though it may be in step for a moment each time.
 
 #include <map>
 #include <string>
@@ -17,10 +17,10 @@ class Divergences {
  public:
   static constexpr Duration kRemembered = 2min;
 
-  void add(Time now, const std::string& host, Incarnation owner) {
+  void add(Time now, const std::string& host, Incarnation owner, std::string refusal = {}) {
     forget_old(now, owner);
     const auto [entry, is_first] = hosts_.try_emplace(host);
-    entry->second = {now, !is_first};
+    entry->second = {now, !is_first, std::move(refusal)};
   }
 
   // What is known of one owner says nothing of the next.
@@ -42,10 +42,16 @@ class Divergences {
     return nullptr;
   }
 
+  // Why that host has refused the state of the owner's build. Empty if its copy has diverged in a replay.
+  [[nodiscard]] const std::string& refusal_by(const std::string& host) const {
+    return hosts_.at(host).refusal;
+  }
+
  private:
   struct Entry {
     Time last_at{};
     bool has_recurred = false;
+    std::string refusal;
   };
 
   Incarnation owner_{};

@@ -273,8 +273,7 @@ std::string build_in(const proto::Hello& hello) {
       0, std::min(name.find_first_not_of("0123456789abcdefghijklmnopqrstuvwxyz.+-"), kLongestName));
 }
 
-// A node's words end up on operators' terminals.
-static std::string printable(std::string_view words) {
+std::string printable(std::string_view words) {
   constexpr size_t kLongest = 160;
   std::string text(words.substr(0, kLongest));
   std::ranges::replace_if(

@@ -222,6 +222,13 @@ class Fleet {
   // has no other does not count, as no placement could avoid it.
   [[nodiscard]] bool share_a_failure_domain(const Node& a, const Node& b) const;
 
+  // One can replay the other's journal.
+  [[nodiscard]] bool share_a_build(const Process& a, const Process& b) const {
+    const Node* first = running(a);
+    const Node* second = running(b);
+    return first != nullptr && second != nullptr && first->build == second->build;
+  }
+
   // The nodes that are not up, or that somebody has lately ceased to hear.
   [[nodiscard]] std::vector<const Node*> in_doubt() const;
 
@@ -280,5 +287,8 @@ class Fleet {
 
 // The name of the sender's build, as far as it is fit to be shown.
 std::string build_in(const proto::Hello& hello);
+
+// A node's words end up on operators' terminals.
+std::string printable(std::string_view words);
 
 }  // namespace perch::controller

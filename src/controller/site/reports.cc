@@ -48,7 +48,8 @@ class Intake {
     // A first report, as after a reconnection, counts those of long ago too.
     if (link.replica && report.divergences() > before.divergences() && customer->serving() &&
         is_entitled(*customer)) {
-      customer->divergences.add(cell_.now(), node_.name(), customer->serving()->incarnation);
+      customer->divergences.add(cell_.now(), node_.name(), customer->serving()->incarnation,
+                                printable(report.refusal()));
       cell_.to_plan.insert(customer->id);
     }
     if (report.bytes_copied() < before.bytes_copied()) {  // it has begun another copy

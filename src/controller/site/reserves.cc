@@ -18,10 +18,19 @@ bool is_forwarded_on_hosts(const Cell& cell, const Customer& customer) {
          (report != nullptr && report->table() == proto::GateReport::TABLE_NO_ROOM);
 }
 
+// A reserve is copied from the shadow, which only a host of the owner's build can be a source for.
+bool has_build_of_both_hosts(const Node& host, const Customer& customer, const Fleet& fleet) {
+  bool has_it = true;
+  customer.running()->for_each_host([&](const Process& member) {
+    has_it &= fleet.running(member) == nullptr || fleet.share_a_build(host.process(), member);
+  });
+  return has_it;
+}
+
 bool can_hold_reserve(const Node& host, const Customer& customer, const Fleet& fleet) {
-  return host.record.role == Role::host && host.in_service() && can_spare_time(host) &&
-         !fleet.gone(host.process()) && !host.customers.contains(customer.id) &&
-         host.formats().has(fleet.site_format().format) &&
+  return has_build_of_both_hosts(host, customer, fleet) && host.record.role == Role::host &&
+         host.in_service() && can_spare_time(host) && !fleet.gone(host.process()) &&
+         !host.customers.contains(customer.id) && host.formats().has(fleet.site_format().format) &&
          host.usage.memory + customer.footprint() < static_cast<int64_t>(host.record.memory_bytes / 3);
 }
 
