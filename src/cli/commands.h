@@ -18,6 +18,7 @@ struct PatchArguments {
   bool resume = false;
   std::string unit = "node";
   bool allow_short = false;
+  std::string version;  // as `perchd --version` prints it
 
   [[nodiscard]] bool by_rack() const { return unit == "rack"; }
 };

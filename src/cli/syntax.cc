@@ -235,6 +235,11 @@ class Syntax : public CommandLine {
                     "Sites at a time; trouble in one stops them all")
         ->check(CLI::PositiveNumber.description(""))
         ->capture_default_str();
+    patching
+        .add_option("--to", options.version,
+                    "What the new `perchd --version` prints; it is refused unless it suits every site")
+        ->check([](const std::string& text) { return text.empty() ? "is empty" : ""; })
+        ->type_name("VERSION");
     patching.add_option("--only", options.roles, "Only nodes of these roles")
         ->delimiter(',')
         ->check(CLI::IsMember({"host", "io", "controller"}));

@@ -113,7 +113,8 @@ int main(int argc, char** argv) {
 
   CLI::App app("Runs one node of a Perch site.", "perchd");
   perch::daemon::add_commands(app, parsed, exit_status);
-  app.set_version_flag("--version", std::string("perchd ") + perch::build_name());
+  app.set_version_flag("--version", fmt::format("perchd {} (formats {})", perch::build_name(),
+                                                to_string(perch::daemon::spoken_formats({}))));
   app.footer("Example:\n  perchd host --config /etc/perch/node.yaml");
   perch::manual::add_options(app);
   try {

@@ -1,6 +1,6 @@
 #include "io/label_log.h"
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 
 namespace perch::io {
 namespace {
@@ -34,7 +34,7 @@ void LabelLog::forget_expired(Time now) {
 void LabelLog::report(proto::Report& report) const {
   size_t bytes = 0;
   for (auto it = entries_.rbegin(); it != entries_.rend() && bytes < kMaxReportedBytes; ++it) {
-    const Buffer archived = save(it->second.hold);
+    const Buffer archived = save_tagged(it->second.hold);
     report.add_claims(archived.data(), archived.size());
     bytes += archived.size();
   }

@@ -10,12 +10,6 @@ namespace {
 // searched.
 size_t search_step(const std::vector<Peer>& peers) { return 1 + peers.size() / 64; }
 
-void fields(Ledger& ledger, auto& archive) {
-  archive(ledger.peers, ledger.policies, ledger.local_prefixes, ledger.unwritten_routes, ledger.max_paths,
-          ledger.upkeep, ledger.laps_owed, ledger.untidy, ledger.has_old_policies, ledger.known_pes,
-          ledger.next_hops, ledger.rechecks);
-}
-
 void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {
   for (Peer& peer : ledger.peers) {
     action(peer.rules);
@@ -51,10 +45,8 @@ Policies Ledger::policies_in_use() {
   return used;
 }
 
-void Ledger::save(TaggedSaver& out) { fields(*this, out); }
-
 void Ledger::load(TaggedLoader& in, const Policies& known) {
-  fields(*this, in);
+  fields(in);
   peers.shrink_to_fit();
 
   const auto link = [&](Policy& policy) {

@@ -13,7 +13,6 @@
 
 namespace perch {
 class TaggedLoader;
-class TaggedSaver;
 }  // namespace perch
 
 namespace perch::routing {
@@ -67,8 +66,14 @@ struct Ledger {
   // Those of the config, and earlier ones that a peer has yet to be taken off.
   [[nodiscard]] Policies policies_in_use();
 
-  // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.
-  void save(TaggedSaver& out);
+  // Only the digests of the policies are saved.
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
+            has_old_policies, known_pes, next_hops, rechecks);
+  }
+
+  // `known` has each policy under its digest in the build that saved.
   void load(TaggedLoader& in, const Policies& known);
 };
 

@@ -11,12 +11,6 @@
 namespace perch {
 namespace {
 
-Buffer save_tagged(const auto& value) {
-  Buffer out;
-  TaggedSaver{out}(value);
-  return out;
-}
-
 struct EarlierPeer {
   std::string name;
   int32_t weight = 0;
@@ -82,6 +76,54 @@ TEST(TaggedArchive, AMarkedFieldAsksForItsFormatOnlyWhileItIsUsed) {
   EXPECT_EQ(saver.needed(), kTenantFormat);
   saver(later_peer());
   EXPECT_EQ(saver.needed(), Format{9});
+}
+
+template <class Extra>
+struct PeerWith {
+  std::string name;
+  int32_t weight = 0;
+  Extra extra{};
+};
+
+struct PeerWithCounter {
+  EarlierPeer earlier;
+  uint32_t flaps = 3;
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(earlier.name, earlier.weight);
+    a.advisory(flaps);
+  }
+};
+
+// Empty if an earlier release accepts that state.
+std::string refusal_of(const auto& peer) {
+  const Buffer state = save_tagged(router_with(peer), TaggedSaver::Fields::critical);
+  TaggedLoader loader(state);
+  std::ignore = loader.get<Router<EarlierPeer>>();
+  return loader.finish() ? "" : to_string(loader.refusal());
+}
+
+template <class Extra>
+bool is_overlooked(Extra extra) {
+  return refusal_of(PeerWith<Extra>{"a", 5, std::move(extra)}).empty();
+}
+
+TEST(TaggedArchive, StateThatAnEarlierReleaseLacksIsRefusedByName) {
+  EXPECT_EQ(refusal_of(later_peer()), "this build lacks field 3 of (anonymous namespace)::EarlierPeer");
+  EXPECT_FALSE(is_overlooked(Time{1s}));
+  EXPECT_FALSE(is_overlooked(std::optional(0)));
+  EXPECT_FALSE(is_overlooked(std::vector{0}));
+  EXPECT_FALSE(is_overlooked(std::variant<int, bool>(false)));
+  EXPECT_FALSE(is_overlooked(EarlierPeer{"", 1}));
+  EXPECT_FALSE(is_overlooked(std::array<uint8_t, 2>{0, 1}));
+}
+
+TEST(TaggedArchive, StateThatIsBlankOrAdvisoryIsOverlooked) {
+  EXPECT_TRUE(is_overlooked(0) && is_overlooked(kNever) && is_overlooked(IpAddress{}));
+  EXPECT_TRUE(is_overlooked(std::optional<int>()) && is_overlooked(std::vector<int>()));
+  EXPECT_TRUE(is_overlooked(EarlierPeer{}) && is_overlooked(std::array<int, 2>{}));
+  EXPECT_EQ(refusal_of(PeerWithCounter{}), "");
 }
 
 TEST(TaggedArchive, RefusesAnotherTypeAnUnknownAlternativeAndANumberOutOfRange) {

@@ -1,6 +1,6 @@
 import pytest
 
-pytest.register_assert_rewrite("backbone", "perch_site", "routers", "tables")
+pytest.register_assert_rewrite("backbone", "perch_site", "routers", "tables", "upgrade")
 
 from backbone import Backbone
 from routers import Bird

@@ -9,12 +9,12 @@ from world import eventually
 
 
 class Site:
-    folder, _prefix = "site", ""
+    folder, _prefix, perchd = "site", "", "perchd"
 
     def __init__(self, world, hosts=3, io_nodes=2, controllers=1, io_apart=False, node_settings=None, folder="site",
-                 fast_path=os.environ.get("PERCH_FAST_PATH", "auto"), racks=None):
+                 fast_path=os.environ.get("PERCH_FAST_PATH", "auto"), racks=None, perchd="perchd"):
         """With `io_apart`, each I/O node has a machine of its own. `node_settings` is a line for theirs and the hosts' files."""
-        self.world, self.folder = world, folder
+        self.world, self.folder, self.perchd = world, folder, perchd
         self._prefix = "" if folder == "site" else f"{folder}-"  # keeps a second site's data and logs apart
         counts = {"controller": controllers, "io": io_nodes, "host": hosts}
         names = [f"{role}-{i}" for role, count in counts.items() for i in range(count)]
@@ -48,7 +48,7 @@ class Site:
     def start(self, name):
         role = name.split("-")[0]
         self.processes[name] = self.machines.get(name, self.world).start(
-            self._prefix + name, f"perchd {role} --config {self.world.folder}/{self.folder}/{name}/node.yaml")
+            self._prefix + name, f"{self.perchd} {role} --config {self.world.folder}/{self.folder}/{name}/node.yaml")
 
     def kill(self, *names, silently=False):
         """A silent loss is that of the whole machine: nothing is left to refuse a connection."""

@@ -1,86 +1,59 @@
-// Files in each format, which today's code must read and write back byte for byte. Nothing in them is
-// replayed, so they pin layout and not behaviour.
-
-#include <filesystem>
-#include <fstream>
-#include <sstream>
+// What the first build of each format wrote, which today's code must take over. These files pin what
+// layout_test.cc cannot see: what the values mean, and the encodings that have no tags.
 
 #include <gmock/gmock.h>
 
-#include "base/archive.h"
-#include "host/messages.h"
+#include "base/tagged_archive.h"
+#include "border/rd_table.h"
+#include "fib/stream.h"
+#include "golden_file.h"
 #include "net/vpn.h"
-#include "sandbox/journal.h"
-#include "sandbox/seal.h"
+#include "sandbox/checkpoint.h"
 #include "wire/fabric.h"
 #include "wire/head.h"
 
 namespace perch::test {
 namespace {
 
-using testing::HasSubstr;
+constexpr size_t kChunkBytes = 16 << 10;
+constexpr VpnShape kShape{.routes = 300};
 
-constexpr size_t kWhole = 1 << 20;
-constexpr Time kNow{2h};
-constexpr char kAdvice[] = "a format has changed; docs/releases.md says what to do";
+struct SavedRouter {
+  std::vector<Buffer> chunks;
+  Buffer checkpoint;
+};
 
-std::unique_ptr<Vpn> converged_vpn() {
-  auto vpn = std::make_unique<Vpn>(VpnShape{.routes = 5});
-  PERCH_CHECK(vpn->run_until([&] { return vpn->converged(); }));
-  return vpn;
-}
-
-void add_collector(sandbox::Sandbox& sandbox, Time now) {
-  config::Router config = sandbox.config().unpack();
-  config.site.bmp = {config.site.reflectors.front()};
-  Capture sent;
-  sandbox.configure(now, config, {sent, sent});
-}
-
-Buffer make_copy(Format format) {
-  const auto vpn = converged_vpn();
-  sandbox::Sandbox& owner = vpn->west.owner();
-  add_collector(owner, vpn->now);
-  std::ignore = owner.take_journal(vpn->now, false);
-  const auto sender = owner.start_copy();
-  auto chunk = sender->next(vpn->now, kWhole, format);
-  PERCH_CHECK(chunk.last);
-  return std::move(chunk.bytes);
-}
-
-// What follows the table, whose records depend on the order in which its routes came.
-Buffer after_table(Bytes chunk) {
-  Reader in(sandbox::unseal(chunk).value());
-  in.u32();
-  in.take(in.u32());
-  return copy_of(in.rest());
-}
-
-Buffer make_batch(Format format, const config::Router& config) {
-  namespace input = sandbox::input;
-  static constexpr std::array<uint8_t, 3> kFrame{1, 2, 3};
-  const forwarding::WaitingPacket waiting{kNow,
-                                          Vni{16},
-                                          ip("192.0.2.2"),
-                                          {Vni{17}, {18}},
-                                          copy_of(kFrame),
-                                          {{Incarnation{19}, wire::Ticket{20}}}};
-  sandbox::Batch batch{.start = {.inputs = 7}, .outcome = {.digest = 8, .clock = kNow}};
-  for (const sandbox::Input& each : std::initializer_list<sandbox::Input>{
-           wire::Frame{{Vni{9}, {10}}, kFrame}, input::Poll{}, input::Work{11},
-           input::Resolve{Vni{12}, ip("192.0.2.1")},
-           input::Configure{std::make_shared<config::Packed>(config)}, input::Restart{13s}, input::Resume{7s},
-           input::Announce{}, input::ShutDown{}, input::HostMemory{true}, input::EndHold{14},
-           input::DoubtGateway{{15}}, input::PassOn{{waiting}}}) {
-    batch.inputs.emplace_back(sandbox::kBirth + batch.inputs.size() * 1ms, each);
+// Each router is copied while the tables are on their way, and has a checkpoint a little later.
+Buffer save_routers(Format format) {
+  Vpn vpn(kShape);
+  PERCH_CHECK(vpn.run_until([&] { return vpn.west.owner().summary().routes > 0; }));
+  std::vector<SavedRouter> saved(vpn.routers.size());
+  std::deque<sandbox::CheckpointWriter> writers;
+  for (size_t i = 0; i < saved.size(); ++i) {
+    const auto sender = vpn.routers[i].owner().start_copy();
+    for (sandbox::CopySender::Chunk chunk; !chunk.last;) {
+      chunk = sender->next(vpn.now, kChunkBytes, format);
+      saved[i].chunks.push_back(chunk.bytes);
+    }
+    writers.emplace_back(vpn.now, vpn.routers[i].owner());
   }
-  EXPECT_EQ(batch.inputs.size(), std::variant_size_v<sandbox::Input>) << kAdvice;
-  return write_batch(batch, format);
+  vpn.run_for(2ms);
+  for (size_t i = 0; i < saved.size(); ++i)
+    saved[i].checkpoint = writers[i].next(vpn.now, format).value().bytes;
+  return save(saved);
 }
 
-template <class... Ts>
-Buffer one_of_each(const std::variant<Ts...>& /*kinds*/) {
-  return save(std::array{std::variant<Ts...>(Ts{})...});
+Result<std::unique_ptr<sandbox::Sandbox>> restore(Time now, const SavedRouter& saved, Formats spoken) {
+  sandbox::CopyReceiver receiver;
+  std::unique_ptr<sandbox::Sandbox> copy;
+  for (const Buffer& chunk : saved.chunks) {
+    auto added = receiver.add(now, chunk, spoken);
+    if (!added) return added.error();
+    copy = *std::move(added);
+  }
+  const auto applied = sandbox::CheckpointReader().apply(now, saved.checkpoint, *copy, spoken);
+  if (!applied) return applied.error();
+  return copy;
 }
 
 Buffer parking_records() {
@@ -95,7 +68,7 @@ Buffer parking_records() {
 }
 
 Buffer make_bundle() {
-  const Buffer signals = one_of_each(ownership::Signal{});
+  const Buffer signals{20, 21};
   Buffer bundle(wire::FabricHeader::kBytes + 2 * wire::RecordHeader::kBytes + wire::Provenance::kBytes +
                 signals.size());
   Writer out(bundle);
@@ -110,60 +83,72 @@ Buffer make_bundle() {
 
 class Golden : public testing::TestWithParam<int> {
  protected:
-  Buffer file(std::string_view kind, const std::function<Buffer()>& make) const {
-    const std::string path = fmt::format("{}/{}.{}", GOLDEN_DIRECTORY, GetParam(), kind);
-    if (std::getenv("PERCH_WRITE_GOLDEN") != nullptr && !std::filesystem::exists(path))
-      std::ofstream(path) << text_of(make());
-    std::ostringstream text;
-    EXPECT_TRUE(text << std::ifstream(path).rdbuf()) << path << " is missing; run scripts/golden";
-    return copy_of(bytes_of(text.str()));
+  static Buffer file(std::string_view kind, const std::function<Buffer()>& make) {
+    return golden_file(fmt::format("{}.{}", GetParam(), kind), make);
   }
-
-  void expect_as_filed(std::string_view kind, const Buffer& written) const {
-    EXPECT_TRUE(file(kind, [&] { return written; }) == written) << kind << ": " << kAdvice;
-  }
-
-  const Format format = Format(GetParam());
-  const Buffer chunk = file("copy", [this] { return make_copy(format); });
-  Result<std::unique_ptr<sandbox::Sandbox>> copy = sandbox::CopyReceiver().add(kNow, chunk, {format, format});
 };
 
-TEST_P(Golden, ACopyIsReadAndWrittenBack) {
-  ASSERT_TRUE(copy && *copy) << kAdvice;
-  EXPECT_EQ((*copy)->summary().established, 5u);
-  EXPECT_TRUE((*copy)->config().outline().site.bmp);
-  const Buffer again = (*copy)->start_copy()->next(kNow, kWhole, format).bytes;
-  EXPECT_TRUE(after_table(again) == after_table(chunk)) << kAdvice;
+TEST_P(Golden, SessionsThatWereSavedInTheMiddleOfTheirTablesGoOn) {
+  const auto format = Format(GetParam());
+  const auto saved = load<std::vector<SavedRouter>>(file("sandboxes", [&] { return save_routers(format); }));
+  ASSERT_TRUE(saved);
+  Vpn vpn(kShape);
+  for (size_t i = 0; i < vpn.routers.size(); ++i) {
+    auto restored = restore(vpn.now, saved.value().at(i), {format, format});
+    ASSERT_TRUE(restored) << restored.error().message << ": " << kAdvice;
+    vpn.routers[i].replace_owner(*std::move(restored));
+  }
+  ASSERT_GT(vpn.west.owner().summary().established, 0U);
+  ASSERT_FALSE(vpn.converged());
+
+  ASSERT_TRUE(vpn.run_until([&] { return vpn.converged(); })) << kAdvice;
+  vpn.run_for(100s);
+  vpn.inject(vpn.packet(1, 0));
+  vpn.run_for(10ms);
+  EXPECT_EQ(vpn.arrived(0), 1U);
+  for (Router& router : vpn.routers) EXPECT_EQ(router.owner().resets(), 0U) << kAdvice;
 }
 
-TEST_P(Golden, ABatchWithEveryInputIsWrittenAndRead) {
-  ASSERT_TRUE(copy && *copy) << kAdvice;
-  const Buffer written = make_batch(format, (*copy)->config().unpack());
-  expect_as_filed("batch", written);
-  const auto read = sandbox::read_batch(written, {format, format});
-  ASSERT_TRUE(read);
-  EXPECT_EQ(write_batch(*read, format), written);
+TEST_P(Golden, ABordersPagesAreRead) {
+  const Prefix prefix = Prefix::parse("10.1.2.0/24").value();
+  const auto path_with = [](uint8_t origin) {
+    return border::Path{{origin + 1U}, config::Label{origin + 16U}, {0x40, 1, 1, origin}};
+  };
+  const auto table = load_tagged<border::RdTable>(file("border", [&] {
+    border::RdTable made;
+    border::RdTable::BestChanges changes;
+    for (const uint8_t number : {1, 2}) {
+      const border::Path path = path_with(number);
+      made.change({.peer = {7}}, &path, std::array<uint8_t, 4>{24, 10, 1, number}, changes);
+    }
+    return save_tagged(made);
+  }));
+  ASSERT_TRUE(table) << kAdvice;
+  const std::vector<border::Record> records = table.value().records_of(prefix);
+  ASSERT_EQ(records.size(), 1U) << kAdvice;
+  EXPECT_EQ(table.value().path_of(records.front()), path_with(2)) << kAdvice;
 }
 
-TEST_P(Golden, BundlesAndMessagesBetweenHostsAreWritten) {
-  expect_as_filed("bundle", make_bundle());
-  using Body = decltype(host::Message::body);
-  expect_as_filed("messages", one_of_each(Body{}));
+TEST_P(Golden, RoutesForAGateAreRead) {
+  const fib::Update update{.routes = {{Prefix::parse("10.1.0.0/16").value(), fib::GroupId{1}},
+                                      {Prefix::parse("10.1.2.0/24").value(), fib::GroupId{300}},
+                                      {Prefix::parse("2001:db8::/32").value(), fib::GroupId{2}}}};
+  EXPECT_TRUE(fib::decode(file("routes", [&] { return fib::encode(update); })) == update) << kAdvice;
 }
+
+TEST_P(Golden, BundlesAreWritten) { EXPECT_TRUE(file("bundle", make_bundle) == make_bundle()) << kAdvice; }
 
 INSTANTIATE_TEST_SUITE_P(Format, Golden, testing::Range<int>(raw(kFormats.oldest), raw(kFormats.newest) + 1));
 
-TEST(Formats, ACopyOrBatchInAFormatThatIsNotSpokenIsRefused) {
+TEST(Formats, ACopyOrCheckpointInAFormatThatIsNotSpokenIsRefused) {
   constexpr Formats kOld{Format{1}, Format{4}};
-  const auto vpn = converged_vpn();
-  sandbox::Sandbox& owner = vpn->west.owner();
-  add_collector(owner, vpn->now);
-  const Buffer batch = owner.take_journal(vpn->now, false);
-  const Buffer chunk = owner.start_copy()->next(vpn->now, kWhole).bytes;
-  EXPECT_TRUE(sandbox::read_batch(batch));
-  EXPECT_THAT(sandbox::read_batch(batch, kOld).error().message, HasSubstr("format 5, and we speak 1-4"));
-  EXPECT_THAT(sandbox::CopyReceiver().add(kNow, chunk, kOld).error().message,
-              HasSubstr("format 5, and we speak 1-4"));
+  const auto names_both = testing::HasSubstr("format 5, and we speak 1-4");
+  const SavedRouter saved = load<std::vector<SavedRouter>>(save_routers(Format{5})).value().front();
+  EXPECT_THAT(restore({}, saved, kOld).error().message, names_both);
+  const auto copy = restore({}, saved, kFormats);
+  ASSERT_TRUE(copy);
+  EXPECT_THAT(sandbox::CheckpointReader().apply({}, saved.checkpoint, **copy, kOld).error().message,
+              names_both);
 }
 
 }  // namespace

@@ -42,6 +42,37 @@ class RandomTable : public ::testing::TestWithParam<uint64_t> {
     return last;
   }
 
+  // The copy is sent only the changes for a while, and must then behave as the original.
+  void follow_by_changes(int sets) {
+    std::optional<Table> copy;
+    {
+      TableSender sender(exercise.original());
+      for (TableReceiver receiver; !copy;) {
+        Buffer chunk;
+        sender.next(1 << 16, chunk);
+        copy = *receiver.add(chunk);
+      }
+    }
+    TableSender sender(exercise.original(), TableSender::Start::with_changes);
+    TableUpdater updater;
+    for (int set = 0; set < sets; ++set) {
+      if (dice.chance(0.2)) exercise.reconnect();
+      run(dice.one_of({0, 3, 40}));
+      ASSERT_TRUE(updater.apply(sender.take_changes(), *copy));
+    }
+    exercise.add_copy(*std::move(copy));
+  }
+
+  void alternate_between_changes_and_replay() {
+    run(300);
+    for (int round = 0; round < 3 && !HasFailure(); ++round) {
+      follow_by_changes(15);
+      run(200);
+      exercise.retire_all_but_newest();
+    }
+    exercise.settle();
+  }
+
   Dice dice{~GetParam()};
   Exercise exercise;
 };
@@ -57,6 +88,9 @@ TEST_P(RandomTable, AgreesWithTheModelAndSendsOnlyDifferences) {
     exercise.settle();
   }
 }
+
+TEST_P(RandomTable, ACopyKeptByChangesBehavesAsTheOriginal) { alternate_between_changes_and_replay(); }
+TEST_P(LargeRandomTable, ACopyKeptByChangesBehavesAsTheOriginal) { alternate_between_changes_and_replay(); }
 
 TEST_P(RandomTable, CopiesMadeUnderChangeBehaveAsTheOriginal) {
   for (int round = 0; round < 3 && !HasFailure(); ++round) {

@@ -1,7 +1,14 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cc$")
+list(FILTER sources EXCLUDE REGEX "(_test|/main|/other_release)\\.cc$")
+
+set(channel_write _ZN5perch3bgp7Channel5writeENSt6chrono10time_pointINS_9MonotonicENS2_8durationIlSt5ratioILl1ELl1000000000EEEEEESt4spanIKhLm18446744073709551615EE)
+add_library(other_bgp STATIC other_release.cc)
+target_compile_definitions(other_bgp PRIVATE CHANNEL_WRITE="${channel_write}")
+target_link_options(other_bgp INTERFACE LINKER:--wrap=${channel_write})
+target_link_libraries(other_bgp PRIVATE bgp)
+
 add_library(sim STATIC ${sources})
-target_link_libraries(sim PUBLIC controller host io lab support)
+target_link_libraries(sim PUBLIC controller host io lab support other_bgp)
 perch_precompile(sim program)
 
 add_executable(perch-sim main.cc)

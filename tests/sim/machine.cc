@@ -1,8 +1,10 @@
 #include "machine.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "kernel.h"
+#include "other_release.h"
 
 namespace perch::sim {
 namespace {
@@ -221,6 +223,8 @@ Time Machine::drained_at(runtime::Socket socket) const {
 
 void Machine::run() {
   speak_as(timeline_, name_);
+  is_other_release = is_other_release_;
+  const absl::Cleanup be_this_release = [] { is_other_release = false; };
   for (Letter& letter : std::exchange(letters_, {})) {
     if (letter.socket == runtime::Socket::outside && timeline_.now() < outside_unread_until_) {
       letters_.push_back(std::move(letter));

@@ -45,6 +45,7 @@ class Machine final : public Station, public runtime::Network {
   [[nodiscard]] bool is_up() const { return node_ != nullptr; }
   [[nodiscard]] bool is_paused() const { return paused_; }
   void set_tap(Tap tap) { tap_ = std::move(tap); }
+  void set_other_release(bool is_other) { is_other_release_ = is_other; }  // see other_release.h
 
   // Of the present process, in Prometheus's text format.
   [[nodiscard]] std::string metrics() const;
@@ -145,6 +146,7 @@ class Machine final : public Station, public runtime::Network {
   uint32_t life_ = 0;
   bool powered_ = true;
   bool paused_ = false;
+  bool is_other_release_ = false;
   Time outside_unread_until_{};
   Duration step_cost_{};
   bool is_in_round_ = false;

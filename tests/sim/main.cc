@@ -52,6 +52,7 @@ int main(int argc, char** argv) {
   app.add_option("--backbone", chosen_variant().backbone, "With whom the sandboxes peer")
       ->check(CLI::IsMember({"direct", "borders"}));
   app.add_flag("--plain", chosen_variant().is_plain, "Switches send plain VXLAN, which kernels forward");
+  app.add_flag("--two-builds", chosen_variant().has_two_builds, "Hosts run two builds whose BGP differs");
   std::string file;
   Hardware hardware;
   auto* scenario =

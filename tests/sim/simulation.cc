@@ -75,6 +75,7 @@ class Simulation {
       for (Machine* machine : *role)
         machine->set_tap(std::bind_front(&Simulation::tap, this, role == &site_.io_nodes()));
     }
+    if (chosen_variant().has_two_builds) mix_builds();
   }
 
   Outcome run() {
@@ -97,6 +98,17 @@ class Simulation {
   }
 
  private:
+  // Every other host runs the other release, and each comes back from a restart with the one that it lacked.
+  void mix_builds() {
+    for (bool is_other = true; Machine * host : site_.hosts()) {
+      site_.install(host->name(), is_other);
+      host->kill();
+      host->start();
+      is_other = !is_other;
+      site_.install(host->name(), is_other);
+    }
+  }
+
   void tap(bool is_gate, const Machine& machine, runtime::Socket socket, bool sent,
            const Datagram& datagram) {
     if (is_gate) fence_.observe(machine, socket, sent, datagram);

@@ -78,6 +78,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
               security::Identity{machine.name(), role, machine.address()}, machine.life() / 2,
               [&machine] { machine.charge(kHandshakeCost); })};
       settings.build = shape_.builds[machine.name()];
+      machine.set_other_release(shape_.runs_other_release[machine.name()]);
       for (const Machine* controller : controllers_)
         settings.controllers.push_back({controller->address(), kFabricPort});
       return make(settings, machine);

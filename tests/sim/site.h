@@ -24,7 +24,8 @@ struct Shape {
   Ipv4Address first_address{0x7f010001};  // of the controllers; the next two /24s have I/O nodes and hosts
   std::function<Core&()> next_core;       // asked once for each node; without it, nodes take no time
   size_t table_bytes = SIZE_MAX;          // that each I/O node has for forwarding tables, at most
-  std::map<std::string, std::string> builds;  // of the nodes whose builds have names
+  std::map<std::string, std::string> builds;       // of the nodes whose builds have names
+  std::map<std::string, bool> runs_other_release;  // see other_release.h
 };
 
 class Site {
@@ -41,6 +42,10 @@ class Site {
 
   // From the node's next start on.
   void set_formats(const std::string& node, Formats formats) { shape_.formats[node] = formats; }
+  void install(const std::string& node, bool is_other_release) {
+    shape_.builds[node] = is_other_release ? "0.2.1+0" : "";
+    shape_.runs_other_release[node] = is_other_release;
+  }
   void set_build(const std::string& node, std::string build) { shape_.builds[node] = std::move(build); }
 
   // What a host finds when it looks at its own memory. It is zero until then.

@@ -383,6 +383,12 @@ class SitePatch {
         give_up(Cause::failed, "{}; install a build that suits the site, then resume",
                 text_at(problem, "message"));
     }
+    if (site_.build.empty()) return;
+    const auto build = [&] { return text_at(client_.get(node_path(name)), "build"); };
+    wait_until(name + " to name its build", [&] { return !build().empty(); });
+    if (build() != site_.build)
+      give_up(Cause::failed, "{} has returned with build {}; install {} there, then resume", name, build(),
+              site_.build);
   }
 
   // Each drain has filled the hosts that were patched before it, so little is left to move but to the last

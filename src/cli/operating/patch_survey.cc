@@ -1,5 +1,8 @@
 #include "cli/operating/patch_survey.h"
 
+#include <regex>
+
+#include "base/format.h"
 #include "cli/operating/patch_waves.h"
 #include "cli/operating/promises.h"
 #include "cli/output.h"
@@ -44,6 +47,21 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
   return site;
 }
 
+// Returns the name of the build whose --version is given.
+std::string require_compatible_build(Site& site, const std::string& version) {
+  std::smatch parts;
+  if (!std::regex_match(version, parts, std::regex(R"(perchd (\S+)(?: \(formats (\d\d?)-(\d\d?)\))?\s*)")))
+    give_up(Cause::bad_input, "--to: give all that `perchd --version` prints, not '{}'", version);
+  if (!parts[2].matched)
+    give_up(Cause::failed, "build {} names no formats, so it is too old for site {}; nothing was touched",
+            parts.str(1), site.name());
+  const Formats spoken{Format(std::stoi(parts[2])), Format(std::stoi(parts[3]))};
+  if (const uint32_t format = site.client.get("/v1/status").at("format"); !spoken.has(format))
+    give_up(Cause::failed, "build {} speaks formats {}, but site {} is at {}; nothing was touched",
+            parts.str(1), to_string(spoken), site.name(), format);
+  return parts.str(1);
+}
+
 }  // namespace
 
 std::vector<Site> survey(const Arguments& arguments) {
@@ -60,6 +78,10 @@ std::vector<Site> survey(const Arguments& arguments) {
   for (const std::string& name : arguments.patch.skipped) {
     if (std::ranges::none_of(sites, [&](const Site& site) { return has(site.skipped, name); }))
       give_up(Cause::bad_input, "--skip: there is no node {}", name);
+  }
+  for (Site& site : sites) {
+    if (!arguments.patch.version.empty())
+      site.build = require_compatible_build(site, arguments.patch.version);
   }
   return sites;
 }

@@ -21,11 +21,12 @@ struct Site {
   Names excused;
   Names left_out;  // those, and the nodes of other roles
   bool has_named_unrated = false;
+  std::string build;  // with which each node must return; empty if any will do
 
   [[nodiscard]] const std::string& name() const { return client.site().name; }
 };
 
-// Throws a Failure unless every site answers.
+// Throws a Failure unless every site answers, and can work with the build that is to be installed.
 std::vector<Site> survey(const Arguments& arguments);
 
 void list_steps(const Arguments& arguments, std::vector<Site>& sites);

@@ -210,7 +210,8 @@ void Eras::take_claims(const Node& gate, const proto::Report& report) {
   std::vector<config::Hold>& claims = claims_[gate.name()] = {};
   for (const std::string& archived : report.claims()) {
     if (claims.size() == kMostClaims) return;
-    auto claim = archived.size() <= kMaxClaimBytes ? load<config::Hold>(bytes_of(archived)) : std::nullopt;
+    auto claim =
+        archived.size() <= kMaxClaimBytes ? load_tagged<config::Hold>(bytes_of(archived)) : std::nullopt;
     if (claim && security::is_name(claim->name)) claims.push_back(*std::move(claim));
   }
 }

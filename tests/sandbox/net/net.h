@@ -28,6 +28,10 @@ class Router {
   void start_shadow(size_t chunk_bytes);
   [[nodiscard]] bool has_shadow() const { return shadow_ != nullptr; }
   void hand_over(Time now);
+  void replace_owner(std::unique_ptr<sandbox::Sandbox> owner) {
+    owner_ = std::move(owner);
+    std::ignore = sent_.take();
+  }
 
   // The owner dies, and nothing runs until one of the calls that follow.
   void crash() { owner_.reset(); }

@@ -1,0 +1,86 @@
+// Every tagged field that passes between releases, or is stored, keeps its place and its kind.
+
+#include "layout.h"
+
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include "controller/store/records.h"
+#include "fib/stream.h"
+#include "golden_file.h"
+#include "host/messages.h"
+#include "net/vpn.h"
+#include "routing/copy_format.h"
+#include "sandbox/control_plane.h"
+
+namespace perch::test {
+namespace {
+
+void add_sandbox(Layout& layout) {
+  const auto config = std::make_shared<const config::Packed>(Vpn::provider_edge(0, {}));
+  layout.add("sandbox", sandbox::ControlPlane(config, {}, 0));
+  layout.add("border", border::Border(config, 0));
+  layout.add<forwarding::Meters>("meters");
+  layout.add<forwarding::WaitingPacket>("waiting-packet");
+  layout.add<routing::Ledger>("table-ledger");
+  layout.add<routing::Source>("table-source");
+  layout.add<routing::Edit>("table-edit");
+  layout.add<routing::FeedsRecord>("table-feeds");
+}
+
+std::set<std::string> present_layout() {
+  Layout layout;
+  add_sandbox(layout);
+  layout.add<config::Router>("config");
+  layout.add<config::Hold>("hold");
+  layout.add<ownership::Signal>("signal");
+  layout.add<host::Message>("host-message");
+  layout.add<fib::Message>("fib-message");
+  layout.add<fib::Update>("fib-update");
+  layout.add<controller::Stored>("etcd");
+  layout.add<controller::LeaderRecord>("etcd-leader");
+  layout.add<controller::UndoRecord>("etcd-undo");
+  return layout.lines();
+}
+
+std::vector<std::string> only_in(const std::set<std::string>& one, const std::set<std::string>& other) {
+  std::vector<std::string> lines;
+  std::ranges::set_difference(one, other, std::back_inserter(lines));
+  return lines;
+}
+
+TEST(Layout, OnlyGainsFields) {
+  const std::set<std::string> present = present_layout();
+  const std::string text = fmt::format("{}\n", fmt::join(present, "\n"));
+  const Buffer file = golden_file("layout.txt", [&] { return copy_of(bytes_of(text)); });
+  const std::set<std::string> filed = absl::StrSplit(std::string(text_of(file)), '\n', absl::SkipEmpty());
+
+  ASSERT_THAT(only_in(filed, present), testing::IsEmpty())
+      << "these have moved, changed or gone: " << kAdvice;
+  if (may_write_golden_files()) {
+    std::ofstream(golden_path("layout.txt")) << text;
+  } else {
+    EXPECT_THAT(only_in(present, filed), testing::IsEmpty())
+        << "read docs/releases.md, and run scripts/golden";
+  }
+}
+
+TEST(Layout, ShowsAFieldThatHasMovedWithinAnEmptyList) {
+  struct Earlier {
+    Time since;
+    bool is_up = false;
+  };
+  struct Later {
+    Time since;
+    uint32_t flaps = 0;
+    bool is_up = false;
+  };
+  Layout earlier;
+  Layout later;
+  earlier.add<std::vector<Earlier>>("peers");
+  later.add<std::vector<Later>>("peers");
+  EXPECT_THAT(only_in(earlier.lines(), later.lines()), testing::ElementsAre("peers.[].2 bool"));
+}
+
+}  // namespace
+}  // namespace perch::test
