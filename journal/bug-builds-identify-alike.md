@@ -13,8 +13,8 @@ and the status stayed `healthy`.
 A node that does not speak the site's format is the problem `incompatible_build`, and `perch patch` stops at it, leaves it drained, and names its build.
 
 **Options.** A build could be named by its commit. But an edited tree then passes for the commit, and a tarball needs a fallback. A digest of the sources has neither fault. Its price is that the name does not lead to a commit.
-Refusing every build whose digest differs would be safe, but would forbid patching Perch itself, even with a change to the CLI alone. So the format still decides, and two builds that behave differently at one format are still
-found only when a copy diverges. Moving a sandbox by its state will end that.
+Refusing every build whose digest differs would be safe, but would forbid patching Perch itself, even with a change to the CLI alone. So the format still decides, and two builds that behave differently at one format pass sandboxes
+[by their state](checkpoints-between-builds.md).
 
 A node file may hold the site at format 4 or lower. Refusing it would keep a node down after an upgrade for the sake of a hold that can no longer be honoured, so such a number counts as the oldest format that is spoken.
 

@@ -53,5 +53,7 @@ digest catches that and the move fails safely, but the drain is then stuck: such
 format too, and a sandbox does not yet know the format while it runs. The tests cannot show it, as their "old" nodes
 are today's code held at format 1, and the golden files are never replayed.
 
+[Checkpoints](checkpoints-between-builds.md) have since ended that, and batches have no format any more.
+
 To see that the tests can fail, we had hosts ignore the site's format for batches (three of the four site tests failed),
 and added a field to BGP's state without a format (four golden tests failed).

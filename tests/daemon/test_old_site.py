@@ -80,7 +80,7 @@ def assert_same_secrets_and_ids(site):
     before, after = (json.loads((site.folder / name).read_text()) for name in ("backup", "new-backup"))
     assert only_keys_of(before["customers"], after["customers"]) == before["customers"]
     for key in ("ids", "own_targets", "revoked_tokens"):
-        assert after["backup"][key] == before["backup"][key]
+        assert after["backup"].get(key) == before["backup"].get(key)
 
 
 def test_the_site_goes_on_from_its_disks(old):
@@ -113,3 +113,10 @@ def test_its_backup_is_restored_to_empty_disks(old):
     old.perch("restore", old.folder / "backup")
     assert_as_before(old, "config", "get", "config")
     assert_same_secrets_and_ids(old)
+
+
+def test_a_backup_without_the_keys_that_d166386_lacked_is_restored(old):
+    document = json.loads((old.folder / "backup").read_text())
+    document["backup"] = {key: document["backup"][key] for key in ("last_id", "own_targets", "ids")}
+    (old.folder / "backup").write_text(json.dumps(document))
+    test_its_backup_is_restored_to_empty_disks(old)
