@@ -5,6 +5,7 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include "config/document.h"
 #include "controller/store/records.h"
 #include "fib/stream.h"
 #include "golden_file.h"

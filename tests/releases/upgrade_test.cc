@@ -2,6 +2,7 @@
 // drained, there comes a time when no two have the same build.
 
 #include "operations_fixture.h"
+#include "wire/fabric.h"
 
 namespace perch::sim {
 namespace {
