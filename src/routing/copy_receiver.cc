@@ -125,7 +125,6 @@ class TableReceiver::Stream {
   void finish(TaggedLoader& loader) {
     if (!in_.ok() || loader.finish()) return;
     refusal_ = loader.refusal();
-    if (refusal_->structure == nullptr) refusal_->structure = &typeid(Ledger);
     in_.require(false);
   }
 

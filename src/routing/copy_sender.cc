@@ -304,7 +304,7 @@ class TableSender::Stream final : FreeListener {
   void send_ledger() {
     Buffer ledger;
     TaggedSaver saver(ledger, TaggedSaver::Fields::critical);
-    table_.fields(saver);
+    table_.save(saver);
     put(Record::ledger, ledger, table_.log.end(), table_.entries.size());
   }
 

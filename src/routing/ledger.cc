@@ -1,5 +1,7 @@
 #include "routing/ledger.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/tagged_archive.h"
 #include "routing/stretches.h"
 
@@ -17,6 +19,9 @@ void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {
     if (peer.out.waiting) action(peer.out.waiting->view);
   }
 }
+
+auto& list_for(PeerSettings& settings, const Shared<ImportRules>& /*rules*/) { return settings.rules; }
+auto& list_for(PeerSettings& settings, const Shared<ExportView>& /*view*/) { return settings.views; }
 
 }  // namespace
 
@@ -45,8 +50,21 @@ Policies Ledger::policies_in_use() {
   return used;
 }
 
+void Ledger::save(TaggedSaver& out) {
+  PeerSettings settings;
+  absl::flat_hash_map<const void*, uint32_t> places;
+  for_each_user_of_a_policy(*this, [&](const auto& user) {
+    auto& list = list_for(settings, user);
+    const auto [entry, is_new] = places.try_emplace(&*user, list.size());
+    if (is_new) list.push_back(user);
+    settings.places.push_back(entry->second);
+  });
+  out(settings, *this);
+}
+
 void Ledger::load(TaggedLoader& in, const Policies& known) {
-  fields(in);
+  PeerSettings settings;
+  in(settings, *this);
   peers.shrink_to_fit();
 
   const auto link = [&](Policy& policy) {
@@ -55,12 +73,20 @@ void Ledger::load(TaggedLoader& in, const Policies& known) {
     policy = found != known.end() ? found->second : Policy();
   };
   for (auto& [name, policy] : policies) link(policy);
-  for_each_user_of_a_policy(*this, [&](auto& user) {
-    auto value = *user;
+  const auto link_within = [&](auto& shared) {
+    auto value = *shared;
     link(value.policy);
-    user = Shared(std::move(value));
+    shared = Shared(std::move(value));
+  };
+  std::ranges::for_each(settings.rules, link_within);
+  std::ranges::for_each(settings.views, link_within);
+
+  size_t next = 0;
+  for_each_user_of_a_policy(*this, [&](auto& user) {
+    const auto& list = list_for(settings, user);
+    in.require(next < settings.places.size() && settings.places[next] < list.size());
+    if (in.ok()) user = list[settings.places[next++]];
   });
-  for_each_user_of_a_policy(*this, [&](auto& user) { user = share(*user); });
   for (Peer& peer : peers) renew_digests(peer.out);
 }
 

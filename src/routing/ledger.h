@@ -13,6 +13,7 @@
 
 namespace perch {
 class TaggedLoader;
+class TaggedSaver;
 }  // namespace perch
 
 namespace perch::routing {
@@ -41,6 +42,14 @@ using Policies = std::map<uint64_t, Policy>;  // by digest
 // The connected and static paths of each prefix, in the order of their names.
 using LocalRoutes = std::vector<std::pair<Prefix, absl::InlinedVector<Source, 1>>>;  // in order of prefix
 
+// The import rules and export views of a ledger's peers, as they are saved: once each, however many share
+// them.
+struct PeerSettings {
+  std::vector<Shared<ImportRules>> rules;
+  std::vector<Shared<ExportView>> views;
+  std::vector<uint32_t> places;  // in those two, for each peer's rules and then its stretches
+};
+
 // The part of a table that is small enough to be saved in one step.
 struct Ledger {
   std::vector<Peer> peers;  // by PeerId
@@ -66,14 +75,15 @@ struct Ledger {
   // Those of the config, and earlier ones that a peer has yet to be taken off.
   [[nodiscard]] Policies policies_in_use();
 
-  // Only the digests of the policies are saved.
+  // All but the PeerSettings.
   template <class Archive>
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks);
   }
 
-  // `known` has each policy under its digest in the build that saved.
+  // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.
+  void save(TaggedSaver& out);
   void load(TaggedLoader& in, const Policies& known);
 };
 

@@ -43,6 +43,11 @@ struct Stretch {
   ByFamily<bool> resend;  // it asked for these again
   Shared<ExportView> view;
   uint64_t digest = 0;  // of what in the view affects rendering
+
+  template <class Archive>
+  void fields(Archive& a) {
+    a(start, resend);  // the Ledger saves the view
+  }
 };
 
 // What a peer holds for a prefix is its stretch's view of one path: the one in the backlog; failing that, the
@@ -81,7 +86,7 @@ struct Peer {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(configured, revisit, protocol, address, out, in, rules, addresses);
+    a(configured, revisit, protocol, address, out, in, addresses);  // the Ledger saves the rules
   }
 };
 

@@ -24,6 +24,7 @@ void add_sandbox(Layout& layout) {
   layout.add<forwarding::Meters>("meters");
   layout.add<forwarding::WaitingPacket>("waiting-packet");
   layout.add<routing::Ledger>("table-ledger");
+  layout.add<routing::PeerSettings>("table-peer-settings");
   layout.add<routing::Source>("table-source");
   layout.add<routing::Edit>("table-edit");
   layout.add<routing::FeedsRecord>("table-feeds");
