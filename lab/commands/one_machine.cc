@@ -135,7 +135,8 @@ bool was_started_with(pid_t lab, const fs::path& file) {
 
 int run(const Scenario& scenario, const Options& options) {
   const bool has_cards = scenario.fleet.port == IoPort::xdp;
-  if (has_cards && !ebpf::Object::is_permitted()) return give_up(fail("`port: xdp` needs root"));
+  if (const Result<> permitted = has_cards ? ebpf::Object::check_permitted() : Ok{}; !permitted)
+    return give_up(fail("`port: xdp` needs root, and BPF: {}", permitted.error().message));
   Venue venue{choose_cores(scenario.fleet, options)};  // first, since claims are per network
   venue.separate_controllers = std::ranges::any_of(scenario.steps, is_network_fault);
   if (const Result<> entered = enter_own_network(); !entered) {

@@ -2,12 +2,14 @@
 
 #include <array>
 #include <cstdio>
+#include <memory>
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 #include <linux/if_link.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
+#include <sys/utsname.h>
 
 #include "base/check.h"
 #include "runtime/system.h"
@@ -15,10 +17,29 @@
 namespace perch::ebpf {
 namespace {
 
-// libbpf's warnings include the verifier's whole log. The errors that we return say enough for an operator.
-int print_when_debugging(libbpf_print_level level, const char* format, va_list values) {
-  return level == LIBBPF_WARN && spdlog::should_log(spdlog::level::debug) ? vfprintf(stderr, format, values)
-                                                                          : 0;
+// Of the call to libbpf that is under way. They include the verifier's whole log.
+thread_local std::string warnings;
+
+int keep_warning(libbpf_print_level level, const char* format, va_list values) {
+  char* text = nullptr;
+  if (level != LIBBPF_WARN || vasprintf(&text, format, values) < 0) return 0;
+  warnings += std::unique_ptr<char, decltype(&free)>(text, free).get();
+  return 0;
+}
+
+// The verifier gives its reason last, before its statistics. Otherwise libbpf's first warning has the cause.
+std::string_view cause_in(std::string_view log) {
+  if (const size_t statistics = log.rfind("\nprocessed "); statistics != std::string_view::npos) {
+    log = log.substr(0, statistics);
+    return log.substr(log.rfind('\n') + 1);
+  }
+  return log.substr(0, log.find('\n'));
+}
+
+std::string kernel_release() {
+  utsname names{};
+  uname(&names);
+  return names.release;
 }
 
 bpf_map* find_array(const bpf_object* object, const char* name) {
@@ -30,16 +51,20 @@ bpf_map* find_array(const bpf_object* object, const char* name) {
 }  // namespace
 
 // Returning a pointer takes CAP_PERFMON, as our programs' pointer arithmetic does.
-bool Object::is_permitted() {
+Result<> Object::check_permitted() {
   const std::array<bpf_insn, 2> program{
       {{.code = BPF_ALU64 | BPF_MOV | BPF_X, .dst_reg = BPF_REG_0, .src_reg = BPF_REG_1},
        {.code = BPF_JMP | BPF_EXIT}}};
-  return static_cast<bool>(runtime::Descriptor(
-      bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", program.data(), program.size(), nullptr)));
+  if (runtime::Descriptor(
+          bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", program.data(), program.size(), nullptr)))
+    return Ok{};
+  if (errno == EPERM || errno == EACCES)
+    return fail("the process lacks CAP_BPF, CAP_NET_ADMIN or CAP_PERFMON");
+  return runtime::system_failure("the kernel takes no BPF programs");
 }
 
 Object::Object(Bytes elf) {
-  libbpf_set_print(print_when_debugging);
+  libbpf_set_print(keep_warning);
   object_ = bpf_object__open_mem(elf.data(), elf.size(), nullptr);
   PERCH_CHECK(object_ != nullptr);
 }
@@ -61,7 +86,12 @@ Result<> Object::load(const char* program) {
   PERCH_CHECK(wanted != nullptr);
   for (bpf_program* each = nullptr; (each = bpf_object__next_program(object_, each)) != nullptr;)
     bpf_program__set_autoload(each, each == wanted);
-  if (bpf_object__load(object_) != 0) return runtime::system_failure("the kernel refuses the program");
+  warnings.clear();
+  if (bpf_object__load(object_) != 0) {
+    const std::string log = std::exchange(warnings, {});
+    spdlog::debug("event=bpf_refused log=\n{}", log);
+    return fail("Linux {} refuses the program: {}", kernel_release(), cause_in(log));
+  }
   program_ = bpf_program__fd(wanted);
   return Ok{};
 }

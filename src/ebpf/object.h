@@ -17,7 +17,8 @@ namespace perch::ebpf {
 class Object {
  public:
   // Whether this process may load network programs.
-  static bool is_permitted();
+  static Result<> check_permitted();
+  static bool is_permitted() { return static_cast<bool>(check_permitted()); }
 
   // `elf` is built into this program, so a name that it lacks is a bug. It must last until load().
   explicit Object(Bytes elf);
@@ -28,7 +29,7 @@ class Object {
   // For each PERCH_SHARED_ARRAY, before load(). An element's size is a multiple of 8.
   void size_array(const char* name, size_t element_bytes, size_t elements = 1);
 
-  // The kernel takes the memory of all arrays now, zeroed.
+  // The kernel takes the memory of all arrays now, zeroed. An error has the verifier's or libbpf's own words.
   Result<> load(const char* program);
   [[nodiscard]] int program() const { return program_; }
 

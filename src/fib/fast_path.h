@@ -284,18 +284,33 @@ PERCH_FIB_INLINE void choose_hop(const Memory& memory, Packet& p) {
 
 // --- Step 5: filters, policers and the way out.
 
+template <class Memory>
+PERCH_FIB_INLINE Ref gateway_at(const Memory& memory, Ref gateways, u32 index) {
+  return memory.template at<Ref>(gateways + sizeof(List) + index * sizeof(Ref));
+}
+
+template <class Memory>
+PERCH_FIB_INLINE bool answers(const Memory& memory, Ref gateway) {
+  return once(memory.template at<Adjacency>(gateway).mac) >> 48 == Adjacency::kResolved >> 48;
+}
+
+// The next gateway after `first` that answers, or else that one. A kernel program overloads this.
+template <class Memory>
+PERCH_FIB_INLINE Ref other_gateway(const Memory& memory, Ref gateways, u32 first) {
+  const u32 size = memory.template at<List>(gateways).size;
+  for (u32 step = 1; step < kMaxGateways && step < size; ++step) {
+    const Ref gateway = gateway_at(memory, gateways, (first + step) % size);
+    if (answers(memory, gateway)) return gateway;
+  }
+  return gateway_at(memory, gateways, first);
+}
+
 // The gateway of this flow, unless that is silent and another is not. Returns its Adjacency.
 template <class Memory>
 PERCH_FIB_INLINE Ref choose_gateway(const Memory& memory, Ref gateways, u64 hash) {
-  const u32 size = memory.template at<List>(gateways).size;
-  const u32 first = pick(hash, size);
-  u32 index = first;
-  for (u32 step = 0; step < kMaxGateways && step < size; ++step) {
-    const Ref gateway = memory.template at<Ref>(gateways + sizeof(List) + index * sizeof(Ref));
-    if (once(memory.template at<Adjacency>(gateway).mac) >> 48 == Adjacency::kResolved >> 48) return gateway;
-    index = (index + 1) % size;
-  }
-  return memory.template at<Ref>(gateways + sizeof(List) + first * sizeof(Ref));
+  const u32 first = pick(hash, memory.template at<List>(gateways).size);
+  const Ref gateway = gateway_at(memory, gateways, first);
+  return answers(memory, gateway) ? gateway : other_gateway(memory, gateways, first);
 }
 
 // A kernel program overloads this: it cannot make bundles, and may not know the underlay's way to the switch.

@@ -47,8 +47,8 @@ class Tables {
     return *record;
   }
 
-  // Linux 6.1 checks a loop again for each value of a number that it knows. It does not know this one.
-  PERCH_INLINED uint32_t zero() const { return at<fib::Root>(0).zero; }
+  // The verifier checks a loop again for each range of a number that it knows. It does not know this one.
+  PERCH_INLINED uint32_t zero() const { return shared(at<fib::Root>(0).zero); }
 
  private:
   uint8_t* block_;
@@ -70,20 +70,40 @@ PERCH_INLINED DecisionWords* words_of(const Packet& p) {
 }
 PERCH_INLINED Packet& packet_in(DecisionWords* words) { return *reinterpret_cast<Packet*>(words); }
 
-// The value, and the length << 32.
+// A global function returns one number.
+PERCH_INLINED uint64_t pack(fib::Match match) { return uint64_t{match.length} << 32 | match.value; }
+PERCH_INLINED fib::Match unpack(uint64_t match) {
+  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
+}
+
+// Inlined, its loop would be checked again for each way in which the walk's loop can end.
+PERCH_GLOBAL_FUNCTION uint64_t perch_match_in(uint32_t branch, uint64_t byte, uint32_t bits) {
+  const Tables memory;
+  return memory ? pack(fib::match_in(memory, branch, {byte << 56, 0}, 0, bits)) : 0;
+}
+
+PERCH_INLINED fib::Match match_in(const Tables& /*memory*/, Ref branch, fib::Key key, uint32_t depth,
+                                  uint32_t bits) {
+  const fib::Match match = unpack(perch_match_in(branch, fib::byte_of(key, depth), bits));
+  return {match.value, match.value != 0 ? 8 * depth + match.length : 0};
+}
+
 PERCH_GLOBAL_FUNCTION uint64_t perch_longest_match(uint32_t root, uint64_t high, uint64_t low,
                                                    uint32_t max_length) {
   const Tables memory;
   if (!memory) return 0;
-  const fib::Match match = fib::Walk::from(root, {high, low}, max_length, memory.zero()).run(memory);
-  return uint64_t{match.length} << 32 | match.value;
+  fib::Walk walk = fib::Walk::from(root, {high, low}, max_length);
+  for (uint32_t level = 0; level < fib::kKeyBits / 8 && walk.link != 0; ++level) {
+    walk.depth += memory.zero();
+    walk.step(memory);
+  }
+  return pack(walk.finish(memory));
 }
 
 PERCH_INLINED fib::Match longest_match(const Tables& /*memory*/, Ref root, fib::Key key,
                                        uint32_t max_length) {
   if (root == 0) return {};
-  const uint64_t match = perch_longest_match(root, key.high, key.low, max_length);
-  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
+  return unpack(perch_longest_match(root, key.high, key.low, max_length));
 }
 
 // Linux 6.1 refuses a function that may take over 8,192 branches.
@@ -108,6 +128,16 @@ PERCH_INLINED bool permits(const Tables& memory, Ref acl, const Packet& p) {
 // How much longer the headers before the IP packet are on the way out.
 PERCH_INLINED int growth_of(const Packet& p) {
   return tag_bytes_of(CircuitKey{p.out_vni}) + fib::link_header_bytes(p) - p.packet_at;
+}
+
+// Inlined, all that follows it would be checked again for each of its 256 ends.
+PERCH_GLOBAL_FUNCTION uint32_t perch_other_gateway(uint32_t gateways, uint32_t first) {
+  const Tables memory;
+  return memory ? fib::other_gateway(memory, gateways, first) : 0;
+}
+
+PERCH_INLINED Ref other_gateway(const Tables& /*memory*/, Ref gateways, uint32_t first) {
+  return perch_other_gateway(gateways, first);
 }
 
 // User space makes bundles and outer fragments, and its sockets make the kernel resolve a next hop.

@@ -4,7 +4,7 @@ namespace perch::offload {
 namespace {
 
 Result<Device> find_uplink(Ipv4Address address) {
-  if (!ebpf::Object::is_permitted()) return fail("perchd lacks CAP_BPF, CAP_NET_ADMIN or CAP_PERFMON");
+  if (const Result<> permitted = ebpf::Object::check_permitted(); !permitted) return permitted.error();
   Result<Netlink> netlink = Netlink::open();
   if (!netlink) return netlink.error();
   const std::optional<Device> device = netlink->device_with(address);
@@ -46,8 +46,9 @@ Result<Offload> Offload::start(const GateProgram::Settings& settings, std::optio
       offload->reason_ = reason;
       return offload;
     }
-    reason = offload.error().message;
-    if (wanted) return fail("cannot have `fast_path: {}`: {}", name_of(hook), reason);
+    const std::string& cause = offload.error().message;
+    if (wanted) return fail("cannot have `fast_path: {}`: {}", name_of(hook), cause);
+    reason = reason.empty() || reason == cause ? cause : fmt::format("{}; no XDP: {}", cause, reason);
   }
 }
 

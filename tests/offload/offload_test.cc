@@ -12,6 +12,10 @@
 #include "runtime/system.h"
 #include "runtime/udp_socket.h"
 
+namespace perch::ebpf {
+Bytes gate_object();
+}
+
 namespace perch::offload {
 namespace {
 
@@ -279,10 +283,39 @@ TEST_F(OnAVeth, NodesShareALoopbackAndLeaveItOneByOne) {
   EXPECT_EQ(send(stays, eastward()), Fate::forwarded);
 }
 
-TEST_F(OnAVeth, TheVerifierTakesBothProgramsWithTheLargestTables) {
+// scripts/other-kernels runs these too.
+class Verifier : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!ebpf::Object::is_permitted()) GTEST_SKIP() << "kernel programs need root";
+  }
+};
+
+TEST_F(Verifier, TakesBothProgramsWithTheLargestTablesInHalfItsSteps) {
   GateProgram::Settings settings = settings_for(kGate);
   settings.table_bytes = size_t{kMostTableMegabytes} << 20;
-  for (const Hook hook : {Hook::xdp, Hook::tc}) EXPECT_TRUE(GateProgram::load(hook, settings));
+  for (const Hook hook : {Hook::xdp, Hook::tc}) {
+    const auto program = GateProgram::load(hook, settings);
+    ASSERT_TRUE(program) << program.error().message;
+    bpf_prog_info info;
+    std::memset(&info, 0, sizeof info);
+    uint32_t size = sizeof info;
+    ASSERT_EQ(bpf_obj_get_info_by_fd((*program)->object().program(), &info, &size), 0);
+    EXPECT_LT(info.verified_insns, 500'000U);
+  }
+}
+
+TEST_F(Verifier, GivesTheOperatorItsReason) {
+  const auto refusal = [](size_t table_bytes) {
+    ebpf::Object object(ebpf::gate_object());
+    object.size_array("tables", table_bytes);
+    object.size_array("uplink", sizeof(Uplink));
+    return object.load("perch_gate_xdp").error().message;
+  };
+  // The program's masks are for far larger tables.
+  EXPECT_THAT(refusal(4096),
+              testing::ContainsRegex("^Linux .* refuses the program: R[0-9]+ .*(memory|access)"));
+  EXPECT_THAT(refusal(0), testing::ContainsRegex("refuses the program: .*tables.*Invalid argument"));
 }
 
 }  // namespace
