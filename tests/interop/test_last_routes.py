@@ -45,7 +45,6 @@ def test_a_route_that_the_config_lost_during_an_outage_stops_forwarding(world, r
         assert not west.reaches(address, "-W 1"), f"the gate still forwards to {address}"
 
 
-@pytest.mark.known_bug("G383", "lost its gateway")
 @pytest.mark.parametrize("family", FAMILIES)
 def test_a_gate_with_no_host_forwards_for_a_sender_whose_neighbour_entry_has_aged(world, family):
     with closing(Backbone(world, Bird, hosts=2)) as backbone:

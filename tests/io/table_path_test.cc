@@ -5,6 +5,7 @@
 #include "../fib/gate.h"
 #include "../node/wiretap.h"
 #include "io/datapath/dispatcher.h"
+#include "wire/arp.h"
 
 namespace perch::io {
 namespace {
@@ -127,6 +128,40 @@ TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {
   offer(3);
   end_round();
   EXPECT_TRUE(customer.vrf->allows_kernel());
+}
+
+// As a new gate finds it, whose socket would never be empty again.
+TEST_F(TablePath, GivesTheKernelACustomerThatKeepsUserSpaceBehindUnlessFramesComeTwice) {
+  fib.renew(owner, kNever);
+  network.present_load.is_behind = true;
+  for (const bool come_twice : {false, true}) {
+    come_twice ? customer.inspect_frames(network.time + 1s) : customer.sample_frames(network.time + 1s);
+    for (uint16_t number = 0; number < 100; ++number) offer(number);
+    EXPECT_EQ(end_round().size(), 100U);
+    EXPECT_NE(customer.vrf->allows_kernel(), come_twice);
+  }
+}
+
+TEST_F(TablePath, AnswersArpForItsOwnAddressOnlyUnderTheLease) {
+  const auto replies_for = [&](Ipv4Address target) {
+    Buffer request(wire::kArpFrameBytes);
+    Writer out(request);
+    wire::write_arp_frame(out, MacAddress::broadcast(),
+                          {wire::ArpOperation::request, {{2, 0, 0, 0, 0, 9}}, {0xc0000202}, {}, target});
+    const Circuit& west = *customer.attachment.find_circuit(fib::kWest);
+    dispatcher.answer_for_absent_owner(network.time, customer, west,
+                                       {{west.vni, west.switches.front().address}, request});
+    egress.flush();
+    return std::exchange(network.sent, {}).size();
+  };
+  const Ipv4Address own{0xc0000201};
+  customer.steering = Kind::closed;
+  EXPECT_EQ(replies_for(own), 0U);
+  fib.renew(owner, network.time + 10ms);
+  EXPECT_EQ(replies_for(own), 1U);
+  EXPECT_EQ(replies_for({own.value + 2}), 0U);
+  network.time += 10ms;
+  EXPECT_EQ(replies_for(own), 0U) << "it would draw the switch back from the next gate";
 }
 
 TEST_F(TablePath, GivesACapturedCustomerBackToTheKernelIfItOverloadsUserSpace) {

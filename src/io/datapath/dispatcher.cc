@@ -1,5 +1,6 @@
 #include "io/datapath/dispatcher.h"
 
+#include "io/datapath/neighbour_proxy.h"
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -70,6 +71,12 @@ bool must_go_by_table(const Customer& customer) {
   return customer.has_recovering_owner && customer.vrf && customer.vrf->is_usable();
 }
 
+bool will_owner_answer(const node::Fabric& fabric, const Customer& customer) {
+  return customer.gate.state() == ownership::GateFsm::State::handing_over ||
+         (customer.steering == Kind::open && !customer.gate.awaits_owner() &&
+          fabric.liveness(customer.control.link->incarnation()) == ownership::Liveness::up);
+}
+
 bool awaits_answer(Time now, const Customer& customer) {
   return customer.parked.awaits_answer(now) && goes_to_owner(customer);
 }
@@ -137,7 +144,7 @@ void Dispatcher::set_io_nodes(uint32_t count) {
     if (plane == Plane::control) return punt(now, customer, plane, frame);
     if (!customer.may_use_kernel) [[unlikely]]
       review(customer);
-    const bool must_wait = !customer.backlog.empty() || (load_.is_overloaded && has_had_its_share(customer));
+    const bool must_wait = (has_had_its_share(customer) && load_.is_overloaded) || !customer.backlog.empty();
     return must_wait ? hold(now, customer, frame) : tables_.add(now, customer, circuit, frame);
   }
   if (plane == Plane::control && !customer.punted.empty()) return punt(now, customer, plane, frame);
@@ -164,21 +171,27 @@ void Dispatcher::set_io_nodes(uint32_t count) {
   in_review_.push_back(&customer);
 }
 
+void Dispatcher::note_withheld(Customer& customer) {
+  has_had_its_share(customer);
+  review(customer);
+}
+
 void Dispatcher::cancel_review(Customer& customer) {
   if (std::exchange(customer.awaits_review, false)) std::erase(in_review_, &customer);
 }
 
-// A frame that the kernel forwards would overtake those that wait here or in the socket. But a gate that is
-// overloaded may never get to their end without the kernel.
+// A frame that the kernel forwards would overtake those that wait here or in the socket, and no capture would
+// see it. But one customer can send ten times what this thread can read, and loss is worse than either. So
+// the kernel takes a customer that keeps this thread from the end of its socket.
 void Dispatcher::finish_reviews(Time now) {
-  if (load_.is_behind && !load_.is_overloaded) return;
   std::erase_if(in_review_, [&](Customer* customer) {
-    // A capture misses data frames rather than have the customer lose them.
-    const bool is_captured =
-        customer->capture && !(load_.is_overloaded && customer->passed_in_spell > kFramesInSpell);
-    const bool is_inspected =
-        is_captured || customer->bypass || customer->merge || now < customer->inspected_until;
-    if (customer->goes_by_table && !is_inspected && (customer->backlog.empty() || load_.is_overloaded))
+    const bool is_too_busy = (load_.is_overloaded || (load_.is_behind && customer->spell == spell_)) &&
+                             customer->passed_in_spell > kFramesInSpell;
+    if (load_.is_behind && !load_.is_overloaded && !is_too_busy) return false;
+    const bool is_wanted_here = customer->capture || customer->bypass || customer->merge ||
+                                now < customer->sampled_until ||
+                                (!customer->backlog.empty() && !load_.is_overloaded);
+    if (customer->goes_by_table && now >= customer->inspected_until && (is_too_busy || !is_wanted_here))
       customer->set_kernel_forwarding(true);
     customer->awaits_review = awaits_lease(*customer);
     return !customer->awaits_review;
@@ -272,6 +285,12 @@ void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Fram
     customer.count_received(frame);
   }
   send_whole(customer, plane, frame);
+}
+
+[[gnu::noinline]] void Dispatcher::answer_for_absent_owner(Time now, Customer& customer,
+                                                           const Circuit& circuit, const wire::Frame& frame) {
+  if (!will_owner_answer(fabric_, customer) && customer.has_table_in_force(now))
+    answer_neighbour_request(now, egress_, customer, circuit, frame);
 }
 
 void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {

@@ -6,7 +6,7 @@
 // While a customer *goes by its table*, its data frames never wait for a host. Only its control frames and
 // those that the table punts do, in a queue of their own. When it changes to the table, that is first given
 // the frames which the host has not answered, so none is overtaken. Kernel programs join in once nothing
-// waits here.
+// waits here, or as soon as the customer sends more than this thread can read.
 //
 // A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A
@@ -55,6 +55,14 @@ class Dispatcher final : private TableForwarder::Listener {
   // The customer's table or lease may have come or gone. Its next frame would show that too.
   void review(Customer& customer);
   void cancel_review(Customer& customer);
+
+  // For a data frame that has been read, and will be steered later.
+  void note_withheld(Customer& customer);
+
+  // A table that outlives its hosts is of no use to a sender that cannot resolve its gateway. So while that
+  // is in force and no owner is heard, the gate answers ARP and ND. Any other frame is ignored.
+  void answer_for_absent_owner(Time now, Customer& customer, const Circuit& circuit,
+                               const wire::Frame& frame);
 
   // For a frame that this node has made up, and that no circuit has received.
   void send_prompt(Time now, Customer& customer, const wire::Frame& frame);

@@ -199,6 +199,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
     if (!is_multicast(frame)) reachability_.note_unicast(now, frame);
+    dispatcher_.answer_for_absent_owner(now, customer, circuit, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
   }
@@ -226,7 +227,9 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame);
   if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
   const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
-  may_overtake ? customer.merge->hold(now, frame) : dispatcher_.steer(now, customer, circuit, plane, frame);
+  if (!may_overtake) return dispatcher_.steer(now, customer, circuit, plane, frame);
+  customer.merge->hold(now, frame);
+  dispatcher_.note_withheld(customer);
 }
 
 void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame, node::Link& by, Epoch term) {

@@ -46,7 +46,7 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
   seen.reminded_at = now;
   seen.relayed = digest_of(frame);
   seen.direct.reset();
-  customer.inspect_frames(now + kQuiet);  // for the direct copy of the next straggler
+  customer.sample_frames(now + kQuiet);  // for the direct copy of the next straggler
   customer.relayed_until = std::max(customer.relayed_until, now + ownership::kLongestRelay);
   // Only what is seen now may end the relay: the switch may have begun to flood, or ceased to, since the
   // move.
