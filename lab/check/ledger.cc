@@ -110,7 +110,7 @@ bool Ledger::judge(const Suspect& suspect, bool last_chance) {
     return std::ranges::all_of(detour.unless_lapsed,
                                [&](Exit exit) { return witness_.lapsed(packet, exit); });
   };
-  if (std::ranges::any_of(suspect.detours, holds)) {
+  if (std::ranges::any_of(suspect.detours, holds) || (last_chance && witness_.overtaken(packet, packet.at))) {
     recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });
     return true;
   }

@@ -56,6 +56,7 @@ struct Arrival {
 // One way in which a packet could have come to the wrong exit of the right customer.
 struct Detour {
   // The exits whose routes the sandbox would have had to lose, or to be out of date about. Never empty.
+  // Here each reflector stands for itself.
   boost::container::small_vector<Exit, 2> unless_lapsed;
   bool by_withdrawn_route = false;
 };

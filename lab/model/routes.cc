@@ -32,7 +32,8 @@ void Routes::change(Time now, RouteIndex route, RouteState state, bool timed) {
   static_cast<RouteState&>(change) = state;
   change.timed = timed;
   change.heard = false;
-  change.suspended_by = 0;
+  change.suspended_by = change.unread_by = 0;
+  change.read_at = kNever;
   change.sent = now;
   change.settled = now + kUnobserved;
 }
@@ -52,6 +53,7 @@ void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
 
 void Routes::note_unread(Time now, RouteIndex route) {
   RouteChange& change = changes_[route];
+  if (!change.heard && !change.under_way(now)) unread_spans_.insert({route, {change.settled, now}});
   if (!change.heard) change.settled = now + kUnobserved;
   if (now > change.sent + kForwardingLag) change.lagged_at = now;
 }
@@ -62,9 +64,12 @@ void Routes::suspend(Time stuck_at, RouteIndex route, bool by_another_session) {
   change.suspended_until = std::max(change.suspended_until, stuck_at + kUnobserved);
 }
 
-void Routes::note_read(Time now, RouteIndex route, Time sent) {
+void Routes::note_read(Time now, RouteIndex route, Time sent, bool had_suspended) {
   RouteChange& change = changes_[route];
-  if (change.sent != sent || change.suspended_by == 0) return;
+  if (change.sent != sent) return;
+  change.read_at = now;
+  if (change.unread_by != 0) --change.unread_by;
+  if (!had_suspended || change.suspended_by == 0) return;
   if (!change.heard && change.is_suspended(now))
     change.settled = std::max(change.settled, now + kForwardingLag);
   --change.suspended_by;
@@ -83,11 +88,17 @@ Lookup Routes::look_up(Time now, const ShortPrefix& address) const {
   return lookup;
 }
 
+bool Routes::was_unread(RouteIndex route, Time at) const {
+  const auto [first, last] = unread_spans_.equal_range(route);
+  return std::any_of(first, last,
+                     [at](const auto& span) { return span.second.first <= at && at <= span.second.second; });
+}
+
 bool Routes::overtaken(Time sent, Time until, const ShortPrefix& address) const {
   bool overtaken = false;
   table_.covering(address, [&](RouteIndex route) {
     const RouteChange* change = last_change(route);
-    overtaken = change != nullptr && change->came_or_went(sent, until);
+    overtaken = change != nullptr && (change->came_or_went(sent, until) || was_unread(route, sent));
     const bool decides = (change == nullptr || !change->was_withdrawn(sent)) &&
                          table_.import_policy().accepts(table_.set_of(route).tag);
     return overtaken || decides;

@@ -30,7 +30,9 @@ struct RouteChange : RouteState {
   bool heard = false;        // by some peer, so the sandbox has it
   uint16_t awaited = 0;      // peers that have yet to hear of it, or to get it across to the sandbox
   uint8_t suspended_by = 0;  // sessions that are far behind, and have yet to read it
+  uint8_t unread_by = 0;     // sessions whose acknowledgements have yet to show it read
   Time suspended_until = Time::min();
+  Time read_at = kNever;  // by the latest of the others
   Time sent{};
   Time settled{};                // from when packets must follow it, once nobody awaits it
   Time lagged_at = Time::min();  // when a session was last seen to be slow to read it
@@ -71,7 +73,8 @@ class Routes {
   void stop_awaiting(Time now, RouteIndex route, bool heard = false);
   void note_unread(Time now, RouteIndex route);  // the sandbox has been seen not to have read its change yet
   void suspend(Time stuck_at, RouteIndex route, bool by_another_session);
-  void note_read(Time now, RouteIndex route, Time sent);  // by a session that had suspended it
+  void await_reading(RouteIndex route) { ++changes_[route].unread_by; }
+  void note_read(Time now, RouteIndex route, Time sent, bool had_suspended);  // by one session
 
   // One of this member's routers, or one of a namesake's in another site.
   [[nodiscard]] bool is_own(Origin origin) const { return !origin.is_backbone() && origin.member == member_; }
@@ -88,16 +91,21 @@ class Routes {
   [[nodiscard]] Lookup look_up(Time now, const ShortPrefix& address) const;
 
   // Whether a route that holds the address came or went from `sent` to `until`. Routes that a longer one hid
-  // at `sent` do not count. The routes may have changed again since `until`.
+  // at `sent` do not count. The routes may have changed again since `until`. A change that the sandbox has
+  // since been shown not to have read by `sent` counts too.
   [[nodiscard]] bool overtaken(Time sent, Time until, const ShortPrefix& address) const;
 
  private:
+  [[nodiscard]] bool was_unread(RouteIndex route, Time at) const;
+
   Table table_;
   std::vector<bool> changed_;
   std::vector<bool> learned_;
   uint32_t member_;
   bool arriving_ = false;
   absl::btree_map<RouteIndex, RouteChange> changes_;  // a hash table would stall its shard as it grew
+  // Times for which a change passed for read, until the next acknowledgement showed that it was not.
+  absl::btree_multimap<RouteIndex, std::pair<Time, Time>> unread_spans_;
 };
 
 }  // namespace perch::lab

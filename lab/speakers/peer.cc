@@ -172,6 +172,7 @@ Time Peer::BfdTurns::next_deadline() const {
 void Peer::originate(RouteIndex route) {
   if (established() && customer_.routes().last_change(route)->toggled) {
     customer_.routes().await(route);
+    customer_.routes().await_reading(route);
     undelivered_.push_back(route);
     unread_changes_.add(customer_.routes().last_change(route)->sent, route);
     if (client_) relayed_->add(customer_.routes().last_change(route)->sent, route);

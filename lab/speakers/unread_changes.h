@@ -33,9 +33,8 @@ class UnreadChanges {
     if (has_read_on) std::tie(read_, read_at_) = std::pair(read, now);
     const auto first_unread =
         std::ranges::find_if(changes_, [read](const Change& change) { return change.end > read; });
-    for (auto it = changes_.begin(); it != first_unread; ++it) {
-      if (it->is_suspended) routes.note_read(now, it->route, it->added);
-    }
+    for (auto it = changes_.begin(); it != first_unread; ++it)
+      routes.note_read(now, it->route, it->added, it->is_suspended);
     changes_.erase(changes_.begin(), first_unread);
     is_behind_ = !changes_.empty();
     if (!is_behind_ || now < put_off_at_ + kPutOffGap || now > read_at_ + kStuckAfter) return std::nullopt;
