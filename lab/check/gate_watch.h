@@ -17,9 +17,11 @@ class GateWatch {
  public:
   void on_announcement(Time now, Endpoint from);
 
+  [[nodiscard]] bool is_contested(Endpoint from) const { return from != gate_.node || visitor_; }
+
   // Returns how many frames this one shows to have been late.
   uint32_t on_frame(Time now, Endpoint from) {
-    if (from != gate_.node || visitor_) [[unlikely]]
+    if (is_contested(from)) [[unlikely]]
       return on_contested_frame(now, from);
     gate_.heard = now;
     return 0;

@@ -63,7 +63,7 @@ std::string Daemon::write_keys() const {
   return lines;
 }
 
-Result<std::unique_ptr<Card>> Daemon::fit_card() {
+Result<std::unique_ptr<Card>> Daemon::fit_card(std::vector<uint32_t> shards_of_lanes) {
   const Ipv4Address address = layout_.address_of(name_);
   Result<runtime::Descriptor> network = make_network_for(address, machine_.workspace, VethKind::for_xdp);
   if (!network) return network.error();
@@ -76,6 +76,7 @@ Result<std::unique_ptr<Card>> Daemon::fit_card() {
                   .node = {address, kVxlanPort},
                   .first_switch = layout_.underlay()[name_.site].shards.front().customers.address,
                   .shards = layout_.shards(),
+                  .shards_of_lanes = std::move(shards_of_lanes),
                   .queues = std::min(layout_.fleet().io_cores, card::kMostQueues),
                   .cores = machine_.cores.own_of(name_)});
   if (card) card_ = card->get();

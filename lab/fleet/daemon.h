@@ -27,7 +27,7 @@ class Daemon {
   Daemon(NodeName name, const Layout& layout, const Machine& machine);
 
   // Gives an I/O node a network of its own, behind a card that must outlive it. Before switch_on().
-  Result<std::unique_ptr<Card>> fit_card();
+  Result<std::unique_ptr<Card>> fit_card(std::vector<uint32_t> shards_of_lanes);
 
   // Before this, faults are only counted.
   Result<> switch_on();

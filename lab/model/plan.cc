@@ -11,6 +11,7 @@ namespace perch::lab {
 namespace {
 
 constexpr uint32_t kFullFeedsUpToRoutes = 5000;
+constexpr size_t kMostLanesOfAShard = 32;
 
 // Probing a customer both ways every 3 ms takes 667 packets a second. They fill bundles poorly, so each
 // counts double.
@@ -85,10 +86,23 @@ double share_probed(const Step& step, const FleetSpec& fleet) {
   return std::min(share, 1.0);
 }
 
-// The part of one thread that a customer keeps busy, by its packets and by its BGP.
+// A lane has no socket and no trunk, and knows of no flood.
+bool may_have_lanes(const Scenario& scenario) {
+  constexpr uint32_t kLargestInImix = 1500;
+  return scenario.fleet.port == IoPort::xdp && scenario.load.framing == LoadFraming::plain &&
+         scenario.load.size_bytes.value_or(0) <= kLargestInImix && scenario.fleet.sites == 1 &&
+         flooders(scenario).empty();
+}
+
+double threads_for_packets(const CustomerPlan& customer, const Scenario& scenario) {
+  return customer.traffic_share * static_cast<double>(scenario.load.pps) / pps_per_thread(scenario);
+}
+
+// The part of a shard that a customer keeps busy, by its packets and by its BGP.
 double effort(const CustomerPlan& customer, const Scenario& scenario) {
-  return customer.traffic_share * static_cast<double>(scenario.load.pps) / pps_per_thread(scenario) +
-         customer.peers() / 40'000.0 + customer.routes / 10'000'000.0;
+  const double threads = threads_for_packets(customer, scenario);
+  return (threads > 1 && may_have_lanes(scenario) ? 1 : threads) + customer.peers() / 40'000.0 +
+         customer.routes / 10'000'000.0;
 }
 
 }  // namespace
@@ -134,6 +148,19 @@ uint32_t Plan::shards_wanted(const Scenario& scenario) {
   total += probed * plan.customers().size() * kProbeWeight * to_seconds(LabSpec{}.probe_interval) /
            to_seconds(scenario.lab.probe_interval) / pps_per_thread(scenario);
   return std::max(1u, static_cast<uint32_t>(std::ceil(total))) + (flooders(scenario).empty() ? 0 : 1);
+}
+
+std::vector<uint32_t> Plan::shards_of_lanes() const {
+  if (!may_have_lanes(scenario_)) return {};
+  std::vector<double> threads(shards_);
+  for (const CustomerPlan& customer : customers_)
+    threads[customer.shard] += threads_for_packets(customer, scenario_);
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < shards_; ++shard) {
+    if (const auto lanes = static_cast<size_t>(std::lround(threads[shard])); lanes > 1)
+      shards.insert(shards.end(), std::min(lanes, kMostLanesOfAShard), shard);
+  }
+  return shards;
 }
 
 CustomerIndex Plan::index_of(CustomerName name) const {

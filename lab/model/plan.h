@@ -84,6 +84,9 @@ class Plan {
 
   [[nodiscard]] const Scenario& scenario() const { return scenario_; }
   [[nodiscard]] uint32_t shards() const { return shards_; }
+  // A shard with too many packets for one thread has lanes. They are numbered on from the last shard, and
+  // this has the shard of each.
+  [[nodiscard]] std::vector<uint32_t> shards_of_lanes() const;
   [[nodiscard]] const std::vector<CustomerPlan>& customers() const { return customers_; }
   [[nodiscard]] const CustomerPlan& customer(CustomerIndex index) const { return customers_[index]; }
   [[nodiscard]] std::span<const CustomerPlan> customers_in(uint32_t site) const {

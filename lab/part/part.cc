@@ -38,7 +38,7 @@ Result<std::unique_ptr<Part>> Part::open(const Plan& plan, const Layout& layout,
   const bool has_cards = layout.fleet().port == IoPort::xdp && layout.machines() == 1;
   for (Daemon& daemon : part->daemons_) {
     if (!has_cards || daemon.name().role != Role::io) continue;
-    Result<std::unique_ptr<Card>> card = daemon.fit_card();
+    Result<std::unique_ptr<Card>> card = daemon.fit_card(plan.shards_of_lanes());
     if (!card) return card.error();
     part->cards_.push_back(*std::move(card));
   }

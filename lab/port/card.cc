@@ -34,7 +34,7 @@ constexpr uint32_t kBlankBytes = kMostDatagramBytes + kLabelledBytes;
 constexpr uint32_t kFirstFlowPort = 0xc000;
 constexpr uint32_t kPrefetchedSlots = 8;
 
-uint32_t acquire(uint32_t& word) { return std::atomic_ref(word).load(std::memory_order_acquire); }
+auto acquire(auto& word) { return std::atomic_ref(word).load(std::memory_order_acquire); }
 void release(uint32_t& word, uint32_t value) {
   std::atomic_ref(word).store(value, std::memory_order_release);
 }
@@ -47,6 +47,13 @@ uint64_t flow_hash(Bytes datagram, bool is_labelled) {
   std::ignore = packet.u64();
   const uint64_t third_word = packet.u64();
   return mix(is_ipv4 ? third_word >> 32 : packet.u64());
+}
+
+// The time with those low bits that is nearest.
+Time time_near(Time now, uint64_t stamp) {
+  constexpr int kLostBits = 64 - Slot::kStampBits;
+  const uint64_t ahead = stamp - static_cast<uint64_t>(now.time_since_epoch().count());
+  return now + Duration(static_cast<int64_t>(ahead << kLostBits) >> kLostBits);
 }
 
 template <int kForWriting>
@@ -74,15 +81,18 @@ void confine_to(int core) {
 }  // namespace
 
 Card::Card(const Wiring& wiring)
-    : node_(wiring.node), object_(ebpf::card_object()), ends_(wiring.shards), queues_(wiring.queues) {
-  for (uint32_t shard = 0; shard < wiring.shards; ++shard)
+    : node_(wiring.node),
+      object_(ebpf::card_object()),
+      ends_(wiring.shards + wiring.shards_of_lanes.size()),
+      queues_(wiring.queues) {
+  for (uint32_t shard = 0; shard < ends_.size(); ++shard)
     ends_[shard].random = Random{mix(mix(node_.address.value) + shard)};
 }
 
 Result<std::unique_ptr<Card>> Card::open(const Wiring& wiring) {
   std::unique_ptr<Card> self(new Card(wiring));
   const uint32_t ring_slots = std::max(std::bit_ceil(kSlotsEachWay / wiring.queues), 8 * kMostInBatch);
-  const size_t rings = 2 * wiring.queues * wiring.shards;
+  const size_t rings = 2 * wiring.queues * self->ends_.size();
   ebpf::Object& object = self->object_;
   object.size_array("settings", sizeof(Settings));
   object.size_array("rings", sizeof(Ring), rings);
@@ -97,8 +107,10 @@ Result<std::unique_ptr<Card>> Card::open(const Wiring& wiring) {
                                                          .vxlan_port = wiring.node.port,
                                                          .first_switch = wiring.first_switch.value,
                                                          .shards = wiring.shards,
+                                                         .ends = static_cast<uint32_t>(self->ends_.size()),
                                                          .queues = wiring.queues,
                                                          .ring_slots = ring_slots};
+  std::ranges::copy(wiring.shards_of_lanes, &self->settings_->shard_of_end[wiring.shards]);
   Result<runtime::Descriptor> link =
       object.attach_xdp(static_cast<int>(if_nametoindex(wiring.device.c_str())));
   if (!link) return fail("{}: {}", wiring.device, link.error().message);
@@ -155,10 +167,8 @@ bool Card::send(uint32_t shard, Ipv4Address from_switch, Bytes datagram) {
   if (written - acquire(rings_[ring].consumed) >= settings_->ring_slots - 2 * kMostInBatch) return false;
   prefetch_slot<1>(slots_[slot_index(ring, written + kPrefetchedSlots)]);
   Slot& slot = slots_[slot_index(ring, written++)];
-  slot.switch_address = from_switch.value;
-  slot.is_labelled = is_labelled;
-  slot.bytes = datagram.size();
-  slot.source_port = kFirstFlowPort | static_cast<uint16_t>(hash);
+  slot.word = Slot::word_of(datagram.size(), from_switch.value - settings_->first_switch, is_labelled,
+                            kFirstFlowPort | static_cast<uint16_t>(hash));
   std::ranges::copy(datagram.first(std::min<size_t>(datagram.size(), kHeadBytes)), slot.head);
   return true;
 }
@@ -176,6 +186,7 @@ void Card::flush(uint32_t shard) {
 
 bool Card::receive(uint32_t shard, size_t most, absl::FunctionRef<void(const Arrival&)> take) {
   ShardEnd& end = ends_[shard];
+  const Time now = runtime::monotonic_now();
   bool drained = true;
   for (uint32_t queue = 0; queue < settings_->queues; ++queue) {
     const uint32_t ring = settings_->arrivals(queue, shard);
@@ -183,12 +194,16 @@ bool Card::receive(uint32_t shard, size_t most, absl::FunctionRef<void(const Arr
     uint32_t place = first;
     for (; place - first < most; ++place) {
       Slot& slot = slots_[slot_index(ring, place)];
-      if (acquire(slot.sequence) != place + 1) break;
-      prefetch_slot<0>(slots_[slot_index(ring, place + 2)]);
-      if (is_lost(loss_from_node_, {slot.switch_address}, end.random)) continue;
+      if (Slot::flag_in(acquire(slot.word)) != settings_->lap_of(place)) break;
+      prefetch_slot<0>(slots_[slot_index(ring, place + kPrefetchedSlots)]);
+      const Ipv4Address at_switch{settings_->first_switch + slot.switch_number()};
+      if (is_lost(loss_from_node_, at_switch, end.random)) continue;
       // The program has seen that the rest is zeros, as it is here.
-      std::memcpy(end.datagram.data(), slot.head, kHeadBytes);
-      take({{slot.switch_address}, Bytes(end.datagram).first(slot.bytes), Time(Duration(slot.arrived_ns))});
+      const bool is_whole = slot.bytes() <= kHeadBytes;
+      if (!is_whole) std::memcpy(end.datagram.data(), slot.head, kHeadBytes);
+      take({at_switch,
+            {is_whole ? slot.head : end.datagram.data(), slot.bytes()},
+            time_near(now, slot.stamp())});
     }
     if (place != first) release(rings_[ring].consumed, place);
     drained = drained && place - first < most;
@@ -217,7 +232,7 @@ void Card::serve(const std::stop_token& stop, uint32_t queue) {
 // False if there is nothing to send.
 bool Card::fill_batch(uint32_t queue) {
   Batch& batch = settings_->batches[queue];
-  const uint32_t shards = settings_->shards;
+  const uint32_t shards = settings_->ends;
   const uint32_t sent = acquire(batch.sent);
   uint32_t added = batch.added;
   for (uint32_t shard = 0; shard < shards; ++shard) {
@@ -225,8 +240,11 @@ bool Card::fill_batch(uint32_t queue) {
     const uint32_t first = acquire(rings_[ring].consumed);
     const uint32_t share = (kMostInBatch - (added - sent)) / (shards - shard);
     const uint32_t count = std::min(acquire(rings_[ring].produced) - first, share);
+    const uint32_t returns = settings_->arrivals(queue, shard);
+    uint32_t returned = acquire(rings_[returns].produced);
     for (uint32_t place = first; place != first + count; ++place) {
       prefetch_slot<0>(slots_[slot_index(ring, place)]);
+      prefetch_slot<1>(slots_[slot_index(returns, returned++)]);
       batch.slots[added++ % kMostInBatch] = slot_index(ring, place);
     }
     if (count != 0) release(rings_[ring].consumed, first + count);
@@ -241,8 +259,10 @@ void Card::send_batch(uint32_t queue) {
   static constexpr std::array<uint8_t, kMostBlanks * kBlankBytes> kBlanks{};
   Batch& batch = settings_->batches[queue];
   for (uint32_t sent = acquire(batch.sent); sent != batch.added;) {
-    std::atomic_ref(settings_->last_queue[sched_getcpu() % kMostCpus])
-        .store(queue, std::memory_order_relaxed);
+    // A store would take the cache line from the other queues' cores.
+    const std::atomic_ref last_queue(settings_->last_queue[sched_getcpu() % kMostCpus]);
+    if (last_queue.load(std::memory_order_relaxed) != queue)
+      last_queue.store(queue, std::memory_order_relaxed);
     const uint32_t blanks = std::clamp((batch.added - sent) / kPacketsForEachBlank, 1U, kMostBlanks);
     // The port picks the veth's queue, and one that another core is polling would keep them.
     const sockaddr_in to =

@@ -35,6 +35,7 @@ class Card {
     Endpoint node;
     Ipv4Address first_switch;  // see card::Settings
     uint32_t shards = 1;
+    std::vector<uint32_t> shards_of_lanes;  // see Plan
     uint32_t queues = 1;
     std::vector<int> cores;  // one for each queue; without them the queues run anywhere
   };
@@ -54,7 +55,7 @@ class Card {
   // Whether it is a data packet in plain VXLAN. What follows its stamp must be zeros.
   static bool carries(Bytes datagram);
 
-  // These three are for that shard's thread. send() is false if the queue is full.
+  // These three are for the thread of that shard, or lane. send() is false if the queue is full.
   bool send(uint32_t shard, Ipv4Address from_switch, Bytes datagram);
   void flush(uint32_t shard);
   // At most `most` of each queue. False if there are more.

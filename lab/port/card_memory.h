@@ -12,17 +12,26 @@ inline constexpr uint32_t kLeastDatagramBytes = 72;
 inline constexpr uint32_t kMostDatagramBytes = 1600;
 
 inline constexpr uint32_t kMostQueues = 64;
+inline constexpr uint32_t kMostEnds = 8192;
 inline constexpr uint32_t kMostCpus = 4096;
 inline constexpr uint32_t kMostInBatch = 512;
 
-struct Slot {
-  uint64_t arrived_ns;
-  uint32_t sequence;  // of an arrival: its place in the ring plus one, written last
-  uint32_t switch_address;
-  uint32_t bytes;  // of the whole datagram
-  uint16_t source_port;
-  uint16_t is_labelled;
+// Two cache lines, which pass from one core to another for each packet.
+struct alignas(64) Slot {
+  static constexpr uint32_t kStampBits = 42;
+
+  // `flag` says that a departure is labelled; of an arrival it is the lap_of() its place. `stamp` is a
+  // departure's source port, or the low bits of an arrival's time in ns.
+  static constexpr uint64_t word_of(uint64_t bytes, uint64_t switch_number, bool flag, uint64_t stamp) {
+    return stamp << 22 | uint64_t{flag} << 21 | switch_number << 11 | bytes;
+  }
+  [[nodiscard]] constexpr uint32_t bytes() const { return word & 0x7ff; }  // of the whole datagram
+  [[nodiscard]] constexpr uint32_t switch_number() const { return word >> 11 & 0x3ff; }
+  [[nodiscard]] static constexpr bool flag_in(uint64_t word) { return (word >> 21 & 1) != 0; }
+  [[nodiscard]] constexpr uint64_t stamp() const { return word >> 22; }
+
   uint8_t head[kHeadBytes];
+  uint64_t word;  // written last
 };
 
 // The slots of ring N are those from N * Settings::ring_slots on.
@@ -45,14 +54,19 @@ struct Settings {
   uint32_t vxlan_port;
   uint32_t first_switch;  // the address of shard N's switch of role R is that plus 256 * R + N
   uint32_t shards;
+  uint32_t ends;  // the shards, and then their lanes
   uint32_t queues;
   uint32_t ring_slots;            // a power of two
   uint8_t last_queue[kMostCpus];  // that each CPU has run
+  uint8_t shard_of_end[kMostEnds];
   Batch batches[kMostQueues];
 
-  // There is a ring each way for each queue and shard.
+  // Changes each time round a ring, and is never that of a slot which has not been written.
+  [[nodiscard]] constexpr bool lap_of(uint32_t place) const { return (place & ring_slots) == 0; }
+
+  // There is a ring each way for each queue and end.
   [[nodiscard]] constexpr uint32_t departures(uint32_t queue, uint32_t shard) const {
-    return queue * shards + shard;
+    return queue * ends + shard;
   }
   [[nodiscard]] constexpr uint32_t arrivals(uint32_t queue, uint32_t shard) const {
     return departures(queues + queue, shard);

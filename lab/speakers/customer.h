@@ -22,6 +22,11 @@ class Customer {
       note_late_frames(now, late);
   }
 
+  // Whether learn() would do no more than note the time.
+  [[nodiscard]] bool has_settled_on(Endpoint gate) const {
+    return gate == common_gate_ && !gates_.is_contested(gate);
+  }
+
   // The peer's link as it is now. As a rule that is known without a look at the peer, which is seldom in the
   // cache.
   [[nodiscard]] Link link_of(PeerIndex peer) const {

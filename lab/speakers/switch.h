@@ -33,31 +33,55 @@ class Switch {
  public:
   static constexpr size_t kBundleBytes = 8900;
 
-  Switch(LoadFraming framing, wire::Batcher::Send send)
-      : framing_(framing), batcher_(kBundleBytes, std::move(send)) {}
+  // A way that needs no batch. It is offered each plain datagram first, and says whether it has taken it.
+  struct Shortcut {
+    std::function<bool(Endpoint to, Bytes datagram)> take;
+    std::function<void()> flush;
+  };
+
+  Switch(LoadFraming framing, wire::Batcher::Send send, Shortcut shortcut = {})
+      : framing_(framing), batcher_(kBundleBytes, std::move(send)), shortcut_(std::move(shortcut)) {}
 
   MutableBytes add_frame(Endpoint to, Vni vni, size_t size) {
     finish_frame();
-    const size_t tagged_size = tag_bytes_of(vni) + size;
     last_circuit_ = vni;
-    last_frame_ = framing_ == LoadFraming::bundled ? wire::add_bundled_frame(batcher_, to, vni, tagged_size)
-                                                   : wire::add_plain_frame(batcher_, to, vni, tagged_size);
+    last_frame_ = add_room(to, vni, tag_bytes_of(vni) + size);
     return last_frame_.last(size);
   }
   void flush() {
     finish_frame();
+    if (shortcut_.flush) shortcut_.flush();
     batcher_.flush();
   }
 
  private:
+  MutableBytes add_room(Endpoint to, Vni vni, size_t size) {
+    if (framing_ == LoadFraming::bundled) return wire::add_bundled_frame(batcher_, to, vni, size);
+    if (!shortcut_.take) return wire::add_plain_frame(batcher_, to, vni, size);
+    unsent_ = {to, Bytes(scratch_).first(wire::kVxlanHeaderBytes + size)};
+    Writer out(scratch_);
+    wire::write_vxlan(out, vni);
+    return out.extend(size);
+  }
+
   // A frame gets its tags once its room has been filled.
-  void finish_frame() { wire::insert_tags(last_frame_, std::exchange(last_circuit_, {})); }
+  void finish_frame() {
+    wire::insert_tags(last_frame_, std::exchange(last_circuit_, {}));
+    const Bytes datagram = std::exchange(unsent_.bytes, {});
+    if (!datagram.empty() && !shortcut_.take(unsent_.peer, datagram))
+      std::ranges::copy(datagram, batcher_.add_datagram(unsent_.peer, datagram.size()).begin());
+  }
 
   LoadFraming framing_;
   wire::Batcher batcher_;
   MutableBytes last_frame_;
   CircuitKey last_circuit_{};
+  Shortcut shortcut_;
+  Datagram unsent_;  // in `scratch_`
+  std::array<uint8_t, wire::kVxlanHeaderBytes + wire::kMaxFrameBytes> scratch_{};
 };
+
+using Switches = std::vector<std::shared_ptr<Switch>>;  // by SwitchId::index(); neighbours may be one
 
 // One peer's way to its sandbox. As in any VXLAN network, frames go to the I/O node from which the sandbox's
 // MAC was last heard. A peer speaks only when it has been spoken to, so that is always known.

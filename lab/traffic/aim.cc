@@ -88,10 +88,9 @@ std::optional<Aim> take_aim(Time now, Customer& customer, Direction direction, d
   return from ? std::optional(Aim{*from, destination, exit}) : std::nullopt;
 }
 
-[[gnu::flatten]] MutableBytes add_packet(Customer& customer, PeerIndex from, Family family, size_t size) {
-  Link link = customer.link_of(from);
+[[gnu::flatten]] MutableBytes add_packet(Link link, const CustomerPlan& plan, PeerIndex from, Family family,
+                                         size_t size) {
   if (!is_reflector(from)) return wire::add_ethernet_frame(link, link.hop(), wire::ether_type(family), size);
-  const CustomerPlan& plan = customer.plan();
   Writer out(wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
   wire::write_mpls_in_udp(
       out, {reflector_address(plan.name.site, from), sandbox_address(plan), 0, {sandbox_label(plan), 255}},

@@ -21,7 +21,7 @@ std::optional<Aim> take_aim(Time now, Customer& customer, Direction direction, d
 
 // Returns the room for an IP packet that the peer sends its sandbox: plain from a router, and labelled from
 // a reflector. The link must know its gate.
-MutableBytes add_packet(Customer& customer, PeerIndex from, Family family, size_t size);
+MutableBytes add_packet(Link link, const CustomerPlan& plan, PeerIndex from, Family family, size_t size);
 
 IpAddress source_address(PeerIndex from, Family family);
 

@@ -98,8 +98,9 @@ bool Floods::send_data(Time now, Flood& flood, uint32_t turn) {
   if (!aim) aim = Aim{kReflectors, shorten(source_address(0, Family::ipv4))};  // which has no route
   if (!customer.peer(aim->from).link().knows_gate()) return false;
   const Family family = aim->destination.family;
-  write_packet(add_packet(customer, aim->from, family, kSmallestPacketBytes),
-               source_address(aim->from, family), aim->destination, {.customer = customer.plan().index});
+  write_packet(
+      add_packet(customer.link_of(aim->from), customer.plan(), aim->from, family, kSmallestPacketBytes),
+      source_address(aim->from, family), aim->destination, {.customer = customer.plan().index});
   return true;
 }
 

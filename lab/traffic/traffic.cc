@@ -21,17 +21,26 @@ std::string describe_change(const RouteChange* change, Time sent) {
   if (change->went != kNever) text += fmt::format("withdrawn {}, ", at(change->went));
   if (change->came != kNever) text += fmt::format("back {}, ", at(change->came));
   if (!change->toggled) text += fmt::format("new attributes {}, ", at(change->sent));
+  if (change->read_at != kNever) text += fmt::format("seen read {}, ", at(change->read_at));
+  if (change->unread_by != 0) text += fmt::format("not seen read on {} of its sessions, ", change->unread_by);
   if (change->awaited != 0) return text + "still awaited";
   return text + fmt::format("{}, due {}", change->heard ? "heard" : "heard by no peer", at(change->settled));
+}
+
+// Routes from elsewhere are lost only if neither reflector can bring them.
+void add_sessions_of(Exit exit, Detour& detour) {
+  detour.unless_lapsed.push_back(exit);
+  if (is_reflector(exit.peer)) detour.unless_lapsed.push_back({exit.customer, 1});
 }
 
 }  // namespace
 
 Traffic::Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers,
-                 Recorder& recorder)
+                 const Switches& switches, Recorder& recorder)
     : plan_(plan),
       shard_(static_cast<uint16_t>(shard)),
       customers_(customers),
+      switches_(switches),
       recorder_(recorder),
       ledger_(plan, *this, recorder),
       random_{mix(mix(plan.scenario().seed + 2) + shard)} {}
@@ -105,14 +114,18 @@ bool Traffic::send(Time now, Customer& customer, Direction direction, PacketKind
   for (int attempt = 1; is_probe && aim && aim->changing && attempt < kProbeAttempts; ++attempt) {
     aim = take_aim(now, customer, direction, 0, random_);
   }
-  if (!aim || !customer.link_of(aim->from).knows_gate()) return false;
+  if (!aim) return false;
+  const Link learned = customer.link_of(aim->from);
+  if (!learned.knows_gate()) return false;
+  Link link(*switches_[SwitchId{customer.plan().name.site, switch_of(aim->from)}.index()], learned.hop());
+  link.learn(learned.gate());
   const CustomerIndex index = customer.plan().index;
   const uint16_t size = is_probe ? kSmallestPacketBytes : draw_size();
   const uint64_t number =
       ledger_.sent({now, aim->destination, index, aim->exit, size, raw(switch_of(aim->from)), kind,
                     aim->changing, static_cast<uint16_t>(aim->from)});
   const Family family = aim->destination.family;
-  write_packet(add_packet(customer, aim->from, family, size), source_address(aim->from, family),
+  write_packet(add_packet(link, customer.plan(), aim->from, family, size), source_address(aim->from, family),
                aim->destination, {shard_, number, index});
   return true;
 }
@@ -138,8 +151,8 @@ void Traffic::pass_on(Time now, Customer& customer, PeerIndex reflector, const w
                                         PacketKind::crossing,
                                         lookup.changing,
                                         static_cast<uint16_t>(mix(shorten(packet.source).bits + reflector))});
-  write_packet(add_packet(customer, reflector, destination.family, size), packet.source, destination,
-               {shard_, number, index});
+  write_packet(add_packet(customer.link_of(reflector), customer.plan(), reflector, destination.family, size),
+               packet.source, destination, {shard_, number, index});
 }
 
 // IMIX is seven small, four middling and one full packet in twelve.
@@ -167,6 +180,9 @@ bool Traffic::on_packet(Time now, Exit exit, SwitchRole at, const wire::IpPacket
                         .size = static_cast<uint16_t>(packet.bytes.size())};
   if (stamp.shard == shard_) {
     ledger_.arrived(now, arrival);
+  } else if (const auto lane = std::ranges::find(lanes_, stamp.shard, &Traffic::shard_);
+             lane != lanes_.end()) {
+    (*lane)->ledger_.arrived(now, arrival);
   } else if (stamp.shard == Stamp::kUnnumbered && customers_[stamp.customer] != nullptr) {
     ledger_.check_isolation(now, arrival);
   } else {
@@ -194,23 +210,26 @@ std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) co
     const bool withdrawn = change != nullptr && change->withdrawn;
     const bool in_doubt =
         change != nullptr && change->toggled && (change->sent >= packet.at || change->under_way(packet.at));
-    if (exit == taken) {
-      detours.push_back({so_far.unless_lapsed, withdrawn});
-      auto& exits = detours.back().unless_lapsed;
-      if (withdrawn && !in_doubt) exits.push_back(exit);
-      if (exits.empty()) exits.push_back(packet.exit);
+    if (exit == taken && withdrawn && !in_doubt && is_reflector(exit.peer) && change->unread_by != 0 &&
+        !change->heard) {
+      // One reflector's copy keeps the route, if its session was lost with the withdrawal unread (RFC 4724).
+      for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
+        detours.push_back({so_far.unless_lapsed, true});
+        detours.back().unless_lapsed.push_back({exit.customer, reflector});
+      }
+    } else if (exit == taken) {
+      Detour& detour = detours.emplace_back(Detour{so_far.unless_lapsed, withdrawn});
+      if (withdrawn && !in_doubt) add_sessions_of(exit, detour);
+      if (detour.unless_lapsed.empty()) add_sessions_of(packet.exit, detour);
     }
-    if (!withdrawn && !in_doubt) so_far.unless_lapsed.push_back(exit);
+    if (!withdrawn && !in_doubt) add_sessions_of(exit, so_far);
     return false;
   });
   return detours;
 }
 
-// Routes from elsewhere are lost only if neither reflector can bring them.
 bool Traffic::lapsed(const SentPacket& packet, Exit exit) const {
-  const Customer& sender = *customers_[packet.customer];
-  if (!is_reflector(exit.peer)) return sender.lapsed(exit.peer, packet.at);
-  return sender.lapsed(0, packet.at) && sender.lapsed(1, packet.at);
+  return customers_[packet.customer]->lapsed(exit.peer, packet.at);
 }
 
 std::string Traffic::describe_routes(const SentPacket& packet) const {

@@ -9,8 +9,12 @@ namespace perch::lab {
 
 class Traffic final : private Witness {
  public:
-  // `customers` is by index, with null for those of other shards.
-  Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers, Recorder& recorder);
+  // `shard` may be a lane's number. `customers` is by index, with null for those of other shards.
+  Traffic(const Plan& plan, uint32_t shard, const std::vector<Customer*>& customers, const Switches& switches,
+          Recorder& recorder);
+
+  // Its packets may come here, if they come by a socket.
+  void add_lane(Traffic& lane) { lanes_.push_back(&lane); }
 
   void set_load(Time now, double pps, Lottery customers);
   void probe(Customer& customer, bool on);
@@ -47,6 +51,8 @@ class Traffic final : private Witness {
   const Plan& plan_;
   uint16_t shard_;
   const std::vector<Customer*>& customers_;
+  const Switches& switches_;
+  std::vector<Traffic*> lanes_;
   Recorder& recorder_;
   Ledger ledger_;
   Random random_;

@@ -25,12 +25,13 @@ bool is_for(PeerIndex peer, const wire::EthernetFrame& frame) {
 }  // namespace
 
 Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deque<CoreRouter>& core_routers,
-             Traffic& traffic, Recorder& recorder)
+             Traffic& traffic, Recorder& recorder, Learning learning)
     : plan_(plan),
       customers_(customers),
       core_routers_(core_routers),
       traffic_(traffic),
       recorder_(recorder),
+      learning_(learning),
       circuits_(plan.scenario().fleet.sites) {
   for (const CustomerPlan& customer : plan.customers()) {
     for (PeerIndex router = kReflectors; router < customer.peers(); ++router) {
@@ -65,6 +66,22 @@ Inlet::Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deq
   });
 }
 
+// Of the frames that come from the usual gate, one in a round is enough to show that it is alive.
+void Inlet::learn(Customer& customer, PeerIndex peer, const Delivery& delivery,
+                  const wire::EthernetFrame& frame) {
+  if (learning_ == Learning::at_once) {
+    customer.learn(delivery.now, delivery.arrived, peer, delivery.from, is_announcement(frame));
+  } else if (deferred_.empty() || !customer.has_settled_on(delivery.from)) {
+    deferred_.push_back({&customer, peer, delivery});
+  }
+}
+
+void Inlet::learn_deferred() {
+  for (const auto& [customer, peer, delivery] : deferred_)
+    customer->learn(delivery.now, delivery.arrived, peer, delivery.from, /*announcement=*/false);
+  deferred_.clear();
+}
+
 Customer* Inlet::sender_of(const wire::EthernetFrame& frame) const {
   const auto index = customer_with_mac(frame.source);
   return index && *index < customers_.size() ? customers_[*index] : nullptr;
@@ -82,8 +99,7 @@ void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire:
   if (const auto probe = parse_path_probe(frame))
     return answer_path_probe(*probe, customer, circuit.peer, delivery.from);
   const bool from_its_sandbox = customer != nullptr && customer == sender_of(frame);
-  if (from_its_sandbox)
-    customer->learn(now, delivery.arrived, circuit.peer, delivery.from, is_announcement(frame));
+  if (from_its_sandbox) learn(*customer, circuit.peer, delivery, frame);
   const auto packet = wire::parse_ip(frame);
   const bool addressed_rightly = from_its_sandbox && peer_with_mac(frame.destination) == circuit.peer;
   if (packet &&
@@ -107,7 +123,7 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
     return answer_path_probe(*probe, any_customer_in(at.site), reflector, from);
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
-  if (customer != nullptr) customer->learn(now, delivery.arrived, reflector, from, is_announcement(frame));
+  if (customer != nullptr) learn(*customer, reflector, delivery, frame);
   if (plan_.has_borders() &&
       core_routers_[at.site * kReflectors + reflector].on_frame(now, from, frame, customer))
     return;

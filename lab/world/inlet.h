@@ -16,12 +16,23 @@ struct Delivery {
 
 class Inlet {
  public:
+  // Of the gates that frames come from. A Lane may not tell its customers at once.
+  enum class Learning : uint8_t { at_once, deferred };
+
   Inlet(const Plan& plan, const std::vector<Customer*>& customers, std::deque<CoreRouter>& core_routers,
-        Traffic& traffic, Recorder& recorder);
+        Traffic& traffic, Recorder& recorder, Learning learning = Learning::at_once);
 
   void on_datagram(const Delivery& delivery, Bytes datagram);
+  void learn_deferred();
 
  private:
+  struct Source {
+    Customer* customer = nullptr;
+    PeerIndex peer = 0;
+    Delivery delivery;
+  };
+
+  void learn(Customer& customer, PeerIndex peer, const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame);
   void on_core_frame(const Delivery& delivery, const wire::EthernetFrame& frame);
   void on_labelled(Time now, SwitchId at, const wire::IpPacket& outer, Bytes labelled);
@@ -36,6 +47,8 @@ class Inlet {
   std::deque<CoreRouter>& core_routers_;
   Traffic& traffic_;
   Recorder& recorder_;
+  Learning learning_;
+  std::vector<Source> deferred_;
   std::vector<std::vector<Exit>> circuits_;  // by site and number_of_circuit()
   Buffer untagged_bytes_;
 };

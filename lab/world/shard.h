@@ -6,20 +6,29 @@
 
 #include "lab/traffic/churn.h"
 #include "lab/traffic/floods.h"
-#include "lab/world/inlet.h"
+#include "lab/world/lane.h"
 
 namespace perch::lab {
 
 class Shard {
  public:
   using Send = std::function<void(SwitchId from, std::span<const Datagram>)>;
+  using Shortcuts = std::function<Switch::Shortcut(SwitchId from)>;
 
-  Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send);
+  Shard(const Plan& plan, Underlay underlay, uint32_t number, const Send& send,
+        const Shortcuts& shortcuts = {});
 
   // The time that it `waited` in the lab's own socket is not held against Perch.
   void on_datagram(Time now, SwitchId at, Endpoint from, Bytes datagram, Duration waited = {}) {
     inlet_.on_datagram({now, now - waited, at, from}, datagram);
   }
+
+  Inlet& inlet() { return inlet_; }
+
+  // Before the load starts. The lanes then have all of it, and their caller polls them, but not during any
+  // call of the shard's.
+  void add_lane(uint32_t number, const Shortcuts& shortcuts);
+  std::deque<Lane>& lanes() { return lanes_; }
 
   // Does one slice of work and sends its frames. Returns a time not later than now if there is more.
   Time poll(Time now);
@@ -27,8 +36,8 @@ class Shard {
   [[nodiscard]] Progress progress() const;
   [[nodiscard]] bool is_loading() const { return loading_; }
   void start_load(Time zero);
-  void compare_with(const RelayStalls& relay) { recorder_.compare_with(relay); }
-  void begin_window(Time from) { recorder_.begin_window(from); }
+  void compare_with(const RelayStalls& relay);
+  void begin_window(Time from);
   void stop_load(Time now);
   [[nodiscard]] Record finish(Time now);
 
@@ -50,7 +59,8 @@ class Shard {
   LabFaults& faults() { return recorder_.lab(); }
 
  private:
-  void add_switches(uint32_t site, const ShardSwitches& switches, const Send& send);
+  void add_switches(uint32_t site, const ShardSwitches& switches, const Send& send,
+                    const Shortcuts& shortcuts);
   void flush();
   void share_load(Time now);
   // This shard's part of one site's worth for each site, and those that are to take it.
@@ -69,6 +79,7 @@ class Shard {
   Churn churn_;
   Floods floods_;
   Inlet inlet_;
+  std::deque<Lane> lanes_;
   Time unsent_since_ = kNever;
   bool loading_ = false;
   Duration load_time_{};

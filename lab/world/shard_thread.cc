@@ -6,6 +6,7 @@
 #include <sys/eventfd.h>
 
 #include "lab/fleet/layout.h"
+#include "lab/world/thread_team.h"
 #include "runtime/system.h"
 
 namespace perch::lab {
@@ -23,7 +24,7 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
   std::unique_ptr<ShardThread> self(new ShardThread);
   self->number_ = number;
   self->linger_ = linger;
-  for (const auto& card : cards) self->cards_[card->node().address.value] = card.get();
+  for (const auto& card : cards) self->cards_.push_back(card.get());
   for (const SiteUnderlay& site : underlay) {
     Endpoint previous;
     for (const Endpoint local : site.shards[number].by_role()) {
@@ -47,7 +48,9 @@ Result<std::unique_ptr<ShardThread>> ShardThread::start(const Plan& plan, const 
   self->thread_ = std::jthread([thread = self.get(), &plan, underlay, number](const std::stop_token& stop) {
     pthread_setname_np(pthread_self(), fmt::format("shard-{}", number).c_str());
     runtime::ask_for_short_turns();
-    Shard shard(plan, underlay, number, std::bind_front(&ShardThread::send, thread));
+    Shard shard(plan, underlay, number, std::bind_front(&ShardThread::send, thread),
+                std::bind_front(&ShardThread::way_to_cards, thread, number));
+    thread->add_lanes(plan, shard);
     thread->run(stop, shard);
   });
   return self;
@@ -71,6 +74,13 @@ LabFaults ShardThread::drops() const {
 }
 
 void ShardThread::run(const std::stop_token& stop, Shard& shard) {
+  ThreadTeam lanes(std::max<uint32_t>(shard.lanes().size(), 1), [&](uint32_t number) {
+    Lane& lane = shard.lanes()[number];
+    while (!receive_from_cards(lane.number, lane.inlet)) {
+    }
+    lane.traffic.poll(runtime::monotonic_now());
+    for (const auto& each : lane.switches) each->flush();
+  });
   Time deadline = runtime::monotonic_now();
   while (!stop.stop_requested()) {
     wait_until(deadline);
@@ -78,6 +88,7 @@ void ShardThread::run(const std::stop_token& stop, Shard& shard) {
     shard.faults().worst_lateness = std::max(shard.faults().worst_lateness, woke - deadline);
     obey(shard);
     const bool drained = receive(shard);
+    if (!shard.lanes().empty()) lanes.run();
     const Time now = runtime::monotonic_now();
     const Time next = shard.poll(now);
     // While there is more to do, lateness is counted from when the sockets were last looked at.
@@ -100,33 +111,48 @@ void ShardThread::wait_until(Time deadline) {
 }
 
 void ShardThread::send(SwitchId from, std::span<const Datagram> datagrams) {
-  by_socket_.clear();
-  for (const Datagram& datagram : datagrams) {
-    const auto card = cards_.find(datagram.peer.address.value);
-    if (card == cards_.end() || !Card::carries(datagram.bytes)) {
-      by_socket_.push_back(datagram);
-    } else if (!card->second->send(number_, addresses_[from.index()], datagram.bytes)) {
-      ++card_drops_;
-    }
-  }
-  for (const auto& [address, card] : cards_) card->flush(number_);
-  sockets_[from.index()]->send(by_socket_);
+  sockets_[from.index()]->send(datagrams);
 }
 
-bool ShardThread::receive_from(Shard& shard, Card& card) {
-  const Time now = runtime::monotonic_now();
-  return card.receive(number_, kMostFromQueue, [&](const Card::Arrival& arrival) {
-    for (size_t i = 0; i < addresses_.size(); ++i) {
-      if (addresses_[i] == arrival.at_switch)
-        shard.on_datagram(now, SwitchId::from_index(i), card.node(), arrival.datagram, now - arrival.time);
-    }
-  });
+Switch::Shortcut ShardThread::way_to_cards(uint32_t end, SwitchId from) {
+  if (cards_.empty()) return {};
+  const auto take = [this, end, from_switch = addresses_[from.index()]](Endpoint to, Bytes datagram) {
+    const auto card = std::ranges::find(cards_, to, &Card::node);
+    if (card == cards_.end() || !Card::carries(datagram)) return false;
+    if (!(*card)->send(end, from_switch, datagram)) ++card_drops_;
+    return true;
+  };
+  const auto flush = [this, end] {
+    for (Card* card : cards_) card->flush(end);
+  };
+  return {take, flush};
+}
+
+bool ShardThread::receive_from_cards(uint32_t end, Inlet& inlet) {
+  bool drained = true;
+  for (Card* card : cards_) {
+    const Time now = runtime::monotonic_now();
+    drained &= card->receive(end, kMostFromQueue, [&](const Card::Arrival& arrival) {
+      for (size_t i = 0; i < addresses_.size(); ++i) {
+        if (addresses_[i] == arrival.at_switch)
+          inlet.on_datagram({now, arrival.time, SwitchId::from_index(i), card->node()}, arrival.datagram);
+      }
+    });
+  }
+  return drained;
+}
+
+void ShardThread::add_lanes(const Plan& plan, Shard& shard) {
+  if (cards_.empty()) return;
+  for (uint32_t lane = plan.shards(); const uint32_t its_shard : plan.shards_of_lanes()) {
+    if (its_shard == number_) shard.add_lane(lane, std::bind_front(&ShardThread::way_to_cards, this, lane));
+    ++lane;
+  }
 }
 
 // False if some socket or card still has more.
 bool ShardThread::receive(Shard& shard) {
-  bool drained = true;
-  for (const auto& [address, card] : cards_) drained = receive_from(shard, *card) && drained;
+  bool drained = receive_from_cards(number_, shard.inlet());
   for (size_t i = 0; i < sockets_.size(); ++i) {
     if (watched_[i].revents == 0) continue;
     for (int batch = 0; batch < kBatchesPerRound; ++batch) {

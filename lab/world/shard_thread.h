@@ -6,7 +6,6 @@
 #include <mutex>
 #include <thread>
 
-#include <absl/container/flat_hash_map.h>
 #include <poll.h>
 
 #include "lab/port/card.h"
@@ -42,15 +41,17 @@ class ShardThread {
   void run(const std::stop_token& stop, Shard& shard);
   void wait_until(Time deadline);
   void send(SwitchId from, std::span<const Datagram> datagrams);
+  // `end` is the shard's number, or a lane's.
+  Switch::Shortcut way_to_cards(uint32_t end, SwitchId from);
+  bool receive_from_cards(uint32_t end, Inlet& inlet);
+  void add_lanes(const Plan& plan, Shard& shard);
   bool receive(Shard& shard);
-  bool receive_from(Shard& shard, Card& card);
   void receive_batch(Shard& shard, size_t first_switch);
   void obey(Shard& shard);
 
   std::vector<std::shared_ptr<runtime::UdpSocket>> sockets_;  // by SwitchId::index()
   std::vector<Ipv4Address> addresses_;                        // likewise
-  absl::flat_hash_map<uint32_t, Card*> cards_;                // by their nodes' addresses
-  std::vector<Datagram> by_socket_;                           // scratch
+  std::vector<Card*> cards_;
   std::atomic<uint64_t> card_drops_;
   runtime::Descriptor doorbell_;
   uint32_t number_ = 0;

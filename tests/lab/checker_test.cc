@@ -478,6 +478,33 @@ TEST_F(UnheardChanges, ExcuseNoSandboxThatHasStoppedReading) {
   EXPECT_GT(total.packets_misdelivered + total.packets_lost, 0);
 }
 
+TEST(UnreadChanges, OfOneLostReflectorLeaveItsRoutesInUse) {
+  Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0.5, full_feeds: 0}]",
+          "{pps: 4000, churn_per_s: 400, prefix_skew: 0}");
+  rig.begin();
+  const Ipv4Address its_switch = underlay_for(1)[0].shards[0].reflectors[0].address;
+  rig.loses = [&](const Frame& frame) { return frame.port.via == its_switch && frame.segment(); };
+  rig.run_for(1s);
+  rig.shard().set_running(rig.now(), {0, Role::reflector, 0}, Running::killed);
+  rig.run_for(5s);
+  const Record record = rig.finish();
+  EXPECT_GT(record.total().packets_detoured, 0);
+  EXPECT_EQ(record.total().packets_misdelivered + record.total().stale_accepted, 0) << evidence_in(record);
+}
+
+// With so little churn, the next acknowledgement after a change is that of a keepalive.
+TEST(UnreadChanges, AreNoMisdeliveryIfOnlyALaterAcknowledgementShowsThemUnread) {
+  Rig rig("[{group: a, count: 40, routes: 30, from_backbone: 0.9, full_feeds: 0, sessions: 4}]",
+          "{pps: 20000, churn_per_s: 12, customer_skew: 0, prefix_skew: 0}");
+  rig.begin();
+  rig.sandboxes_work = false;
+  rig.run_for(7s);
+  rig.sandboxes_work = true;
+  rig.run_for(11s);
+  const Record record = rig.finish();
+  EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
+}
+
 TEST(UnreadChanges, PutOffOnlyWhatAFreshAcknowledgementShowsUnread) {
   Rig rig("[{group: a, count: 1, routes: 200}]");
   Routes routes(rig.plan().customer(0));

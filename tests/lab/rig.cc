@@ -153,6 +153,7 @@ bool Rig::cross_backbone(SwitchId from, Endpoint to, Bytes datagram) {
 
 void Rig::to_sandbox(uint32_t site, const wire::Frame& frame) {
   if (overhear) overhear({site, frame.port, copy_of(frame.bytes), {}});
+  if (loses && loses({site, frame.port, copy_of(frame.bytes), {}})) return;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   for (const CustomerPlan& customer : plan_.customers()) {
     const bool on_its_circuit = raw(frame.port.vni) - raw(customer.first_vni) < customer.routers;

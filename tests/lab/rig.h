@@ -51,6 +51,7 @@ class Rig {
   std::function<void(Frame)> doctor;
   // Is shown each frame that a peer sends.
   std::function<void(const Frame&)> overhear;
+  std::function<bool(const Frame&)> loses;  // those, before a sandbox has them
   std::function<bool(SwitchId from, SwitchId to)> backbone_drops;
   Duration shard_turn{};       // the least time between two slices of its work
   bool sandboxes_work = true;  // otherwise they only forward, and run TCP and their timers
