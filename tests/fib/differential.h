@@ -219,7 +219,8 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     if (packet.verdict == Verdict::send) return false;
     if (packet.is_unusual != 0 && verdict_ == wire::Verdict{raw(Drop::acl_in)}) return true;
     const Ref exit = packet.hop.ref() != 0 ? fib_.memory().at<Adjacency>(packet.hop.ref()).circuit : 0;
-    if (exit == 0 || fib_.memory().at<CircuitRecord>(exit).is_policed_out == 0) return false;
+    if (exit == 0 || (packet.is_unusual == 0 && fib_.memory().at<CircuitRecord>(exit).is_policed_out == 0))
+      return false;
     return (packet.is_unusual != 0 || verdict_ == wire::Verdict{raw(Drop::too_big)}) &&
            (packet.verdict == Verdict::punt || packet.drop == Drop::policer_out);
   }
