@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/cost.h"
 #include "routing/attributes.h"
 
 namespace perch::bgp {
@@ -12,6 +13,7 @@ struct Advertisement {
   std::vector<std::string> terms;                 // of the export policy that match
   std::optional<routing::Attributes> attributes;  // as sent, if it is
   bool in_step = true;                            // nothing is waiting to be sent to this peer
+  Cost cost = 0;                                  // of finding this out
 };
 
 }  // namespace perch::bgp

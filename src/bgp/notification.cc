@@ -76,6 +76,21 @@ Notification as_hard_reset(const Notification& cause) {
   return wrapped;
 }
 
+ErrorCode cause_of(const Notification& notification) {
+  return notification.code == ErrorCode::hard_reset ? ErrorCode{Reader(notification.data).u16()}
+                                                    : notification.code;
+}
+
+Notification with_message(ErrorCode code, std::string_view message) {
+  Notification notification{code};
+  if (message.empty()) return notification;
+  message = message.substr(0, UINT8_MAX);
+  Appender data(notification.data);
+  data.u8(static_cast<uint8_t>(message.size()));
+  data.bytes(bytes_of(message));
+  return notification;
+}
+
 std::string to_string(const Notification& notification) {
   Reader data(notification.data);
   if (notification.code != ErrorCode::hard_reset || data.remaining() < 2) {

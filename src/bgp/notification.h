@@ -49,6 +49,12 @@ struct Notification {
 // Says that routes must not be kept, to a peer that would otherwise keep them (RFC 8538, 3.1).
 Notification as_hard_reset(const Notification& cause);
 
+// The code within a hard reset, or else the notification's own.
+ErrorCode cause_of(const Notification& notification);
+
+// A Cease with an operator's text (RFC 9003), which is cut to the 255 bytes that fit.
+Notification with_message(ErrorCode code, std::string_view message);
+
 // In words, with the cause of a hard reset and the operator's text of RFC 9003.
 std::string to_string(const Notification& notification);
 

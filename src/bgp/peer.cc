@@ -30,7 +30,8 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
 
   const SessionSettings old_settings = session_.settings();
   Listener listener(*this, context);
-  session_.configure(listener.lend(), config.session_settings(key().address));
+  session_.configure(listener.lend(), config.session_settings(key().address),
+                     config.neighbour().shutdown_message);
   // A session that is down has no reset to take with it the routes that its router can no longer send.
   const SessionSettings& settings = session_.settings();
   if (settings.remote_asn != old_settings.remote_asn) stale_.flush_stale(routes(context));
@@ -177,16 +178,16 @@ void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {
 }
 
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
+  Listener listener(*this, context);
   if (session_.settings().ttl_security && ttl != kDirectTtl) {
     ++counters_.bad_ttls;
-    session_.note_failure(context.now, {Ending::Cause::bad_ttl});
+    session_.note_failure(listener.lend(), {Ending::Cause::bad_ttl});
     return true;
   }
-  Listener listener(*this, context);
   const Session::Reception reception = session_.on_segment(listener.lend(), segment);
   if (reception == Session::Reception::bad_signature) {
     ++counters_.bad_signatures;
-    session_.note_failure(context.now, {Ending::Cause::bad_signature});
+    session_.note_failure(listener.lend(), {Ending::Cause::bad_signature});
   }
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   if (const Channel* channel = session_.established();

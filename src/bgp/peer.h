@@ -33,6 +33,7 @@ struct PeerContext {
   Budget budget;
   const std::vector<SilentPe>& silent_pes;
   const std::vector<RestartedPe>& restarted_pes;
+  SessionHistory& history;
   Monitor* monitor = nullptr;                       // if there is a collector
   std::span<const Ipv4Address> preferred_gateways;  // see routing::ImportRules
   bool eventful = false;            // set by a peer when something has happened that may concern the others
@@ -72,6 +73,7 @@ class Peer {
   void on_bfd_up(Time now) { session_.on_bfd_up(now); }
   // It has stopped answering ARP or neighbour discovery.
   void on_adjacency_dead(PeerContext& context);
+  std::optional<ClearObstacle> clear(PeerContext& context, const Clear& clear);  // clear.cc
   void retransmit_now() { session_.retransmit_now(); }
   void flush_stale(PeerContext& context, Family family) { stale_.flush_stale(routes(context), family); }
   bool drop_old_connections() { return session_.drop_old_connections(); }
@@ -104,6 +106,7 @@ class Peer {
 
   void report_to(Recovery::Progress& progress, const routing::Table& table) const;
   [[nodiscard]] nlohmann::json describe(Time now, const routing::Table& table) const;  // peer_report.cc
+  [[nodiscard]] PeerStatistics statistics(Time now, const routing::Table& table) const;
   [[nodiscard]] Advertisement explain(const Prefix& prefix, const routing::Table& table) const;
 
   [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }

@@ -28,6 +28,7 @@ json describe_options(const config::Neighbour& neighbour) {
   add("default_originate", neighbour.default_originate);
   add("passive", neighbour.passive);
   add("shutdown", neighbour.shutdown);
+  add("shutdown_message", neighbour.shutdown_message);
   add("graceful_restart", neighbour.graceful_restart);
   add("graceful_shutdown", neighbour.graceful_shutdown);
   add("blackhole", neighbour.blackhole);
@@ -43,6 +44,17 @@ json describe_options(const config::Neighbour& neighbour) {
 }
 
 }  // namespace
+
+PeerStatistics Peer::statistics(Time now, const routing::Table& table) const {
+  const routing::PeerCounts ipv4 = table.counts(id_, Family::ipv4);
+  const routing::PeerCounts ipv6 = table.counts(id_, Family::ipv6);
+  PeerStatistics statistics = statistics_of(now, session_, counters_);
+  statistics.is_on_core = is_reflector();
+  statistics.routes_received = ipv4.received + ipv6.received;
+  statistics.routes_accepted = ipv4.accepted + ipv6.accepted;
+  statistics.routes_advertised = ipv4.advertised + ipv6.advertised;
+  return statistics;
+}
 
 json Peer::describe(Time now, const routing::Table& table) const {
   const routing::PeerCounts ipv4 = table.counts(id_, Family::ipv4);
@@ -76,6 +88,7 @@ Advertisement Peer::explain(const Prefix& prefix, const routing::Table& table) c
   routing::ExportReport report = table.explain_export(id_, prefix);
   row.reason = std::move(report.reason);
   row.terms = std::move(report.terms);
+  row.cost = report.cost;
   row.in_step = !table.has_updates(id_);
   if (!report.offer) return row;
   const routing::Offer offer{prefix.family(), report.offer->learned_by, report.offer->attributes,

@@ -2,8 +2,6 @@
 
 #include "bgp/session.h"
 
-#include "base/reader.h"
-
 namespace perch::bgp {
 namespace {
 
@@ -55,9 +53,7 @@ bool is_peers_doing(Time now, const Channel& channel, const Ending& ending, bool
   constexpr std::array kChosen{ErrorCode::prefix_limit,  ErrorCode::shut_down,
                                ErrorCode::deconfigured,  ErrorCode::administrative_reset,
                                ErrorCode::config_change, ErrorCode::out_of_resources};
-  const Notification& outer = ending.notification;
-  const ErrorCode code =
-      outer.code == ErrorCode::hard_reset ? ErrorCode{Reader(outer.data).u16()} : outer.code;
+  const ErrorCode code = cause_of(ending.notification);
   if (ending.cause == received) return std::ranges::count(kChosen, code) != 0;
   if (ending.cause == sent) return code == ErrorCode::prefix_limit || raw(code) >> 8 == kUpdateError;
   // A peer also closes without a word when its BFD or its hold timer runs out.
@@ -65,9 +61,63 @@ bool is_peers_doing(Time now, const Channel& channel, const Ending& ending, bool
   return is_unsaid && !has_bfd && channel.was_heard_lately(now);
 }
 
+bool is_operators_command(const Ending& ending) {
+  const ErrorCode code = cause_of(ending.notification);
+  return ending.cause == Ending::Cause::sent &&
+         (code == ErrorCode::administrative_reset || code == ErrorCode::shut_down);
+}
+
+Initiator initiator_of_sent(ErrorCode code, std::span<const SessionChange> earlier) {
+  switch (code) {
+    case ErrorCode::shut_down:
+    case ErrorCode::deconfigured:
+    case ErrorCode::administrative_reset:
+    case ErrorCode::config_change:
+      return Initiator::operations;
+    case ErrorCode::out_of_resources:
+      return Initiator::perch;
+    case ErrorCode::hold_timer_expired:
+      return Initiator::path;
+    case ErrorCode::bfd_down:
+      return !earlier.empty() && earlier.back().kind == ChangeKind::bfd_down ? earlier.back().initiator
+                                                                             : Initiator::path;
+    default:  // it has broken the protocol or its prefix limit, or does not read
+      return Initiator::peer;
+  }
+}
+
+Initiator initiator_of(Time now, const Ending& ending, const IpAddress& peer, const SessionHistory& history) {
+  const ErrorCode code = cause_of(ending.notification);
+  switch (ending.cause) {
+    case Ending::Cause::sent:
+      return initiator_of_sent(code, history.of(peer));
+    case Ending::Cause::received:
+      return code == ErrorCode::hold_timer_expired || code == ErrorCode::bfd_down
+                 ? history.blame_for_silence(now, Initiator::path)
+                 : Initiator::peer;
+    case Ending::Cause::closed:
+    case Ending::Cause::reset:
+    case Ending::Cause::replaced:
+      return history.blame_for_silence(now, Initiator::peer);
+    case Ending::Cause::timed_out:
+      return Initiator::path;
+    case Ending::Cause::restarted:
+      return Initiator::perch;
+    default:
+      return Initiator::peer;
+  }
+}
+
+void record(SessionHistory* history, const IpAddress& peer, ChangeKind kind, const Ending& ending) {
+  if (history != nullptr)
+    history->add(ending.at, peer, kind, initiator_of(ending.at, ending, peer, *history), to_string(ending));
+}
+
 bool is_dropped_segment(const Ending& ending) {
   return ending.cause == Ending::Cause::bad_signature || ending.cause == Ending::Cause::bad_ttl;
 }
+
+bool names_a_cause(const Ending& failure) { return is_notification(failure) || is_dropped_segment(failure); }
 
 // Whether a failure is only a symptom of the one before. A peer refuses connections for a while after a
 // NOTIFICATION, and connections time out while their segments are dropped.
@@ -109,11 +159,12 @@ std::string to_string(const Ending& ending) {
   return {};
 }
 
-void Session::start(Time now) {
+void Session::start(Time now, SessionHistory* history) {
   if (established() != nullptr) {
     ++resets_;
     unexplained_reset_at_ = now;
     last_ending_ = std::make_unique<Ending>(Ending{.cause = Ending::Cause::restarted, .at = now});
+    record(history, settings_.remote, ChangeKind::bgp_down, *last_ending_);
   }
   channels_.clear();
   changed_at_ = now;
@@ -136,10 +187,11 @@ void Session::abort(const SessionContext& context, tcp::SegmentSink& out) {
   end(context, channel, {Ending::Cause::timed_out});
 }
 
-void Session::configure(const SessionContext& context, SessionSettings settings) {
+void Session::configure(const SessionContext& context, SessionSettings settings,
+                        std::string_view shutdown_message) {
   const bool retry_at_once = settings_.shutdown || needs_reset(settings_, settings);
   if (settings.shutdown) {
-    stop(context, {ErrorCode::shut_down}, idle_until_);
+    stop(context, with_message(ErrorCode::shut_down, shutdown_message), idle_until_);
   } else if (retry_at_once) {
     stop(context, {ErrorCode::config_change}, idle_until_);
     failures_ = 0;
@@ -155,17 +207,20 @@ void Session::configure(const SessionContext& context, SessionSettings settings)
   settings_ = std::move(settings);
 }
 
-void Session::note_failure(Time now, Ending failure) {
+void Session::note_failure(const SessionContext& context, Ending failure) {
   if (established() != nullptr || (last_failure_ && follows_from(*last_failure_, failure))) return;
-  failure.at = now;
+  failure.at = context.now;
+  const bool is_repeat = last_failure_ && last_failure_->cause == failure.cause &&
+                         last_failure_->notification == failure.notification;
+  if (names_a_cause(failure) && !is_repeat)
+    record(context.history, settings_.remote, ChangeKind::bgp_failed, failure);
   last_failure_ = std::make_unique<Ending>(std::move(failure));
 }
 
 // Why the session went down tells an operator more than how the attempts since have fared in TCP.
 const Ending* Session::last_error() const {
-  const bool names_a_cause =
-      last_failure_ && (is_notification(*last_failure_) || is_dropped_segment(*last_failure_));
-  return names_a_cause || !last_ending_ ? last_failure_.get() : last_ending_.get();
+  return (last_failure_ && names_a_cause(*last_failure_)) || !last_ending_ ? last_failure_.get()
+                                                                           : last_ending_.get();
 }
 
 void Session::release(Time now) {
@@ -322,15 +377,17 @@ void Session::end(const SessionContext& context, Channel& channel, Ending ending
     if (context.now - changed_at_ >= kStableAfter) failures_ = 0;
     changed_at_ = context.now;
     ++resets_;
-    if (!is_peers_doing(context.now, channel, ending, settings_.has_bfd)) unexplained_reset_at_ = context.now;
+    if (!is_peers_doing(context.now, channel, ending, settings_.has_bfd) && !is_operators_command(ending))
+      unexplained_reset_at_ = context.now;
     context.listener.on_down(channel, keeps_routes(channel, ending));
   }
   schedule_connect(context);
   if (was_established) {
     ending.at = context.now;
+    record(context.history, settings_.remote, ChangeKind::bgp_down, ending);
     last_ending_ = std::make_unique<Ending>(std::move(ending));
   } else if (!is_notification(ending) || ending.notification.code != ErrorCode::collision) {
-    note_failure(context.now, std::move(ending));
+    note_failure(context, std::move(ending));
   }
 }
 

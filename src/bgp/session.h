@@ -7,6 +7,8 @@
 #include "base/ids.h"
 #include "base/random.h"
 #include "bgp/channel.h"
+#include "bgp/clear.h"
+#include "bgp/history.h"
 #include "routing/shared.h"
 
 namespace perch::bgp {
@@ -86,7 +88,8 @@ struct SessionContext {
   SessionListener& listener;
   Random& random;
   Duration beat_offset;
-  bool urgent = false;  // peers are waiting for us to come back, so retry sooner
+  bool urgent = false;                // peers are waiting for us to come back, so retry sooner
+  SessionHistory* history = nullptr;  // null at a border for its clients, which keep their own
 };
 
 class Session {
@@ -97,13 +100,14 @@ class Session {
   explicit Session(SessionSettings settings) : settings_(std::move(settings)) {}
 
   // Drops every connection without a word, even to the listener, and opens one as soon as it is polled.
-  void start(Time now);
+  void start(Time now, SessionHistory* history = nullptr);
   // Tells the peer why, and not to keep our routes. No connection is made or accepted before `until`.
   void stop(const SessionContext& context, const Notification& why, Time until);
   // Ends the established session by a TCP reset, which does not wait behind what the peer has not read.
   void abort(const SessionContext& context, tcp::SegmentSink& out);
   // Resets the session only for what cannot change under it. A new hold time waits for the next OPEN.
-  void configure(const SessionContext& context, SessionSettings settings);
+  void configure(const SessionContext& context, SessionSettings settings,
+                 std::string_view shutdown_message = {});
   // Ends the wait that stop() began.
   void release(Time now);
   // Whether a failure of BFD is to end the established session, by stop() with kWaitForBfd.
@@ -112,7 +116,7 @@ class Session {
   void resume(Time now, Duration outage);
   void retransmit_now();
   // An attempt at a session has failed. It is ignored while another connection is Established.
-  void note_failure(Time now, Ending failure);
+  void note_failure(const SessionContext& context, Ending failure);
 
   // While Established, forgets the connections of earlier sessions. False if there were none.
   bool drop_old_connections();
@@ -132,6 +136,9 @@ class Session {
   // For how long we have been silent, if that is so long that the peer's hold timer has expired; else zero.
   [[nodiscard]] Duration overdue_silence(Time now) const;
   [[nodiscard]] Time idle_until() const { return idle_until_; }
+  // A limit has closed it, and it may not come back yet.
+  [[nodiscard]] bool is_held_down(Time now) const { return now < idle_until_ && !awaits_bfd_; }
+  [[nodiscard]] std::optional<ClearObstacle> obstacle_to(ClearKind kind, Time now) const;  // clear.cc
   [[nodiscard]] bool has_connections() const { return !channels_.empty(); }
   [[nodiscard]] bool has_said_all() const;
   // We have ended it and will open no other, and its connection has yet to close.

@@ -126,6 +126,7 @@ void Session::establish(const SessionContext& context, Channel& channel) {
   changed_at_ = context.now;
   last_failure_.reset();
   if (resets_ == 0) failures_ = 0;
+  if (context.history != nullptr) context.history->add(context.now, settings_.remote, ChangeKind::bgp_up);
   context.listener.on_established(channel);
 }
 

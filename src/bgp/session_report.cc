@@ -67,9 +67,18 @@ json describe_session(Time now, const Session& session, const PeerCounters& coun
   if (const Time reset = session.unexplained_reset_at(); reset != kNever)
     row["unexplained_reset_s"] = to_seconds(now - reset);
   if (const Channel* channel = session.established()) row["session"] = describe_channel(*channel);
+  if (session.is_held_down(now)) row["held_down"] = true;
   if (const Time until = session.idle_until(); until > now && until != kNever)
     row["retry_in_s"] = to_seconds(until - now);
   return row;
+}
+
+PeerStatistics statistics_of(Time now, const Session& session, const PeerCounters& counters) {
+  return {.address = session.settings().remote,
+          .is_established = session.established() != nullptr,
+          .since = now - session.changed_at(),
+          .resets = session.resets(),
+          .updates_received = counters.updates_received};
 }
 
 }  // namespace perch::bgp

@@ -6,6 +6,7 @@
 
 #include "bgp/attribute.h"
 #include "bgp/session.h"
+#include "bgp/session_states.h"
 
 namespace perch::bgp {
 
@@ -19,5 +20,7 @@ struct PeerCounters {
 };
 
 nlohmann::json describe_session(Time now, const Session& session, const PeerCounters& counters);
+// Without the figures of its routes.
+PeerStatistics statistics_of(Time now, const Session& session, const PeerCounters& counters);
 
 }  // namespace perch::bgp

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/time.h"
 #include "bgp/refused_routes.h"
 
 namespace perch::bgp {
@@ -19,6 +20,19 @@ struct SessionStates {
   // In a recovery in which some peer has been told, those that have not; see told_peers.h.
   std::optional<std::vector<uint32_t>> untold;
   std::optional<RefusedRoute> refused;  // one of them, if any route is refused for its tenant
+};
+
+// What a scrape reads of one peer.
+struct PeerStatistics {
+  IpAddress address;
+  bool is_on_core = false;
+  bool is_established = false;
+  Duration since{};  // it came up or went down
+  uint64_t resets = 0;
+  uint64_t updates_received = 0;
+  uint64_t routes_received = 0;
+  uint64_t routes_accepted = 0;
+  uint64_t routes_advertised = 0;
 };
 
 }  // namespace perch::bgp

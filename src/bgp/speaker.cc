@@ -18,7 +18,11 @@ bool drop(Peers& peers, auto unwanted) {
 }  // namespace
 
 Speaker::Speaker(routing::Table& table, std::shared_ptr<const config::Packed> config, uint64_t seed)
-    : table_(table), config_(std::move(config)), random_{seed}, revision_(config_->outline().revision) {
+    : table_(table),
+      config_(std::move(config)),
+      random_{seed},
+      revision_(config_->outline().revision),
+      history_(seed) {
   beat_offset_ = Duration(random_.below(Duration(60s).count()));
 }
 
@@ -148,6 +152,9 @@ void Speaker::restart(Time now, std::optional<Duration> outage, const std::optio
   if (!std::exchange(running_, true)) {
     apply_config(context);
     if (outage) revision_ = {};  // the peers may hold what an older one let through
+    for (const Peer& peer : peers_) {
+      if (outage) history_.add(now, peer.key().address, ChangeKind::state_lost, Initiator::perch, kStateLost);
+    }
     // Only without a copy, whose own routes may be from before the first fault.
     if (told && outage) redate_recovery(now, *told);
   }
@@ -235,11 +242,30 @@ std::optional<size_t> Speaker::find(const PeerKey& key) const {
   return found - peers_.begin();
 }
 
+std::optional<size_t> Speaker::place_of(const IpAddress& address) const {
+  std::optional<size_t> found;
+  for (size_t place = 0; place < peers_.size(); ++place) {
+    const Peer& peer = peers_[place];
+    if (!peer.retired() && peer.key().address == address && (!found || !peer.is_reflector())) found = place;
+  }
+  return found;
+}
+
 void Speaker::refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key) {
   if (running_) refusals_.add(envelope, segment, md5_key);
 }
 
+// A removed peer's history stays until the next change of config.
+void Speaker::forget_history_of_removed_peers() {
+  std::vector<IpAddress> present;
+  present.reserve(peers_.size());
+  for (const Peer& peer : peers_) present.push_back(peer.key().address);
+  std::ranges::sort(present);
+  history_.forget_peers([&](const IpAddress& peer) { return !std::ranges::binary_search(present, peer); });
+}
+
 void Speaker::apply_config(PeerContext& context) {
+  forget_history_of_removed_peers();
   const auto wanted = PeerConfig::all_of(*config_);
   for (Peer& peer : peers_) {
     const auto key_of = [](const auto& entry) { return entry.first; };

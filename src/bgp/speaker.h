@@ -54,6 +54,8 @@ class Speaker {
   // A neighbour's BFD session came up or failed. AdminDown is not a failure (RFC 5882, 3.2).
   void on_bfd(Time now, const PeerKey& key, bool up, bool by_packet = false);
 
+  ClearResult clear(Time now, const Clear& clear);  // clear.cc
+
   // ARP or neighbour discovery has just found the peer, so what was dropped for want of it is sent again.
   void on_resolved(const PeerKey& key);
 
@@ -106,6 +108,9 @@ class Speaker {
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] SessionStates session_states() const;
   [[nodiscard]] std::vector<uint32_t> session_digests() const;  // see wire/session_digest.h
+  [[nodiscard]] std::vector<PeerStatistics> peer_statistics(Time now) const;
+  [[nodiscard]] const SessionHistory& history() const { return history_; }
+  [[nodiscard]] SessionHistory& history() { return history_; }
 
   // For `perch show peers` and `perch show bmp`; see docs/bgp.md.
   [[nodiscard]] nlohmann::json describe_peers(Time now, const PeerSelection& selection = {}) const;
@@ -117,6 +122,8 @@ class Speaker {
   [[nodiscard]] size_t first_place_from(const PeerKey& key) const {
     return static_cast<size_t>(std::ranges::lower_bound(peers_, key, {}, &Peer::key) - peers_.begin());
   }
+  // A customer's router goes before a reflector with the same address.
+  [[nodiscard]] std::optional<size_t> place_of(const IpAddress& address) const;
   [[nodiscard]] PeerKey key_at(size_t place) const { return peers_[place].key(); }
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the
@@ -140,7 +147,7 @@ class Speaker {
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
-            size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_);
+            size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -148,7 +155,7 @@ class Speaker {
 
   PeerContext context_at(Time now) {
     return {now,      table_,      recovery_,      random_,        beat_offset_,
-            budget(), silent_pes_, restarted_pes_, monitor_.get(), internet_gateways_.preferred()};
+            budget(), silent_pes_, restarted_pes_, history_, monitor_.get(), internet_gateways_.preferred()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
@@ -158,6 +165,7 @@ class Speaker {
   void review_backbone_imports(Time now);
   void poll_peers(PeerContext& context, SegmentSink& out);
   void forget_retired_peers();
+  void forget_history_of_removed_peers();
   void configure_monitor(Time now);
   void poll_monitor(Time now, SegmentSink& out);
 
@@ -204,6 +212,7 @@ class Speaker {
   bool has_unowned_excess_ = false;  // perhaps: a limit was lowered, or memory has jumped past it
   std::optional<uint64_t> size_when_host_filled_;  // of the table
   std::unique_ptr<Monitor> monitor_;               // only while the site has a collector
+  SessionHistory history_;
 
   int64_t other_memory_bytes_ = 0;  // set before each slice
 

@@ -52,6 +52,15 @@ std::vector<uint32_t> Speaker::session_digests() const {
   return digests;
 }
 
+std::vector<PeerStatistics> Speaker::peer_statistics(Time now) const {
+  std::vector<PeerStatistics> all;
+  all.reserve(peers_.size());
+  for (const Peer& peer : peers_) {
+    if (!peer.retired()) all.push_back(peer.statistics(now, table_));
+  }
+  return all;
+}
+
 Summary Speaker::summary() const {
   const config::Site& site = config_->outline().site;
   const size_t sessions = config_->neighbour_count() + site.reflectors.size() +
@@ -62,7 +71,8 @@ Summary Speaker::summary() const {
           .established = established_,
           .sessions_lost = sessions_lost_,
 
-          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) + monitor_bytes,
+          .memory_bytes = buffered_bytes_ + peers_.size() * (sizeof(Peer) + sizeof(Glance)) + monitor_bytes +
+                          history_.memory_bytes(),
           .monitor_bytes = monitor_bytes,
           .recovering = recovery_.active(),
           .relearning = recovery_.active() && !recovery_.whole_for(/*reflector=*/false)};

@@ -21,7 +21,8 @@ Border::Border(std::shared_ptr<const config::Packed> config, uint64_t seed)
     : config_(std::move(config)),
       id_(config_->outline().border().value_or(config::BorderId::a)),
       sibling_(mix(seed)),
-      random_{seed} {
+      random_{seed},
+      history_(seed) {
   list_clusters();
 }
 
@@ -34,6 +35,7 @@ PeerContext Border::context_at(Time now) {
           rib_,
           restart_,
           random_,
+          history_,
           stale_reflectors_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
           relays_stale_routes_};
@@ -119,6 +121,8 @@ void Border::list_clusters() {
 }
 
 void Border::apply_config(PeerContext& context) {
+  history_.forget_peers(
+      [&](const IpAddress& peer) { return find(peer) == nullptr && config_of(peer.v4()) == nullptr; });
   for_each_peer([&](Peer& peer) {
     const config::BorderPeer* config = config_of(peer.address());
     if (peer.is_client() ? may_be_client(IpAddress::from(peer.address())) : config != nullptr) {
@@ -204,6 +208,8 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
   fresh.earlier_resets_ = resets() + established_;
   fresh.sessions_lost_ = sessions_lost_ + established_;
   fresh.rib_.charge(rib_.spent());
+  fresh.history_ = std::move(history_);
+  const bool has_lost_state = outage && !running_;
   *this = std::move(fresh);
 
   running_ = true;
@@ -211,6 +217,10 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
   PeerContext context = context_at(now);
   apply_config(context);
   for_each_peer([&](Peer& peer) {
+    if (has_lost_state) {
+      history_.add(now, IpAddress::from(peer.address()), bgp::ChangeKind::state_lost, bgp::Initiator::perch,
+                   bgp::kStateLost);
+    }
     if (!restart_.active() || peer.session().settings().shutdown) return;
     restart_.await_outside(peer.address());
     peer.note_fault(restart_.fault());

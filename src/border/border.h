@@ -23,6 +23,7 @@ class Border {
   void on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes);
   void configure(Time now, std::shared_ptr<const config::Packed> config);
   void on_bfd(Time now, const bgp::PeerKey& key, bool up, bool by_packet);
+  bgp::ClearResult clear(Time now, const bgp::Clear& clear);  // clear.cc
   void on_resolved(const bgp::PeerKey& key);
   void poll(Time now, bgp::SegmentSink& out);
   [[nodiscard]] Time next_deadline() const;
@@ -43,6 +44,9 @@ class Border {
   [[nodiscard]] uint32_t resets() const;
   [[nodiscard]] bgp::SessionStates session_states() const;
   [[nodiscard]] std::vector<uint32_t> session_digests() const;
+  [[nodiscard]] std::vector<bgp::PeerStatistics> peer_statistics(Time now) const;
+  [[nodiscard]] const bgp::SessionHistory& history() const { return history_; }
+  [[nodiscard]] bgp::SessionHistory& history() { return history_; }
 
   [[nodiscard]] nlohmann::json describe_peers(Time now, const bgp::PeerSelection& selection) const;
   [[nodiscard]] const Rib& rib() const { return rib_; }
@@ -89,7 +93,7 @@ class Border {
   void saved_fields(Archive& archive) {
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
             last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, stale_reflectors_,
-            reviewed_targets_);
+            reviewed_targets_, history_);
   }
 
   bool finish_loading(bool is_sound);
@@ -139,6 +143,7 @@ class Border {
   std::vector<Ipv4Address> stale_reflectors_;  // these two, as the clients were last told
   bool relays_stale_routes_ = false;
   bool running_ = false;
+  bgp::SessionHistory history_;
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

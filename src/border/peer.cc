@@ -48,7 +48,12 @@ bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
 
 bgp::SessionContext Peer::Listener::lend() {
   const auto beat = static_cast<int>(mix(peer_.address().value) % kBeats);
-  return {context_.now, *this, context_.random, beat * kBetweenBeats, context_.restart.active()};
+  return {context_.now,
+          *this,
+          context_.random,
+          beat * kBetweenBeats,
+          context_.restart.active(),
+          peer_.is_client() ? nullptr : &context_.history};
 }
 
 // Without four-byte AS numbers, AS_PATHs would have to be rewritten. Without route refresh, a new customer
@@ -75,9 +80,9 @@ void Peer::configure(PeerContext& context, const config::BorderPeer* config) {
   if (session_.established() != nullptr) start_export(context.rib);
 }
 
-void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until) {
+void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until, std::string_view message) {
   Listener listener(*this, context);
-  session_.stop(listener.lend(), {why}, until);
+  session_.stop(listener.lend(), bgp::with_message(why, message), until);
   stale_.flush_all(routes(context.rib));
   end_memberships(context.rib);
   context.restart.on_table(address());
@@ -88,7 +93,7 @@ void Peer::resume(PeerContext& context, Duration outage) {
   if (session_.overdue_silence(context.now) == 0s) return session_.resume(context.now, outage);
   const bgp::Channel& channel = *session_.established();
   on_down(context, channel, channel.graceful());
-  session_.start(context.now);
+  session_.start(context.now, is_client() ? nullptr : &context.history);
 }
 
 void Peer::on_bfd(PeerContext& context, bool up, bool by_packet) {
@@ -114,7 +119,7 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
   const auto reception = session_.on_segment(listener.lend(), segment);
   if (reception == bgp::Session::Reception::bad_signature) {
     ++counters_.bad_signatures;
-    session_.note_failure(context.now, {bgp::Ending::Cause::bad_signature});
+    session_.note_failure(listener.lend(), {bgp::Ending::Cause::bad_signature});
   }
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   const bgp::Channel* channel = session_.established();

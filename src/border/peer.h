@@ -24,6 +24,7 @@ struct PeerContext {
   Rib& rib;
   Restart& restart;
   Random& random;
+  bgp::SessionHistory& history;
   std::span<const Ipv4Address> stale_reflectors;  // in order
   Time oldest_stale = kNever;        // since when a client has been gone whose routes are still passed on
   bool relays_stale_routes = false;  // of a peer outside
@@ -44,7 +45,8 @@ class Peer {
 
   void configure(PeerContext& context, const config::BorderPeer* config);
   // Ends the session and flushes its routes. The next is not opened or accepted before `until`.
-  void stop(PeerContext& context, bgp::ErrorCode why, Time until);
+  void stop(PeerContext& context, bgp::ErrorCode why, Time until, std::string_view message = {});
+  std::optional<bgp::ClearObstacle> clear(PeerContext& context, const bgp::Clear& clear);  // clear.cc
   void resume(PeerContext& context, Duration outage);
   void retransmit_now() { session_.retransmit_now(); }
   void on_bfd(PeerContext& context, bool up, bool by_packet);
@@ -76,6 +78,7 @@ class Peer {
   void ask_for_routes(PeerContext& context);
 
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
+  [[nodiscard]] bgp::PeerStatistics statistics(Time now, const Rib& rib) const;
 
   [[nodiscard]] Ipv4Address address() const { return session_.settings().remote.v4(); }
   [[nodiscard]] const bgp::Session& session() const { return session_; }

@@ -34,6 +34,15 @@ nlohmann::json Peer::describe(Time now, const Rib& rib) const {
   return row;
 }
 
+bgp::PeerStatistics Peer::statistics(Time now, const Rib& rib) const {
+  const RouteCounts counts = rib.counts(address());
+  bgp::PeerStatistics statistics = bgp::statistics_of(now, session_, counters_);
+  statistics.is_on_core = true;
+  statistics.routes_received = statistics.routes_accepted = counts.received;
+  statistics.routes_advertised = counts.advertised;
+  return statistics;
+}
+
 bgp::Summary Border::summary() const {
   return {.revision = config_->outline().revision,
           .sessions = static_cast<uint32_t>(outside_.size()),
@@ -81,6 +90,13 @@ std::vector<uint32_t> Border::session_digests() const {
         wire::session_digest(site().core.vni, tuple.remote, tuple.remote_port, tuple.local_port));
   }
   return digests;
+}
+
+std::vector<bgp::PeerStatistics> Border::peer_statistics(Time now) const {
+  std::vector<bgp::PeerStatistics> all;
+  all.reserve(outside_.size());
+  for (const Ipv4Address address : outside_) all.push_back(peers_.at(address).peer.statistics(now, rib_));
+  return all;
 }
 
 // The peers outside come first. A cursor among the clients names the core circuit, and any other none.

@@ -108,6 +108,8 @@ class Rib {
   // Appends UPDATEs until a limit is passed, which the peer is then taken to have. Returns their prefixes.
   size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out);
   [[nodiscard]] bool has_updates(Ipv4Address peer) const { return !peers_.at(peer).to_send.empty(); }
+  // Null if the peer is sent nothing of that table.
+  [[nodiscard]] const Filter* filter_of(Ipv4Address peer, TableKey key) const;
   // It has not yet been sent every table that it asked for.
   [[nodiscard]] bool is_feeding(Ipv4Address peer) const { return !peers_.at(peer).feeding.empty(); }
   // The peer is feeding until it has been sent all that is pending for it now.

@@ -71,6 +71,12 @@ void Rib::begin_refresh(Ipv4Address address, TableKey key) {
   peer.feeding.insert(key);
 }
 
+const Filter* Rib::filter_of(Ipv4Address peer, TableKey key) const {
+  const auto& subscribers = tables_.at(key).subscribers;
+  const auto found = subscribers.find(peer);
+  return found == subscribers.end() ? nullptr : &found->second.filter();
+}
+
 // With no targets, so that it passes nothing.
 Filter Rib::empty_filter(Ipv4Address address, const Peer& peer) {
   return {address, peer.is_client, peer.rules->takes_long_lived_stale, peer.rules->only_external};

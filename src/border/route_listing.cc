@@ -31,7 +31,8 @@ routing::PathReport report_on(TableKey key, const Source::Kind& kind, const Path
 }  // namespace
 
 RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
-                         std::optional<IpAddress> peer, absl::FunctionRef<bool(const Prefix&)> is_wanted) {
+                         std::optional<IpAddress> peer, bool as_advertised,
+                         absl::FunctionRef<bool(const Prefix&)> is_wanted) {
   RouteListing listing;
   Cost cost = 0;
   const auto add = [&](TableKey key, const RdTable& table, const Prefix& prefix) {
@@ -39,7 +40,12 @@ RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
     for (const Record& record : table.records_of(prefix)) {
       cost += kReadRouteCost;
       const Source::Kind& kind = table.source(record.source).kind;
-      if (peer && peer != IpAddress::from(kind.peer)) continue;
+      if (as_advertised) {
+        const Filter* filter = rib.filter_of(peer->v4(), key);
+        if (record.rank == Record::Rank::alternate || filter == nullptr || !filter->passes(kind)) continue;
+      } else if (peer && peer != IpAddress::from(kind.peer)) {
+        continue;
+      }
       const Path path = table.path_of(record);
       route.paths.push_back(report_on(key, kind, path, record.rank != Record::Rank::alternate));
       cost += kReportedByteCost * path.attributes.size();

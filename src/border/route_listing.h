@@ -18,8 +18,10 @@ struct RouteListing {
   std::optional<RoutePosition> next;
 };
 
-// One slice, of `most_routes` at most. With `peer`, only that peer's paths.
+// One slice, of `most_routes` at most. With `peer`, only the paths that it has sent, or with `as_advertised`
+// is sent.
 RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
-                         std::optional<IpAddress> peer, absl::FunctionRef<bool(const Prefix&)> is_wanted);
+                         std::optional<IpAddress> peer, bool as_advertised,
+                         absl::FunctionRef<bool(const Prefix&)> is_wanted);
 
 }  // namespace perch::border

@@ -4,6 +4,15 @@
 #include "forwarding/meters.h"
 
 namespace perch::forwarding {
+namespace {
+
+BfdEvent reason_given_in(const wire::BfdPacket& packet) {
+  if (packet.state == wire::BfdState::admin_down) return BfdEvent::disabled_at_peer;
+  return packet.diagnostic == wire::BfdDiagnostic::detection_time_expired ? BfdEvent::timed_out_at_peer
+                                                                          : BfdEvent::down_at_peer;
+}
+
+}  // namespace
 
 Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
     : interfaces_(std::make_shared<Interfaces>(std::move(config))),
@@ -76,7 +85,11 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   BfdSession* session = find_bfd(packet.source);
   const auto control = wire::parse_bfd(packet, bfd_port(packet.source));
   if (session == nullptr || !control || circuit_of_bfd(packet.source) != &in) return;
-  report_bfd(now, session->on_packet(now, *control), packet.source, listener, /*by_packet=*/true);
+  const bool was_up = session->state() == wire::BfdState::up;
+  const BfdSession::Change change = session->on_packet(now, *control);
+  if (was_up != (session->state() == wire::BfdState::up))
+    listener.on_bfd_event(packet.source, was_up ? reason_given_in(*control) : BfdEvent::up);
+  report_bfd(now, change, packet.source, listener, /*by_packet=*/true);
   if (session->state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
   bfd_at_ = std::min(bfd_at_, session->next_deadline());
 }
@@ -114,9 +127,14 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
   for (auto& [address, session, is_wanted] : bfd_) {
+    const bool was_up = session.state() == wire::BfdState::up;
     // BIRD takes AdminDown for a failure. If that overtook our Cease, it would keep our routes as stale.
     if (!is_wanted && !listener.is_closing_bgp(address)) session.configure(now, std::nullopt);
-    report_bfd(now, session.expire(now), address, listener, /*by_packet=*/false);
+    const BfdSession::Change change = session.expire(now);
+    if (was_up && session.state() != wire::BfdState::up)
+      listener.on_bfd_event(address,
+                            change == BfdSession::Change::failed ? BfdEvent::timed_out : BfdEvent::disabled);
+    report_bfd(now, change, address, listener, /*by_packet=*/false);
     while (const auto packet = session.poll_output(now)) send_bfd(address, *packet, out);
     bfd_at_ = std::min(bfd_at_, session.next_deadline());
   }

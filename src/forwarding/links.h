@@ -9,6 +9,9 @@
 
 namespace perch::forwarding {
 
+// How a BFD session has come into or out of the state Up.
+enum class BfdEvent : uint8_t { up, timed_out, timed_out_at_peer, down_at_peer, disabled_at_peer, disabled };
+
 // What lies above.
 class LinkListener {
  public:
@@ -17,6 +20,8 @@ class LinkListener {
   virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
   // `by_packet`: the neighbour said so, as opposed to falling silent.
   virtual void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) = 0;
+  // For the record. It comes before on_bfd(), and also for what is no failure.
+  virtual void on_bfd_event(const IpAddress& /*neighbour*/, BfdEvent /*event*/) {}
   // Whether a BGP route has it as a third-party next hop.
   [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
   // Whether we have ended the BGP session with it for good, and its connection has yet to close.

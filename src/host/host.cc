@@ -6,12 +6,15 @@
 
 #include "host/host.h"
 
+#include "host/clears.h"
 #include "host/frame_path.h"
 #include "host/pings.h"
 #include "host/queries.h"
 #include "host/recovery_budget.h"
 #include "host/scheduler.h"
+#include "host/session_log.h"
 #include "host/suspect.h"
+#include "node/counter_page.h"
 #include "node/metrics.h"
 #include "node/restarter.h"
 
@@ -32,6 +35,23 @@ bool is_border(const Replica& replica) {
   return replica.sandbox() != nullptr && replica.sandbox()->config().outline().border();
 }
 
+size_t write_peer_counters(Time now, const Replica& replica, proto::CounterPage::Customer& entry) {
+  if (!replica.is_owner()) return 0;
+  for (const bgp::PeerStatistics& each : replica.sandbox()->peer_statistics(now)) {
+    proto::CounterPage::Peer& peer = *entry.add_peers();
+    peer.set_address(to_string(each.address));
+    peer.set_is_on_core(each.is_on_core);
+    peer.set_is_established(each.is_established);
+    peer.set_since_s(each.since / 1s);
+    peer.set_resets(each.resets);
+    peer.set_updates_received(each.updates_received);
+    peer.set_routes_received(each.routes_received);
+    peer.set_routes_accepted(each.routes_accepted);
+    peer.set_routes_advertised(each.routes_advertised);
+  }
+  return entry.peers_size();
+}
+
 class Host final : public node::Member {
  public:
   Host(const node::Settings& settings, runtime::Network& network)
@@ -44,6 +64,8 @@ class Host final : public node::Member {
                       settings.formats, Pacer(settings), Pacer(settings), Room(settings)},
         replicas_(settings.self.incarnation, surroundings_),
         pings_(replicas_, agenda_, std::bind_front(&Host::answer, this)),
+        clears_(replicas_, std::bind_front(&Host::answer, this),
+                std::bind_front(&Host::send_to_leader, this)),
         queries_(settings.self.node, std::bind_front(&Host::sandbox_of, this),
                  std::bind_front(&Host::answer, this)) {
     fabric().name_customers_that_hang(&Suspect::lingering);
@@ -86,7 +108,9 @@ class Host final : public node::Member {
   node::Agenda agenda_;
   FramePath path_{replicas_, agenda_};
   Pings pings_;
+  Clears clears_;
   Queries queries_;
+  SessionLog session_log_{replicas_};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
@@ -142,6 +166,11 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_trials()) try_hosts(order.trials());
   if (order.has_reserve()) keep_reserve(now, order.reserve());
   if (order.has_query()) start_query(now, order.query());
+  if (order.has_scrape_counters()) {
+    send_to_leader(node::counter_page(
+        order.scrape_counters(), replicas_.ids(),
+        [&](CustomerId id, auto& entry) { return write_peer_counters(now, *replicas_.find(id), entry); }));
+  }
   if (order.has_cancel()) queries_.cancel(order.cancel());
   for (const uint32_t id : order.forget().customers()) replicas_.forget(CustomerId{id});
 }
@@ -212,12 +241,17 @@ void Host::forget(CustomerId id) {
   replicas_.remove(id);
   scheduler_.forget(id);
   queries_.forget(id);
+  session_log_.forget(id);
   recovery_.set_waiting(id, std::nullopt);
 }
 
 void Host::start_query(Time now, const proto::Query& query) {
   if (query.what() == "ping") return pings_.start(now, query);
-  queries_.start(now, query);
+  if (query.what() == "clear") {
+    clears_.start(now, query);
+  } else {
+    queries_.start(now, query);
+  }
   agenda_.wake(CustomerId{query.customer()});
 }
 
@@ -240,6 +274,7 @@ Time Host::work(Time now, bool liveness_changed) {
     fabric().flush();  // packets do not wait for long work
     take_turn(now);
   }
+  clears_.poll();
   const Time turn_ends_at = network().now() + quantum_;
   const Time reserves_at = reserves_.work(now, [&] { return network().now() < turn_ends_at; });
   if (channels_.is_tick_due(now)) channels_.set_partners(replicas_.partners());
@@ -268,6 +303,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);
+  session_log_.follow(now, id, replica);
   if (replica.take_change()) report_soon(id);
 }
 
@@ -340,6 +376,7 @@ void Host::report(Time now, proto::Report& report, bool all) {
   }
   for (const Incarnation host : channels_.reached()) report.add_hosts_reached(raw(host));
   reserves_.for_each([&](CustomerId id) { report.add_reserves(raw(id)); });
+  session_log_.report(now, report);
   std::set<CustomerId> customers = take_changed();
   if (all) {
     replicas_.dropped().report(report);

@@ -30,6 +30,10 @@ class Outbox {
   // The segments since the last call came of this batch. False if they say nothing that a peer waits for.
   bool on_written(Time now, const wire::Provenance& provenance);
 
+  // Has the batch that is being written wait for the shadow, even if it makes no segment.
+  void hold_next_batch() { unwritten_.push({}); }
+  [[nodiscard]] bool has_released(uint64_t batch) const { return released_through_ >= batch; }
+
   // No segment of a later batch than this leaves.
   void set_gates_table(uint64_t applied_through);
 

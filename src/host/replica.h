@@ -91,15 +91,21 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
   [[nodiscard]] bool has_bfd() const { return bfd_silence_ != Duration::max(); }
+  [[nodiscard]] bool is_owner() const { return fsm_.is_owner(); }
   [[nodiscard]] bool is_running() const { return fsm_.state() == ownership::HostFsm::State::serving; }
 
   // As in sandbox::Sandbox; the first only while it is running.
   Result<bool> send_echo(Time now, const forwarding::Echo& echo) {
     return holding_.sandbox()->send_echo(now, echo, outbox_.output());
   }
+  Result<nlohmann::json> clear(Time now, const nlohmann::json& arguments);
   void forget_echo(uint32_t token) {
     if (sandbox() != nullptr) holding_.sandbox()->forget_echo(token);
   }
+
+  // The batch that an owner's latest inputs will be in, and whether the shadow is waited for no longer.
+  [[nodiscard]] Position next_batch() const { return {fsm_.epoch(), holding_.journal().head().index + 1}; }
+  [[nodiscard]] bool is_replicated(Position batch) const { return outbox_.has_released(batch.index); }
 
   // An owner's shadow, or a shadow's owner; or none.
   [[nodiscard]] Incarnation partner() const;

@@ -110,7 +110,7 @@ void Replica::step_down(Time now) {
 
 void Replica::write_journal(Time now, bool with_counters) {
   if (with_counters) counters_at_ = now + kCountersInterval;
-  const Position position{fsm_.epoch(), holding_.journal().head().index + 1};
+  const Position position = next_batch();
   Buffer inputs = holding_.sandbox()->take_journal(now, with_counters);
   // An ACK that comes of long work opens a window.
   const bool bulk = std::exchange(has_worked_, false) || inputs.size() >= kBulkBytes;

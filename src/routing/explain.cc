@@ -65,7 +65,9 @@ ExportReport Table::explain_export(PeerId peer, const Prefix& prefix) const {
   Attributes attributes = paths.imported(offer);
   if (view.site_of_origin && attributes.has(*view.site_of_origin))
     return {"it carries this peer's site of origin"};
-  return through_policy(view, prefix, paths.source_of(offer).protocol, std::move(attributes));
+  ExportReport report = through_policy(view, prefix, paths.source_of(offer).protocol, std::move(attributes));
+  report.cost = view.policy.route_cost(paths.imported_weight(offer)) + view.policy.prefix_cost();
+  return report;
 }
 
 }  // namespace perch::routing

@@ -2,6 +2,7 @@
 
 // What `perch show routes` and `perch show fib` are made from.
 
+#include "base/cost.h"
 #include "routing/export_view.h"
 
 namespace perch::routing {
@@ -67,6 +68,7 @@ struct ExportReport {
   std::string reason;
   std::vector<std::string> terms;  // of the export policy that match, by name or else by number
   std::optional<Accepted> offer;   // BGP has the last word on it
+  Cost cost = 0;                   // of running the policy
 };
 
 }  // namespace perch::routing

@@ -3,6 +3,12 @@
 #include <xxhash.h>
 
 namespace perch::sandbox {
+namespace {
+
+// The leader's receipts know every clear that was answered. These are for the few whose answer was lost.
+constexpr size_t kRecentClears = 64;
+
+}  // namespace
 
 // The work of one input. It joins the layers, and digests each frame once its sender has filled it: at the
 // next frame or at the end, while the sink still has it.
@@ -19,6 +25,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
  private:
   void with_bgp(const auto& action) { return plane_.border_ ? action(*plane_.border_) : action(speaker_); }
+  bgp::SessionHistory& history() { return plane_.border_ ? plane_.border_->history() : speaker_.history(); }
 
   void on(const wire::Frame& frame) { links_.on_frame(now_, frame, *this, *this); }
   void on(input::Poll /*unused*/) { poll(); }
@@ -46,6 +53,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(const input::Restart& restart) {
+    if (restart.outage) history().note_interruption(now_);
     links_.restart(now_);
     with_bgp([&](auto& bgp) { bgp.restart(now_, restart.outage, restart.told); });
     note_fault();
@@ -53,6 +61,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(input::Resume resume) {
+    history().note_interruption(now_);
     links_.resume(now_);
     with_bgp([&](auto& bgp) { bgp.resume(now_, resume.outage); });
     note_fault();
@@ -60,6 +69,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(input::Announce /*unused*/) {
+    history().note_interruption(now_);
     links_.announce(now_);
     poll();
   }
@@ -73,6 +83,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(input::HostMemory memory) { speaker_.set_host_full(memory.full); }
 
   void on(input::EndHold hold) {
+    history().note_interruption(now_);
     links_.end_hold(now_, hold.held_us * 1us);
     poll();
   }
@@ -83,6 +94,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(const input::PassOn& /*for the data plane*/) {}
+
+  void on(const bgp::Clear& clear) {
+    if (plane_.result_of(clear) != nullptr) return;
+    std::vector<bgp::ClearResult>& recent = plane_.recent_clears_;
+    if (recent.size() >= kRecentClears) recent.erase(recent.begin());
+    with_bgp([&](auto& bgp) { recent.push_back(bgp.clear(now_, clear)); });
+  }
 
   void note_fault() {
     plane_.discontinuity_id_ = static_cast<uint32_t>(
@@ -117,6 +135,27 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (plane_.border_) return plane_.border_->on_bfd(now_, {{}, neighbour}, up, by_packet);
     if (const forwarding::Interface* on = links_.interfaces()->facing(neighbour))
       speaker_.on_bfd(now_, {on->vni, neighbour}, up, by_packet);
+  }
+
+  void on_bfd_event(const IpAddress& neighbour, forwarding::BfdEvent event) override {
+    using enum bgp::Initiator;
+    const auto down = [&](bgp::Initiator initiator, const char* reason) {
+      history().add(now_, neighbour, bgp::ChangeKind::bfd_down, initiator, reason);
+    };
+    switch (event) {
+      case forwarding::BfdEvent::up:
+        return history().add(now_, neighbour, bgp::ChangeKind::bfd_up);
+      case forwarding::BfdEvent::timed_out:
+        return down(history().blame_for_silence(now_, path), "nothing heard from the peer");
+      case forwarding::BfdEvent::timed_out_at_peer:
+        return down(history().blame_for_silence(now_, path), "the peer heard nothing from us");
+      case forwarding::BfdEvent::down_at_peer:
+        return down(peer, "the peer signalled Down");
+      case forwarding::BfdEvent::disabled_at_peer:
+        return down(peer, "the peer signalled AdminDown");
+      case forwarding::BfdEvent::disabled:
+        return down(operations, "no longer configured");
+    }
   }
 
   [[nodiscard]] bool is_bgp_next_hop(const routing::Adjacency& adjacency) const override {

@@ -35,6 +35,12 @@ class ControlPlane {
   // Changes whenever a copy may have gone on from a state behind its owner's, and so with lower counters.
   [[nodiscard]] uint32_t discontinuity_id() const { return discontinuity_id_; }
 
+  // Null unless it is one of the latest that were carried out.
+  [[nodiscard]] const bgp::ClearResult* result_of(const bgp::Clear& clear) const;
+  [[nodiscard]] const bgp::SessionHistory& history() const {
+    return border_ ? border_->history() : speaker_.history();
+  }
+
   // Of every frame that it has ever sent, and of where it stands now.
   [[nodiscard]] uint64_t digest() const;
 
@@ -59,7 +65,7 @@ class ControlPlane {
   // Everything but the config and the table.
   template <class Archive>
   void fields(Archive& a) {
-    a(progress_, sent_digest_, discontinuity_id_, links_, speaker_);
+    a(progress_, sent_digest_, discontinuity_id_, links_, speaker_, recent_clears_);
     if (border_) a(*border_);
     a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
   }
@@ -75,6 +81,7 @@ class ControlPlane {
   Progress progress_;
   uint64_t sent_digest_ = 0;
   uint32_t discontinuity_id_ = 0;
+  std::vector<bgp::ClearResult> recent_clears_;
 };
 
 // Takes frames that go nowhere.

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/time.h"
+#include "bgp/clear.h"
 #include "bgp/told_peers.h"
 #include "config/packed.h"
 #include "forwarding/waiting_packet.h"
@@ -86,6 +87,6 @@ struct PassOn {
 
 using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
                            input::Restart, input::Resume, input::Announce, input::ShutDown, input::HostMemory,
-                           input::EndHold, input::DoubtGateway, input::PassOn>;
+                           input::EndHold, input::DoubtGateway, input::PassOn, bgp::Clear>;
 
 }  // namespace perch::sandbox

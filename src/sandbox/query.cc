@@ -20,8 +20,10 @@ Result<> read_argument(Question& question, const std::string& key, const std::st
     question.peer = IpAddress::parse(text);
     if (!question.peer) return fail("peer: '{}' is not an address", text);
   } else if (key == "view") {
-    if (text != "table" && text != "received") return fail("view: '{}' is neither table nor received", text);
-    question.as_received = text == "received";
+    constexpr std::array<std::string_view, 3> kViews{"table", "received", "advertised"};
+    const auto* view = std::ranges::find(kViews, text);
+    if (view == kViews.end()) return fail("view: '{}' is not table, received or advertised", text);
+    question.view = static_cast<Question::View>(view - kViews.begin());
   } else if (key == "after") {
     question.after = text;
   } else {
@@ -43,6 +45,8 @@ Result<Question> read_question(const json& arguments) {
       return read.error();
     }
   }
+  if (question.view == Question::View::advertised && !question.peer)
+    return fail("peer: is needed to show what is advertised");
   return question;
 }
 
@@ -70,18 +74,22 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   if (!question) return question.error();
 
   if (what == "peers") return show_peers(state_->clock(now), control, *question);
+  if (what == "history") return show_history(state_->clock(now), control.history(), *question);
   if (const border::Border* border = control.border()) {
     if (what == "routes") return show_routes(border->rib(), interfaces, *question);
     if (what == "explain")
       return fail("a border has no policies to explain; show its routes, or ask a customer");
   }
+  if (what == "routes" && question->view == Question::View::advertised)
+    return show_advertised(control.table(), control.speaker(), *question);
   if (what == "routes") return show_routes(control.table(), interfaces, *question);
   if (what == "explain") return show_explanation(control.table(), interfaces, control.speaker(), *question);
   if (what == "fib") return show_fib(control.table(), interfaces, *question);
   if (what == "circuits") return show_circuits(interfaces, state_->forwarder.meters(), *question);
   if (what == "neighbours") return show_neighbours(control.links(), *question);
-  return fail("cannot show '{}'; there are peers, routes, fib, circuits, neighbours, bmp, explain and trace",
-              what);
+  return fail(
+      "cannot show '{}'; there are peers, routes, history, fib, circuits, neighbours, bmp, explain and trace",
+      what);
 }
 
 }  // namespace perch::sandbox

@@ -276,6 +276,14 @@ std::vector<uint32_t> Sandbox::session_digests() const {
   return state_->control.with_bgp([&](const auto& bgp) { return bgp.session_digests(); });
 }
 
+std::vector<bgp::PeerStatistics> Sandbox::peer_statistics(Time now) const {
+  return state_->control.with_bgp([&](const auto& bgp) { return bgp.peer_statistics(clock(now)); });
+}
+
+const bgp::SessionHistory& Sandbox::session_history() const { return state_->control.history(); }
+
+Time Sandbox::clock(Time now) const { return state_->clock(now); }
+
 bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
 
 Counts Sandbox::counts() const {

@@ -25,6 +25,10 @@
 #include "forwarding/trace.h"
 #include "wire/frame.h"
 
+namespace perch::bgp {
+class SessionHistory;
+}
+
 namespace perch::sandbox {
 
 // Where an owner's frames go.
@@ -118,6 +122,9 @@ class Sandbox {
   // A full host takes in no new tables.
   void set_host_full(Time now, bool full, Output out);
 
+  // For `perch clear`. A request that it has carried out before gets the same answer, and changes nothing.
+  Result<nlohmann::json> clear(Time now, const nlohmann::json& arguments, Output out);
+
   // For `perch ping`. False if the next hop is being asked for, so try again. An echo that was sent is
   // listened for until it is forgotten.
   Result<bool> send_echo(Time now, const forwarding::Echo& echo, Output out);
@@ -159,6 +166,9 @@ class Sandbox {
   [[nodiscard]] uint32_t resets() const;  // of all its sessions
   [[nodiscard]] bgp::SessionStates session_states() const;
   [[nodiscard]] std::vector<uint32_t> session_digests() const;
+  [[nodiscard]] std::vector<bgp::PeerStatistics> peer_statistics(Time now) const;
+  [[nodiscard]] const bgp::SessionHistory& session_history() const;
+  [[nodiscard]] Time clock(Time now) const;  // its own, by which that history is dated
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] Counts counts() const;
   [[nodiscard]] Cost spent() const;  // on routes, by this copy

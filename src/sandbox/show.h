@@ -20,10 +20,12 @@ struct Question {
   static constexpr size_t kSliceRows = 20;
   static constexpr char kPathMark = '~';  // in a cursor that points among the paths of one prefix
 
+  enum class View : uint8_t { table, received, advertised };
+
   std::optional<Prefix> within;      // "prefix", if it has a length
   std::optional<IpAddress> address;  // "prefix", if it has none
   std::optional<IpAddress> peer;
-  bool as_received = false;
+  View view = View::table;
   std::string after;  // the `next` of the page before
   size_t limit = kSliceRows;
 
@@ -35,7 +37,10 @@ struct Question {
 class ControlPlane;
 
 Result<nlohmann::json> show_peers(Time now, const ControlPlane& control, const Question& question);
+Result<nlohmann::json> show_history(Time now, const bgp::SessionHistory& history, const Question& question);
 
+Result<nlohmann::json> show_advertised(const routing::Table& table, const bgp::Speaker& speaker,
+                                       const Question& question);
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);
 Result<nlohmann::json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
@@ -54,5 +59,8 @@ Result<nlohmann::json> show_trace(Time now, const routing::Table& table,
                                   const nlohmann::json& arguments);
 
 nlohmann::json next_hop_json(const forwarding::Interfaces& interfaces, const routing::NextHop& next);
+nlohmann::json change_json(Time now, const bgp::SessionChange& change);
+// The likeliest cause, for the row of a peer that is not established.
+std::string why_down(const nlohmann::json& peer, const forwarding::Links& links);
 
 }  // namespace perch::sandbox

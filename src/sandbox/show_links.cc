@@ -92,8 +92,13 @@ Result<json> show_peers(Time now, const ControlPlane& control, const Question& q
   });
   for (json& row : page["peers"]) {
     row["discontinuity_id"] = control.discontinuity_id();
-    if (row["role"] != "customer" && !control.config()->outline().border()) continue;
     const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
+    if (!row.contains("session")) row["why_down"] = why_down(row, control.links());
+    const auto changes = control.history().of(peer);
+    const auto fall = std::ranges::find(changes.rbegin(), changes.rend(), bgp::ChangeKind::bgp_down,
+                                        &bgp::SessionChange::kind);
+    if (fall != changes.rend()) row["last_reset"] = change_json(now, *fall);
+    if (row["role"] != "customer" && !control.config()->outline().border()) continue;
     if (const forwarding::BfdSession* session = control.links().bfd(peer)) row["bfd"] = bfd_json(*session);
   }
   return page;

@@ -13,6 +13,10 @@ using routing::NextHop;
 
 constexpr size_t kSliceBytes = 4096;  // counted as routing::RoutePart::bytes
 
+constexpr Cost kSliceCost = 200 * kMicrosecond;
+constexpr Cost kPrefixCost = 2 * kMicrosecond;  // to find it, and its best path
+constexpr Cost kCommunityCost = 200;            // to print one
+
 constexpr std::array kKinds{"discard", "connected", "neighbour", "backbone"};
 constexpr std::array kStatuses{"best", "multipath", "candidate", "filtered"};
 constexpr std::array kProtocols{"connected", "static", "ebgp", "ibgp"};
@@ -133,6 +137,15 @@ Prefix prefix_to_explain(const routing::Table& table, const Question& question) 
   return table.longest_match(*question.address).value_or(host);
 }
 
+// A default route may be originated without being in the table, so each family's comes in any case.
+std::optional<Prefix> next_to_advertise(const routing::Table& table, const Prefix& prefix) {
+  const auto part = table.read_part(prefix, {.bytes = 0});
+  std::optional<Prefix> next;
+  if (part) next = part->route.prefix == prefix ? part->next : part->route.prefix;
+  const bool leaves_ipv4 = prefix.family() == Family::ipv4 && (!next || next->family() == Family::ipv6);
+  return leaves_ipv4 ? Prefix{{Family::ipv6}} : next;
+}
+
 }  // namespace
 
 json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next) {
@@ -152,9 +165,39 @@ Result<json> show_routes(const routing::Table& table, const forwarding::Interfac
   return show_slice(table, question, "routes", "paths", true, [&](const routing::RouteReport& route) {
     json paths = json::array();
     for (const routing::PathReport& path : route.paths)
-      paths.push_back(path_json(interfaces, path, question.as_received));
+      paths.push_back(path_json(interfaces, path, question.view == Question::View::received));
     return paths;
   });
+}
+
+// Adj-RIB-Out is not stored, so each prefix goes through the peer's export policy again.
+Result<json> show_advertised(const routing::Table& table, const bgp::Speaker& speaker,
+                             const Question& question) {
+  const auto place = speaker.place_of(*question.peer);
+  if (!place) return fail("peer: there is no peer {}", *question.peer);
+  const auto within = question.address ? std::optional(prefix_to_explain(table, question)) : question.within;
+  std::optional<Prefix> prefix =
+      question.after.empty() ? within.value_or(Prefix{}) : Prefix::parse(question.after);
+  if (!prefix || *prefix != prefix->network()) return question.bad_cursor();
+
+  const auto is_wanted = [&] {
+    return prefix && (question.address ? prefix == within : !within || within->contains(*prefix));
+  };
+  json answer{{"routes", json::array()}};
+  for (Cost cost = 0; is_wanted() && answer["routes"].size() < question.limit && cost < kSliceCost;) {
+    const bgp::Advertisement advertisement = speaker.explain(*prefix, *place).value();
+    answer["in_step"] = advertisement.in_step;
+    cost += kPrefixCost + advertisement.cost;
+    if (advertisement.attributes) {
+      json path = attributes_json(*advertisement.attributes);
+      path["reason"] = advertisement.reason;
+      cost += kCommunityCost * path["communities"].size();
+      answer["routes"].push_back({{"prefix", to_string(*prefix)}, {"paths", json::array({std::move(path)})}});
+    }
+    prefix = next_to_advertise(table, *prefix);
+  }
+  if (is_wanted()) answer["next"] = to_string(*prefix);
+  return answer;
 }
 
 // An address selects every prefix that holds it, as each RD has a longest match of its own.
@@ -169,10 +212,11 @@ Result<json> show_routes(const border::Rib& rib, const forwarding::Interfaces& i
     from = {config::RouteDistinguisher{rd}, prefix->network()};
   }
   const auto [routes, next] =
-      border::list_routes(rib, from, question.limit, question.peer, [&](const Prefix& prefix) {
-        return question.address ? prefix.contains(*question.address)
-                                : !question.within || question.within->contains(prefix);
-      });
+      border::list_routes(rib, from, question.limit, question.peer,
+                          question.view == Question::View::advertised, [&](const Prefix& prefix) {
+                            return question.address ? prefix.contains(*question.address)
+                                                    : !question.within || question.within->contains(prefix);
+                          });
   json answer{{"routes", json::array()}};
   for (const routing::RouteReport& route : routes) {
     json paths = json::array();

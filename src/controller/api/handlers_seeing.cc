@@ -55,7 +55,7 @@ Answer list_events(const Call& call) {
 void show(const Call& call, Reply reply) {
   const Customer* customer = call.cell().find(call.names[0]);
   if (!customer) return reply(no_such_customer(call.names[0]));
-  if (!config::is_printable(call.names[1]) || call.names[1] == "ping")
+  if (!config::is_printable(call.names[1]) || call.names[1] == "ping" || call.names[1] == "clear")
     return reply(not_found("there is nothing of that name to show"));
   Json arguments(call.request.query);
   if (arguments.contains("limit")) {

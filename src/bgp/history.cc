@@ -1,0 +1,82 @@
+#include "bgp/history.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace perch::bgp {
+namespace {
+
+// A peer whose BFD is down says so only once a second, and its first word may be lost.
+constexpr Duration kPeersReactWithin = 3s;
+// Sessions retry every 5 s at most, so those with one cause have all changed by then.
+constexpr Duration kGroupSpan = 10s;
+
+}  // namespace
+
+void SessionHistory::add(Time now, const IpAddress& peer, ChangeKind kind, Initiator initiator,
+                         std::string reason) {
+  SessionChange change{now, peer, kind, initiator, ++last_sequence_, routing::Shared(std::move(reason))};
+  const auto own = std::ranges::equal_range(changes_, peer, {}, &SessionChange::peer);
+  uint64_t last_alike = 0;
+  for (const SessionChange& earlier : own) {
+    if (earlier.kind == kind) last_alike = earlier.sequence;
+  }
+  add_to_digest(change, last_alike);
+  // Failed attempts go on for as long as the fault does, and must not push out how it began.
+  if (!own.empty() && kind == ChangeKind::bgp_failed && own.back().kind == kind) {
+    own.back() = std::move(change);
+  } else if (own.size() >= kChangesPerPeer) {
+    *std::shift_left(own.begin(), own.end(), 1) = std::move(change);
+  } else {
+    changes_.insert(own.end(), std::move(change));
+  }
+}
+
+// `last_alike` is the peer's previous change of this kind. No group from before that is joined, so each flap
+// of a peer shows.
+void SessionHistory::add_to_digest(const SessionChange& change, uint64_t last_alike) {
+  auto group = std::ranges::find_if(groups_, [&](const ChangeGroup& each) {
+    const SessionChange& first = each.first;
+    return first.sequence > last_alike && change.at - first.at < kGroupSpan && first.kind == change.kind &&
+           first.initiator == change.initiator && first.reason == change.reason;
+  });
+  if (group == groups_.end()) {
+    if (groups_.size() == kGroups) groups_.erase(groups_.begin());
+    const auto at = static_cast<uint64_t>(change.at.time_since_epoch().count());
+    group = groups_.insert(groups_.end(), {change, mix(mix(seed_ + at) + change.sequence)});
+  }
+  group->last_sequence = change.sequence;
+  ++group->peers;
+}
+
+Initiator SessionHistory::blame_for_silence(Time now, Initiator otherwise) const {
+  return interrupted_at_ != Time{} && now - interrupted_at_ < kPeersReactWithin ? Initiator::perch
+                                                                                : otherwise;
+}
+
+void SessionHistory::forget_peers(absl::FunctionRef<bool(const IpAddress&)> is_gone) {
+  std::erase_if(changes_, [&](const SessionChange& change) { return is_gone(change.peer); });
+}
+
+std::span<const SessionChange> SessionHistory::of(const IpAddress& peer) const {
+  return std::ranges::equal_range(changes_, peer, {}, &SessionChange::peer);
+}
+
+std::vector<const SessionChange*> SessionHistory::since(uint64_t sequence) const {
+  std::vector<const SessionChange*> later;
+  for (const SessionChange& change : changes_) {
+    if (change.sequence > sequence) later.push_back(&change);
+  }
+  std::ranges::sort(later, {}, &SessionChange::sequence);
+  return later;
+}
+
+bool SessionHistory::is_sound() const {
+  const auto is_dated = [](const SessionChange& change) { return change.at >= Time{}; };
+  return groups_.size() <= kGroups && interrupted_at_ >= Time{} && std::ranges::all_of(changes_, is_dated) &&
+         std::ranges::all_of(groups_, is_dated, &ChangeGroup::first) &&
+         std::ranges::is_sorted(changes_, {}, &SessionChange::peer);
+}
+
+}  // namespace perch::bgp
