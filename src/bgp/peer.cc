@@ -133,7 +133,7 @@ void Peer::restart(PeerContext& context) {
       std::min(context.recovery.stale_deadline(),
                stale_.phase() == StaleRoutes::Phase::inherited ? stale_.deadline() : kNever);
   if (const Channel* channel = session_.established()) note_stale_since(context, *channel);
-  session_.start(context.now);
+  session_.start(context.now, &context.history);
   stop_export(context.table);
   awaited_ = {};
   late_clients_until_ = kNever;

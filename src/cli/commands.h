@@ -52,6 +52,7 @@ struct Arguments {
   uint64_t limit = 0;
   uint64_t count = 5;
   double interval_s = 1;
+  double within_s = 0;
   std::string daemon;
   bool despite_lost_withdrawals = false;
   std::string reflector;
@@ -93,18 +94,20 @@ void reflector_config(const Arguments& arguments);
 // seeing/show.cc
 void show_peers(const Arguments& arguments);
 void show_peer(const Arguments& arguments);
+void show_history(const Arguments& arguments);
 void show_routes(const Arguments& arguments);
 void show_fib(const Arguments& arguments);
 void show_circuits(const Arguments& arguments);
 void show_neighbours(const Arguments& arguments);
 void show_bmp(const Arguments& arguments);
 
-// seeing/diagnose.cc, capture.cc, events.cc
+// seeing/diagnose.cc, capture.cc, events.cc, incidents.cc
 void explain(const Arguments& arguments);
 void trace(const Arguments& arguments);
 void ping(const Arguments& arguments);
 void capture(const Arguments& arguments);
 void events(const Arguments& arguments);
+void incidents(const Arguments& arguments);
 
 // access/init.cc
 void init(const Arguments& arguments);
@@ -129,6 +132,11 @@ void audit(const Arguments& arguments);
 
 // operating/patch.cc
 void patch(const Arguments& arguments);
+
+// operating/sessions.cc
+void clear(const Arguments& arguments);
+void disable(const Arguments& arguments);
+void enable(const Arguments& arguments);
 
 // operating/operate.cc
 void move(const Arguments& arguments);

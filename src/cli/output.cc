@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include <fmt/chrono.h>
 #include <fmt/color.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
@@ -45,6 +46,11 @@ std::string format_duration(double seconds) {
   return s < 86'400 ? clock : fmt::format("{}d{}", s / 86'400, clock);
 }
 
+std::string format_time(int64_t unix_ms) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%S}.{:03}Z", fmt::gmtime(static_cast<std::time_t>(unix_ms / 1000)),
+                     unix_ms % 1000);
+}
+
 std::string format_bytes(uint64_t bytes) {
   constexpr std::array kUnits{"B", "KiB", "MiB", "GiB"};
   size_t unit = 0;
@@ -67,6 +73,14 @@ std::string coloured(const std::string& state) {
 
 Column::Column(std::string heading, const char* pointer)
     : Column(std::move(heading), [pointer](const Json& row) { return text_at(row, pointer); }) {}
+
+Column short_duration(const char* title, const char* key) {
+  return {title, [key](const Json& event) -> std::string {
+            if (!event.contains(key)) return "-";
+            const double seconds = event.at(key);
+            return seconds < 1 ? fmt::format("{:.1f}ms", seconds * 1000) : fmt::format("{:.1f}s", seconds);
+          }};
+}
 
 void Table::print(const Json& rows) {
   std::vector<std::vector<std::string>> lines;

@@ -14,6 +14,7 @@ void print_json(const Json& value);
 std::string text_at(const Json& row, std::string_view pointer);
 
 std::string format_duration(double seconds);
+std::string format_time(int64_t unix_ms);
 std::string format_bytes(uint64_t bytes);
 
 // Green, yellow or red by what the word means, if stdout is a terminal.
@@ -28,6 +29,9 @@ struct Column {
   std::string title;
   Cell cell;
 };
+
+// Of a field in seconds, which may be absent.
+Column short_duration(const char* title, const char* key);
 
 // Prints rows as they come. A column is as wide as its widest cell so far.
 class Table {

@@ -121,6 +121,7 @@ class Controller::State {
     if (message.has_relay()) return relay(stream, caller->second.hello);
     if (leader_ && message.has_report()) leader_->on_report(stream, caller->second.hello, message.report());
     if (leader_ && message.has_answer()) leader_->queries.on_answer(stream, message.answer());
+    if (leader_ && message.has_answer()) leader_->scrapes.on_answer(stream, *message.mutable_answer());
   }
 
   void on_closed(StreamId stream, runtime::CloseReason reason) {
@@ -139,6 +140,7 @@ class Controller::State {
 
   Time poll() {
     if (auto victory = election_.take_victory()) take_over(*victory);
+    if (leader_ && leaving_ && !ledger_->is_resigning()) leader_->before_resigning();
     if (ledger_ && leaving_) ledger_->resign({.generation = generation_});
     if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
       spdlog::warn("event=stepping_down cause=\"{}\"",

@@ -39,6 +39,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
                Callers& callers, const Stored& stored)
     : LeaderState(options, generation, network, ledger, callers, stored),
       probes_(network, cell.fleet),
+      event_store_(cell, options, stored),
       outage_log_(cell, options, stored.outages),
       stored_totals_(stored.totals),
       ticked_at_(network.now()),
@@ -228,6 +229,8 @@ void Leader::tick(Time now) {
   probes_.tick();
   budget_.tick(cell);
   queries.tick();
+  scrapes.tick();
+  if (ticks_ % kTicksPerSweep == 0) event_store_.flush();
   review_format();
   paths.tick();
   send_switches(cell);

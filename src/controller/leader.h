@@ -5,6 +5,7 @@
 #include "controller/api/leader_state.h"
 #include "controller/planning/balance.h"
 #include "controller/planning/sweep.h"
+#include "controller/site/event_store.h"
 #include "controller/site/outages.h"
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
@@ -20,6 +21,7 @@ class Leader : public LeaderState {
   void on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report);
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
   Time poll();
+  void before_resigning() { event_store_.flush(); }
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
@@ -35,6 +37,7 @@ class Leader : public LeaderState {
   std::map<std::string, Ipv4Address> followers_;
   std::map<std::string, std::string> controllers_racks_;
   Probes probes_;
+  EventStore event_store_;
   OutageLog outage_log_;
   Balance balance_{cell};
   Sweep sweep_{cell, options.resync_s};

@@ -149,17 +149,19 @@ bool is_clock_synchronised() {
 }
 
 controller::Options options_for(const NodeConfig& config, Incarnation incarnation, PowerHook& hook) {
-  controller::Options options{.name = config.name,
-                              .rack = config.rack,
-                              .self = {config.address, config.port},
-                              .incarnation = incarnation,
-                              .seed = runtime::random_bits(),
-                              .controllers = config.controllers,
-                              .admin_token_hash = config.admin_token_sha256,
-                              .certificate_ends_at = certificate_ends_at(config),
-                              .build = build_name(),
-                              .wall_clock = [] { return std::time(nullptr); },
-                              .is_clock_synchronised = is_clock_synchronised};
+  controller::Options options{
+      .name = config.name,
+      .rack = config.rack,
+      .self = {config.address, config.port},
+      .incarnation = incarnation,
+      .seed = runtime::random_bits(),
+      .controllers = config.controllers,
+      .admin_token_hash = config.admin_token_sha256,
+      .certificate_ends_at = certificate_ends_at(config),
+      .build = build_name(),
+      .wall_clock = [] { return std::time(nullptr); },
+      .wall_clock_ms = [] { return std::chrono::system_clock::now().time_since_epoch() / 1ms; },
+      .is_clock_synchronised = is_clock_synchronised};
   options.introducer = config.credentials;
   std::ifstream(kBootIdFile) >> options.boot_id;
   if (!config.power_status_command.empty()) options.power_status = std::bind_front(&PowerHook::ask, &hook);

@@ -20,6 +20,7 @@
 #include "io/tables/table_receiver.h"
 #include "io/underlay/path_users.h"
 #include "node/agenda.h"
+#include "node/counter_page.h"
 #include "node/dropped_customers.h"
 #include "node/metrics.h"
 #include "node/query.h"
@@ -70,6 +71,7 @@ class IoNode final : public node::Member {
   void release(Time now, const proto::Release& order);
 
   Result<nlohmann::json> read_capture(Time now, const proto::Query& query);
+  void scrape_counters(const proto::ScrapeCounters& request);
   void read_counters(const proto::Query& query);
   void on_earlier_counts(const proto::EarlierCounts& order);
 
@@ -302,6 +304,7 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
   if (order.has_lead()) clock_.set(now, order.lead().unix_s());
   if (order.has_lead()) grantors_.on_lead(now, order.lead());
+  if (order.has_scrape_counters()) scrape_counters(order.scrape_counters());
   if (order.has_read_counters()) read_counters(order.read_counters());
   if (order.has_earlier_counts()) on_earlier_counts(order.earlier_counts());
   for (const uint32_t id : order.forget().customers()) forget(CustomerId{id});
@@ -389,6 +392,16 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
   if (!captures_.keep(now, customer))
     return fail("{} runs {} captures already", settings().self.node, Captures::kMost);
   return Captures::read(now, customer, query);
+}
+
+void IoNode::scrape_counters(const proto::ScrapeCounters& request) {
+  send_to_leader(node::counter_page(request, held_, [&](CustomerId id, auto& entry) -> size_t {
+    Customer& customer = *customers_.at(id);
+    if (!customer.counter_transfer.is_readable()) return 0;
+    collect_counts(customer);
+    customer.counters.write(*entry.mutable_counts());
+    return entry.counts().circuits().size();
+  }));
 }
 
 void IoNode::read_counters(const proto::Query& query) {

@@ -224,6 +224,11 @@ uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
   return Step(*this, time, out).run(input);
 }
 
+const bgp::ClearResult* ControlPlane::result_of(const bgp::Clear& clear) const {
+  const auto found = std::ranges::find(recent_clears_, clear.request, &bgp::ClearResult::request);
+  return found == recent_clears_.end() ? nullptr : &*found;
+}
+
 // A difference in the routes or timers would show in the frames sooner or later; this shows it sooner.
 uint64_t ControlPlane::digest() const {
   const auto deadline = static_cast<uint64_t>(next_deadline().time_since_epoch().count());

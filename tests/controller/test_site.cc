@@ -86,6 +86,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) 
       security::Identity{machine.name(), security::NodeRole::controller, machine.address()}, 0);
   options.resync_s = shape_.resync_s;
   options.wall_clock = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1s; };
+  options.wall_clock_ms = [this] { return (timeline.now() + wall_clock_error).time_since_epoch() / 1ms; };
   options.is_clock_synchronised = [this] { return has_ntp; };
   if (!shape_.admin_token.empty())
     options.admin_token_hash = security::hash_token(token = shape_.admin_token);

@@ -124,6 +124,7 @@ std::unique_ptr<runtime::Node> Site::boot_controller(Machine& machine) {
   options.introducer = std::make_shared<CheapCredentials>(
       security::Identity{machine.name(), security::NodeRole::controller, machine.address()}, 0);
   options.wall_clock = [this] { return timeline_.now().time_since_epoch() / 1s; };
+  options.wall_clock_ms = [this] { return timeline_.now().time_since_epoch() / 1ms; };
   for (const Machine* peer : controllers_) options.controllers.push_back({peer->name(), peer->address()});
   auto process = std::make_unique<ControllerProcess>(std::move(options), machine, etcd_,
                                                      [this, &machine] { return has_quorum(machine); });

@@ -9,21 +9,16 @@
 namespace perch::cli {
 namespace {
 
-Column milliseconds(const char* title, const char* key) {
-  return {title, [key](const Json& event) -> std::string {
-            if (!event.contains(key)) return "-";
-            const double seconds = event.at(key);
-            return seconds < 1 ? fmt::format("{:.1f}ms", seconds * 1000) : fmt::format("{:.1f}s", seconds);
-          }};
-}
-
 Table event_table(bool with_site) {
   const auto age = [](const Json& event) { return format_duration(event.at("age_s")); };
+  const auto time = [](const Json& event) { return format_time(event.at("unix_ms")); };
   std::vector<Column> columns{{"AGE", age},
+                              {"TIME", time},
                               {"KIND", "kind"},
                               {"CUSTOMER", "customer"},
-                              milliseconds("TOOK", "duration_s"),
-                              milliseconds("PAUSE", "pause_s"),
+                              short_duration("TOOK", "duration_s"),
+                              short_duration("PAUSE", "pause_s"),
+                              {"BY", "by"},
                               {"CAUSE", "cause"},
                               {"MESSAGE", "message"}};
   if (with_site) columns.insert(columns.begin() + 1, {"SITE", "site"});
@@ -44,15 +39,14 @@ Json wait_for_events(Client& client, const Query& query) {
   }
 }
 
-// Until `print` returns false. Each leader numbers its events from 1.
+// Until `print` returns false.
 void follow(Client& client, Query query, Json page, const std::function<bool(Json&)>& print) {
   while (print(page.at("events"))) {
     query["after"] = page.at("last").dump();
+    query.erase("limit");
+    query.erase("skip");
     query["wait_s"] = "5";
-    const Json generation = page.at("generation");
-    page = wait_for_events(client, query);
-    if (page.at("generation") == generation) continue;
-    query["after"] = "0";
+    query["generation"] = page.at("generation").dump();
     page = wait_for_events(client, query);
   }
 }
@@ -103,10 +97,16 @@ void print_fleet_events(const Arguments& arguments) {
 void events(const Arguments& given) {
   Arguments arguments = given;
   if (arguments.filters.contains("customer")) take_site(arguments.api, arguments.filters["customer"]);
+  if (arguments.within_s != 0)
+    arguments.filters["within_s"] = fmt::format("{:.0f}", std::ceil(arguments.within_s));
   if (arguments.wait) return follow(arguments);
   if (is_fleet(arguments.api)) return print_fleet_events(arguments);
   const Json answer = Client(arguments.api).get("/v1/events", arguments.filters);
   arguments.json ? print_json(answer) : event_table(/*with_site=*/false).print(answer.at("events"));
+  if (arguments.json || answer.at("earlier") == 0) return;
+  std::fflush(stdout);
+  fmt::print(stderr, "there are {} earlier ones; narrow the list, or go back with --skip\n",
+             text_at(answer, "earlier"));
 }
 
 }  // namespace perch::cli

@@ -85,9 +85,13 @@ void show_peer(const Arguments& arguments) {
 }
 
 void show_peers(const Arguments& arguments) {
-  const auto since = [](const Json& peer) { return format_duration(peer.at("since_s")); };
+  const auto since = [](const Json& peer) {
+    return peer.contains("since_s") ? format_duration(peer.at("since_s")) : "-";
+  };
   const auto bfd = [](const Json& peer) { return text_at(peer.value("bfd", Json::object()), "state"); };
   const auto last_error = [](const Json& peer) {
+    if (peer.contains("why_down") && peer.at("why_down") != peer.value("last_error", ""))
+      return text_at(peer, "why_down");
     if (!peer.contains("last_error_age_s")) return text_at(peer, "last_error");
     return fmt::format("{} ({} ago)", text_at(peer, "last_error"),
                        format_duration(peer.at("last_error_age_s")));
@@ -104,10 +108,35 @@ void show_peers(const Arguments& arguments) {
         {"ADVERTISED", "advertised"},
         {"RESETS", "resets"},
         {"BFD", bfd},
+        {"RESET-BY", "last_reset/by"},
         {"LAST-ERROR", last_error}});
 }
 
+void show_history(const Arguments& arguments) {
+  const auto age = [](const Json& change) { return format_duration(change.at("age_s")); };
+  const auto time = [](const Json& change) {
+    return format_time(
+        (std::chrono::system_clock::now().time_since_epoch() - from_seconds(change.at("age_s"))) / 1ms);
+  };
+  show(
+      arguments, "history",
+      {{"AGE", age}, {"TIME", time}, {"PEER", "peer"}, {"KIND", "kind"}, {"BY", "by"}, {"REASON", "reason"}});
+}
+
 void show_routes(const Arguments& arguments) {
+  if (const auto view = arguments.filters.find("view");
+      view != arguments.filters.end() && view->second == "advertised") {
+    show(arguments, "routes",
+         {{"PREFIX", "prefix"},
+          {"LOCAL-PREF", "local_pref"},
+          {"MED", "med"},
+          {"AS-PATH", "as_path"},
+          {"COMMUNITIES", "communities"},
+          {"RD", "rd"},
+          {"WHY", "reason"}},
+         "paths");
+    return;
+  }
   const auto status = [](const Json& path) {
     return text_at(path, "status") + (path.value("stale", false) ? ",stale" : "");
   };
@@ -142,8 +171,11 @@ void show_fib(const Arguments& arguments) {
 }
 
 void show_circuits(const Arguments& arguments) {
+  const auto name = [](const Json& circuit) {
+    return text_at(circuit, "name") + (circuit.contains("disabled") ? " (disabled)" : "");
+  };
   const Json last = show(arguments, "circuits",
-                         {{"NAME", "name"},
+                         {{"NAME", name},
                           {"VNI", "vni"},
                           {"VLAN", "vlan"},
                           {"INNER-VLAN", "inner_vlan"},

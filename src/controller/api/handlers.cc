@@ -11,6 +11,14 @@ std::string Call::argument(const std::string& key) const {
   return found == request.query.end() ? "" : found->second;
 }
 
+std::optional<Response> Call::refuse_arguments_but(std::initializer_list<std::string_view> keys) const {
+  for (const auto& [key, value] : request.query) {
+    if (std::ranges::count(keys, key) == 0)
+      return invalid({config::abridged(key), "is not an argument of this request"});
+  }
+  return std::nullopt;
+}
+
 Result<Json, Response> object_in(const Request& request) {
   Json body = request.body.empty() ? Json::object() : parse_shallow(request.body);
   if (!body.is_object()) return invalid({"", "the body must be a JSON object"});

@@ -15,6 +15,8 @@ struct Call {
 
   [[nodiscard]] Cell& cell() const { return leader.cell; }
   [[nodiscard]] std::string argument(const std::string& key) const;
+  [[nodiscard]] std::optional<Response> refuse_arguments_but(
+      std::initializer_list<std::string_view> keys) const;
   [[nodiscard]] bool flag(const std::string& key) const { return argument(key) == "true"; }
 };
 
@@ -40,15 +42,21 @@ Answer list_placements(const Call& call);
 Answer get_customer(const Call& call);
 Answer move_customer(const Call& call);
 Answer pardon_customer(const Call& call);
+Answer disable(const Call& call);
+Answer enable(const Call& call);
 
 Answer get_status(const Call& call);
 Answer list_moves(const Call& call);
 Answer list_events(const Call& call);
+Answer list_incidents(const Call& call);
 
 // These reply when a node has answered.
 void show(const Call& call, Reply reply);
 void ping(const Call& call, Reply reply);
 void capture(const Call& call, Reply reply);
+void clear(const Call& call, Reply reply);
+void scrape_circuits(const Call& call, Reply reply);
+void scrape_peers(const Call& call, Reply reply);
 
 Answer list_nodes(const Call& call);
 Answer get_node(const Call& call);

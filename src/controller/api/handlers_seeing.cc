@@ -2,13 +2,13 @@
 
 #include "config/text.h"
 #include "controller/api/circuits_view.h"
+#include "controller/api/disabled_rows.h"
 #include "controller/api/handlers.h"
 #include "controller/api/views.h"
 
 namespace perch::controller {
 namespace {
 
-constexpr uint64_t kMaxWaitS = 10;
 constexpr Duration kCaptureLease = 5s;
 
 // All that pass its frames, or have just done so.
@@ -32,25 +32,21 @@ Reply adding_counters(const Call& call, CustomerId customer, Reply reply) {
   };
 }
 
+void scrape(const Call& call, Role counted_by, Reply reply) {
+  if (auto refusal = call.refuse_arguments_but({"customer"})) return reply(*std::move(refusal));
+  const Customer* only = call.cell().find(call.argument("customer"));
+  if (only == nullptr && call.request.query.contains("customer"))
+    return reply(no_such_customer(call.argument("customer")));
+  call.leader.scrapes.start(call.request, counted_by, only, std::move(reply));
+}
+
 }  // namespace
 
 Answer get_status(const Call& call) { return ok(status_view(call.leader)); }
 Answer list_moves(const Call& call) { return ok(moves_view(call.leader)); }
 
-Answer list_events(const Call& call) {
-  const auto number = [&](const char* key, uint64_t max) {
-    return call.argument(key).empty() ? 0 : config::parse_number(call.argument(key), max);
-  };
-  const auto after = number("after", UINT64_MAX);
-  const auto wait_s = number("wait_s", kMaxWaitS);
-  if (!after) return invalid({"after", "must be a number"});
-  if (!wait_s) return invalid({"wait_s", fmt::format("must be a whole number up to {}", kMaxWaitS)});
-  const uint64_t last = call.cell().events.last();
-  const bool has_gone = call.request.abandoned && *call.request.abandoned;
-  if (*after == last && !has_gone && call.waited < static_cast<int>(*wait_s) * 1s) return std::nullopt;
-  const bool is_earlier_leaders = *after > last;
-  return ok(events_view(call.leader, is_earlier_leaders ? 0 : *after, call.argument("customer")));
-}
+void scrape_circuits(const Call& call, Reply reply) { scrape(call, Role::io, std::move(reply)); }
+void scrape_peers(const Call& call, Reply reply) { scrape(call, Role::host, std::move(reply)); }
 
 void show(const Call& call, Reply reply) {
   const Customer* customer = call.cell().find(call.names[0]);
@@ -63,6 +59,7 @@ void show(const Call& call, Reply reply) {
     if (!limit) return reply(invalid({"limit", "must be a number"}));
     arguments["limit"] = *limit;
   }
+  reply = adding_disabled_rows(customer->stored, call.names[1], call.argument("peer"), std::move(reply));
   if (call.names[1] == "circuits") reply = adding_counters(call, customer->id, std::move(reply));
   call.leader.queries.ask(call.request, *customer, call.names[1], to_text(arguments), std::move(reply));
 }

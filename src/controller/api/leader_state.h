@@ -7,6 +7,7 @@
 #include "controller/api/placements.h"
 #include "controller/api/queries.h"
 #include "controller/api/receipts.h"
+#include "controller/api/scrapes.h"
 #include "controller/api/tokens.h"
 #include "controller/catalog/eras.h"
 #include "controller/catalog/fences.h"
@@ -51,6 +52,7 @@ class LeaderState {
   Quarantine quarantine;
   RateLimits rate_limits;
   Queries queries;
+  Scrapes scrapes{cell, rate_limits, queries};
   Tokens tokens;
   Audit audit;
   Receipts receipts;

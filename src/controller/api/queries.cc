@@ -71,6 +71,27 @@ void Queries::ask_counting_gate(uint64_t id, Open& query) {
   send(cell_, node->stream, message);
 }
 
+void Queries::command(const Request& request, CustomerId customer, const std::string& what,
+                      std::string arguments_json, Reply reply) {
+  const uint64_t id = next_id();
+  Open& query = open_[id] = {"", customer, request.caller, cell_.now() + kTimeout, nullptr, std::move(reply)};
+  query.command.emplace().set_id(id);
+  query.command->set_customer(raw(customer));
+  query.command->set_what(what);
+  query.command->set_arguments_json(std::move(arguments_json));
+  pass_to_owner(query);
+}
+
+void Queries::pass_to_owner(Open& query) {
+  const Customer* customer = cell_.find(query.customer);
+  const Process* owner = customer != nullptr ? customer->serving() : nullptr;
+  if (owner == nullptr || !cell_.fleet.up(*owner) || owner->node == query.node) return;
+  query.node = owner->node;
+  proto::FromController message;
+  *message.mutable_query() = *query.command;
+  send(cell_, cell_.fleet.running(*owner)->stream, message);
+}
+
 std::optional<Response> Queries::check_room(const Principal& caller) const {
   size_t own = 0;
   size_t alike = 0;
@@ -92,6 +113,7 @@ void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
   const Node* node = found == open_.end() ? nullptr : cell_.fleet.find(found->second.node);
   if (node == nullptr || node->stream != stream) return;
   if (found->second.is_for_counters && !answer.has_counts()) return found->second.node.clear();
+  if (found->second.command && answer.is_not_owner()) return found->second.node.clear();
   const Open query = std::move(open_.extract(found).mapped());
   if (query.is_for_counters) {
     rate_limits_.charge(cell_.now(), query.caller, answer.counts().size());
@@ -113,6 +135,7 @@ void Queries::tick() {
   std::vector<uint64_t> ended;
   for (auto& [id, query] : open_) {
     if (query.is_for_counters) ask_counting_gate(id, query);
+    if (query.command) pass_to_owner(query);
     if (query.deadline <= cell_.now() || (query.abandoned && *query.abandoned)) ended.push_back(id);
   }
   for (const uint64_t id : ended) cancel(id);

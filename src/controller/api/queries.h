@@ -21,6 +21,13 @@ class Queries {
   // The reply's body is a serialized proto::Counts. While the gate moves, the question follows it.
   void ask_for_counters(const Principal& caller, CustomerId customer, Reply reply);
 
+  // Asks each owner in turn until one has carried it out, so a repeat of the command must do nothing.
+  void command(const Request& request, CustomerId customer, const std::string& what,
+               std::string arguments_json, Reply reply);
+
+  // For any other question to a node.
+  uint64_t next_id() { return ++last_id_; }
+
   void on_answer(runtime::StreamId stream, const proto::Answer& answer);
   void tick();
 
@@ -32,12 +39,14 @@ class Queries {
     Time deadline{};
     std::shared_ptr<const std::atomic<bool>> abandoned;
     Reply reply;
-    bool is_for_counters = false;  // then `node` is empty while no gate can answer
+    bool is_for_counters = false;         // then `node` is empty while no gate can answer
+    std::optional<proto::Query> command;  // likewise, while no owner has it
   };
 
   [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
   [[nodiscard]] bool has_moved_from(const Node& node, CustomerId id) const;
   void ask_counting_gate(uint64_t id, Open& query);
+  void pass_to_owner(Open& query);
   void cancel(uint64_t id);
 
   Cell& cell_;

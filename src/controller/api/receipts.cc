@@ -96,7 +96,9 @@ Subjects subjects_of(const Request& request) {
   if (kind == "apply") return request.parsed->document ? subjects_of(*request.parsed->document) : Subjects{};
   if (kind == "rollback" || kind == "restore" || kind == "confirm") return {kAllConfig, kSomeConfig};
   if (kind == "site") return {kSomeConfig, "the site"};
-  if (kind == "customers" && verb.empty()) return {kSomeConfig, "customer " + name};
+  if (kind == "customers" && (verb.empty() || verb == "disable" || verb == "enable"))
+    return {kSomeConfig, "customer " + name};
+  if (kind == "customers" && verb == "clear") return named_in(request, "peer", name + "'s peer");
   if (kind == "customers") return {fmt::format("the {} of {}", verb, name)};
   if (kind == "nodes") return {"node " + name};
   if (kind == "tokens") return name.empty() ? named_in(request, "name", "token") : Subjects{"token " + name};

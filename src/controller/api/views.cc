@@ -10,8 +10,6 @@
 namespace perch::controller {
 namespace {
 
-constexpr uint64_t kEventsInAnswer = 1000;  // unless it is for one customer
-
 constexpr size_t kMaxBlockersShown = 20;
 
 Json name_or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
@@ -290,28 +288,6 @@ Json moves_view(const LeaderState& leader) {
           {"copies_diverged", totals.copies_diverged},
           {"queued", queued},
           {"in_progress", std::move(in_progress)}};
-}
-
-Json events_view(const LeaderState& leader, uint64_t after, std::string_view customer) {
-  Json events = Json::array();
-  for (const Event& event : leader.cell.events.recent()) {
-    if (event.sequence <= after || (!customer.empty() && event.customer != customer)) continue;
-    if (customer.empty() && event.sequence + kEventsInAnswer <= leader.cell.events.last()) continue;
-    Json& view = events.emplace_back(Json{{"sequence", event.sequence},
-                                          {"age_s", to_seconds(leader.cell.now() - event.at)},
-                                          {"kind", event.kind},
-                                          {"message", event.message}});
-    if (!event.customer.empty()) view["customer"] = event.customer;
-    if (event.seat) view["what"] = to_string(*event.seat);
-    for (const auto& [key, text] :
-         {std::pair{"from", &event.from}, {"to", &event.to}, {"cause", &event.cause}}) {
-      if (!text->empty()) view[key] = *text;
-    }
-    if (event.duration) view["duration_s"] = to_seconds(*event.duration);
-    if (event.pause) view["pause_s"] = to_seconds(*event.pause);
-  }
-  return {
-      {"generation", leader.generation}, {"last", leader.cell.events.last()}, {"events", std::move(events)}};
 }
 
 }  // namespace perch::controller

@@ -28,7 +28,6 @@ Json node_view(const LeaderState& leader, const Node& node);
 Json controller_view(const LeaderState& leader, const Peer& controller);
 Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
 Json moves_view(const LeaderState& leader);
-Json events_view(const LeaderState& leader, uint64_t after, std::string_view customer);
 Json status_view(const LeaderState& leader);
 
 // For a controller that knows of no leader.

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the leader has done lately, for the log and for the API.
+// What has happened lately, for the log and for the API. event_store.h keeps it for the next leader.
 
 #include <deque>
 #include <optional>
@@ -10,7 +10,7 @@
 namespace perch::controller {
 
 struct Event {
-  std::string_view kind;
+  std::string kind;
   std::string customer;  // or empty
   std::optional<Seat> seat;
   std::string message;
@@ -23,19 +23,44 @@ struct Event {
   Time at{};
 };
 
+// Sessions of one customer that changed alike; see bgp::SessionHistory::digest().
+struct SessionEvent {
+  Event event;
+  uint64_t id = 0;
+  std::string_view by;
+  std::string peer;  // the first
+  uint32_t peers = 0;
+  bool is_news = false;  // no leader had been told of it
+};
+
 class Events {
  public:
+  static constexpr size_t kKept = 20'000;
+  static constexpr size_t kKeptOfSessions = 32;  // for each customer, so that none pushes out another's
+
   void add(Time now, Event event);
 
   // For a move whose end the owner reported before the gate did.
   void add_pause(const std::string& customer, Duration pause);
 
+  // Puts the events of earlier leaders before this one's.
+  void restore(std::deque<Event> earlier);
+
+  void add_of_sessions(Time now, const Customer& customer, const proto::SessionEvents& reported);
+  void forget_sessions_of(CustomerId customer) { of_sessions_.erase(customer); }
+
   [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
+  [[nodiscard]] const std::map<CustomerId, std::vector<SessionEvent>>& of_sessions() const {
+    return of_sessions_;
+  }
   [[nodiscard]] uint64_t last() const { return last_; }
+  [[nodiscard]] uint64_t last_restored() const { return last_restored_; }
 
  private:
   std::deque<Event> recent_;
-  uint64_t last_ = 0;
+  std::map<CustomerId, std::vector<SessionEvent>> of_sessions_;
+  uint64_t last_ = 0;  // both kinds are numbered together
+  uint64_t last_restored_ = 0;
 };
 
 }  // namespace perch::controller

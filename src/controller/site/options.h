@@ -42,6 +42,7 @@ struct Options {
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };
+  std::function<int64_t()> wall_clock_ms = [] { return 0; };  // the same, to date events
   std::function<bool()> is_clock_synchronised = [] { return true; };
   std::string boot_id;  // of the machine, if it is known
 

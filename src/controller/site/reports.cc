@@ -127,6 +127,12 @@ class Intake {
     recharge(*customer, cell_.fleet);
   }
 
+  void take(const proto::SessionEvents& events) {
+    const Customer* customer = cell_.find(CustomerId{events.customer()});
+    if (customer != nullptr && !customer->deleted && is_entitled(*customer))
+      cell_.events.add_of_sessions(cell_.now(), *customer, events);
+  }
+
  private:
   // The customer, if it exists and the node still holds it.
   Customer* admit(uint32_t number, bool dropped) {
@@ -313,6 +319,7 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
     }
   } else {
     for (const Replica& replica : report.replicas()) intake.take(replica);
+    for (const proto::SessionEvents& events : report.session_events()) intake.take(events);
   }
   for (const proto::Figures& figures : report.figures()) intake.take(figures);
   answer_dropped(cell, node, report);

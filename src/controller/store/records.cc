@@ -21,6 +21,7 @@ constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kDrains = "perch/state/drain/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
+constexpr std::string_view kEvents = "perch/state/events/";
 constexpr std::string_view kReceipts = "perch/state/receipt/";
 
 constexpr uint8_t kCompressed = 0x80;  // in the format byte
@@ -68,6 +69,8 @@ bool decode_entry(const Entry& entry, Stored& stored) {
   if (key.starts_with(kVacated)) return decode_by_id(entry, kVacated, stored.vacated);
   if (key.starts_with(kTokens)) return decode_into(entry.value, stored.tokens[key.substr(kTokens.size())]);
   if (key.starts_with(kDrains)) return decode_into(entry.value, stored.drains[key.substr(kDrains.size())]);
+  if (key.starts_with(kEvents))
+    return decode_into(entry.value, stored.events[std::strtoull(key.c_str() + kEvents.size(), nullptr, 10)]);
   if (key.starts_with(kAudit))
     return decode_into(entry.value, stored.audit[std::strtoull(key.c_str() + kAudit.size(), nullptr, 10)]);
   return key.starts_with(kNodes) && decode_into(entry.value, stored.nodes[key.substr(kNodes.size())]);
@@ -137,6 +140,7 @@ std::string keys::customer(CustomerId id) { return fmt::format("{}{}", kCustomer
 std::string keys::term(CustomerId id) { return fmt::format("{}{}", kTerms, raw(id)); }
 std::string keys::vacated(CustomerId id) { return fmt::format("{}{}", kVacated, raw(id)); }
 std::string keys::token(std::string_view hash) { return fmt::format("{}{}", kTokens, hash); }
+std::string keys::events(uint64_t segment) { return fmt::format("{}{}", kEvents, segment); }
 std::string keys::audit(uint64_t sequence) { return fmt::format("{}{}", kAudit, sequence); }
 std::string keys::receipt(Ticket ticket, std::string_view by) {
   return fmt::format("{}{}.{}/{}", kReceipts, ticket.generation, ticket.number, by);

@@ -240,6 +240,7 @@ std::string vacated(CustomerId id);
 std::string node(std::string_view name);
 std::string drain(std::string_view node);
 std::string token(std::string_view hash);
+std::string events(uint64_t segment);
 std::string audit(uint64_t sequence);
 std::string receipt(Ticket ticket, std::string_view by);
 
@@ -285,6 +286,7 @@ struct Stored {
   std::map<std::string, DrainRecord> drains;
   std::map<std::string, TokenRecord> tokens;
   std::map<uint64_t, AuditRecord> audit;
+  std::map<uint64_t, std::string> events;  // left encoded: a damaged segment must not stop a leader
   std::map<Revision, RevisionRecord> revisions;
   std::map<Revision, std::string> undos;                 // left encoded: they are large, and seldom wanted
   std::map<Revision, std::vector<std::string>> deleted;  // by revisions that have left the history

@@ -1,0 +1,125 @@
+// GET /v1/incidents: what has gone wrong lately, and to whom. It is worked out from the events each time, so
+// it outlives a leader as they do.
+
+#include "controller/api/handlers.h"
+
+namespace perch::controller {
+namespace {
+
+// Sessions retry every 5 s and most hold timers toward the backbone last 9, so one fault's effects have no
+// longer gap.
+constexpr Duration kLongestGap = 15s;
+constexpr size_t kListed = 10;
+
+// What a customer went through, from the least to the worst.
+enum class Effect : uint8_t { lost_protection, failed_over, was_down, lost_sessions };
+constexpr std::array kEffects{"lost_protection", "failed_over", "was_down", "lost_sessions"};
+
+struct Symptom {
+  const Event* event = nullptr;
+  std::optional<Effect> effect;  // none for the fault of a node or a path
+  uint32_t sessions = 0;
+  bool is_perchs = true;  // otherwise it counts only beside one that is
+};
+
+struct Victim {
+  Effect effect{};
+  Duration outage{};
+  uint32_t sessions = 0;
+};
+
+std::optional<Symptom> symptom_in(const Event& event) {
+  const std::string& kind = event.kind;
+  if (kind == "repaired") return Symptom{&event, Effect::lost_protection};
+  if (kind == "promoted" || kind == "failed_over") return Symptom{&event, Effect::failed_over};
+  if (kind == "recovered") return Symptom{&event, Effect::was_down};
+  const bool is_fault = (kind == "node" && !event.message.ends_with(" is up")) || kind == "path_lost" ||
+                        kind == "switch_silent";
+  return is_fault ? std::optional(Symptom{&event}) : std::nullopt;
+}
+
+std::vector<Symptom> symptoms_in(const Events& events) {
+  std::vector<Symptom> symptoms;
+  for (const Event& event : events.recent()) {
+    if (const auto symptom = symptom_in(event)) symptoms.push_back(*symptom);
+  }
+  for (const auto& [customer, kept] : events.of_sessions()) {
+    for (const SessionEvent& each : kept) {
+      if ((each.by == "perch" || each.by == "path") &&
+          (each.event.kind == "bgp_down" || each.event.kind == "state_lost"))
+        symptoms.push_back({&each.event, Effect::lost_sessions, each.peers, each.by == "perch"});
+    }
+  }
+  std::ranges::stable_sort(symptoms, {}, [](const Symptom& each) { return each.event->at; });
+  return symptoms;
+}
+
+Json victims_view(const std::map<std::string, Victim>& by_name) {
+  std::vector<std::pair<std::string, Victim>> victims(by_name.begin(), by_name.end());
+  std::ranges::stable_sort(victims, std::greater{}, [](const auto& each) {
+    return std::pair(each.second.effect, each.second.outage);
+  });
+  Json view = Json::array();
+  for (const auto& [name, victim] : victims) {
+    view.push_back(
+        {{"customer", name}, {"effect", kEffects[raw(victim.effect)]}, {"sessions_lost", victim.sessions}});
+    if (victim.outage != Duration{}) view.back()["outage_s"] = to_seconds(victim.outage);
+  }
+  return view;
+}
+
+struct Incident {
+  Time began_at{};
+  Time ended_at{};
+  std::vector<std::string> causes;
+  std::map<std::string, Victim> victims;
+};
+
+// Nothing if no customer felt it, as when a drained node is switched off.
+std::optional<Incident> incident_of(std::span<const Symptom> symptoms) {
+  if (std::ranges::none_of(symptoms, &Symptom::is_perchs)) return std::nullopt;
+  Incident incident{symptoms.front().event->at, symptoms.back().event->at};
+  // A failover names its cause too, which stands in if the node was back before the leader missed it.
+  const bool has_fault = std::ranges::any_of(symptoms, [](const Symptom& each) { return !each.effect; });
+  for (const auto& [event, effect, sessions, is_perchs] : symptoms) {
+    const std::string& cause = effect ? event->cause : event->message;
+    if ((!effect || (!has_fault && is_perchs)) && !cause.empty() &&
+        std::ranges::count(incident.causes, cause) == 0)
+      incident.causes.push_back(cause);
+    if (!effect) continue;
+    Victim& victim = incident.victims[event->customer];
+    victim.effect = std::max(victim.effect, *effect);
+    victim.outage = std::max(victim.outage, event->duration.value_or(Duration{}));
+    victim.sessions += sessions;
+  }
+  return incident.victims.empty() ? std::nullopt : std::optional(std::move(incident));
+}
+
+}  // namespace
+
+Answer list_incidents(const Call& call) {
+  if (auto refusal = call.refuse_arguments_but({})) return refusal;
+  const std::vector<Symptom> symptoms = symptoms_in(call.cell().events);
+  std::vector<Incident> incidents;
+  for (size_t end = symptoms.size(); end > 0 && incidents.size() < kListed;) {
+    size_t first = end - 1;
+    while (first > 0 && symptoms[first].event->at - symptoms[first - 1].event->at <= kLongestGap) --first;
+    if (auto incident = incident_of(std::span(symptoms).subspan(first, end - first)))
+      incidents.push_back(*std::move(incident));
+    end = first;
+  }
+  return deferred([incidents = std::move(incidents), now = call.cell().now(),
+                   unix_ms = call.leader.options.wall_clock_ms()] {
+    Json list = Json::array();
+    for (const Incident& incident : incidents) {
+      list.push_back({{"age_s", to_seconds(now - incident.began_at)},
+                      {"unix_ms", unix_ms - (now - incident.began_at) / 1ms},
+                      {"duration_s", to_seconds(incident.ended_at - incident.began_at)},
+                      {"causes", incident.causes},
+                      {"customers", victims_view(incident.victims)}});
+    }
+    return Json{{"incidents", std::move(list)}};
+  });
+}
+
+}  // namespace perch::controller

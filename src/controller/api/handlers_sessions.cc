@@ -1,0 +1,167 @@
+// What an operator may do to a customer's sessions and circuits: clear, disable and enable them.
+
+#include <boost/describe/enum_from_string.hpp>
+#include <xxhash.h>
+
+#include "bgp/clear.h"
+#include "config/text.h"
+#include "controller/api/handlers.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr size_t kMaxTextBytes = 255;  // RFC 9003
+
+// Each of its values is a short text.
+Result<Json, Response> texts_in(const Request& request, std::initializer_list<std::string_view> keys) {
+  auto body = object_in(request, keys);
+  if (!body) return body;
+  for (const auto& [key, value] : body->items()) {
+    const auto* text = value.get_ptr<const std::string*>();
+    if (text == nullptr || text->size() > kMaxTextBytes ||
+        std::ranges::any_of(*text, [](unsigned char c) { return std::iscntrl(c) != 0; }))
+      return invalid({key, fmt::format("must be one line of text, of {} bytes at most", kMaxTextBytes)});
+  }
+  return body;
+}
+
+Response no_such(std::string_view kind, const Customer& customer, const std::string& name) {
+  return not_found(fmt::format("{0} has no {1} {2}; try `perch show {1}s {0}`", customer.name(), kind,
+                               config::abridged(name)));
+}
+
+bool has_peer(const Cell& cell, const Customer& customer, const IpAddress& address) {
+  if (std::ranges::count(customer.config().neighbours, address, &config::Neighbour::address) != 0)
+    return true;
+  if (address.family != Family::ipv4) return false;
+  if (!customer.is_border())
+    return std::ranges::count(cell.site->reflectors_and_borders(), address.v4()) != 0;
+  const auto is_client = [&](const auto& entry) {
+    return entry.second.config().identity.address == address.v4();
+  };
+  return std::ranges::count(cell.site->borders->peers, address.v4(), &config::BorderPeer::address) != 0 ||
+         std::ranges::any_of(cell.customers, is_client);
+}
+
+// Returns the owner's arguments.
+Result<Json, Response> read_clear(const Call& call, const Customer& customer) {
+  auto body = texts_in(call.request, {"kind", "peer", "message"});
+  if (!body) return body;
+  body->emplace("kind", "hard");
+  bgp::ClearKind kind{};
+  if (!boost::describe::enum_from_string(body->value("kind", "").c_str(), kind))
+    return invalid({"kind", "must be hard, soft_in, soft_out or prefix_limit"});
+  if (kind != bgp::ClearKind::hard && body->contains("message"))
+    return invalid({"message", "only a hard clear sends one"});
+  const std::string peer = body->value("peer", "");
+  const auto address = IpAddress::parse(peer);
+  if (!address && peer != "all") return invalid({"peer", "must be an address, or all"});
+  if (address && !has_peer(call.cell(), customer, *address)) return no_such("peer", customer, peer);
+  if (!address) body->erase("peer");
+
+  // The sandbox remembers this number, so a retry clears nothing twice, whichever leader it reaches.
+  const std::string request =
+      fmt::format("{} {} {}", call.argument("ticket"), call.request.caller.name, to_text(*body));
+  (*body)["request"] = XXH3_64bits(request.data(), request.size());
+  (*body)["author"] = call.request.caller.name;
+  return body;
+}
+
+// Once the owner has been asked, no failure may say that nothing was done.
+Reply adding_receipt(LeaderState& leader, const Request& request, Ticket ticket, Reply reply) {
+  return [&leader, request, ticket, reply = std::move(reply)](Response answer) {
+    if (answer.status == 503)
+      return reply(outcome_unknown("no owner has said whether it has cleared; repeat the request"));
+    if (answer.status != 200 || leader.cell.ledger.is_resigning() || leader.receipts.check(ticket, request))
+      return reply(std::move(answer));
+    leader.receipts.add(ticket, request, answer);
+    leader.cell.ledger.then([reply, answer = std::move(answer)](Outcome /*either way*/) { reply(answer); });
+  };
+}
+
+// Finds the flag in `document`, to which it adds whatever holds that.
+Result<bool*, Response> shutdown_flag(const Call& call, const Customer& customer, const Json& body,
+                                      config::Document& document) {
+  const std::string peer = body.value("peer", "");
+  const auto address = IpAddress::parse(peer);
+  if (body.contains("peer") && !address) return invalid({"peer", "must be an address"});
+  if (address && customer.is_border()) {
+    for (config::BorderPeer& each : document.site.emplace(*call.cell().site).borders->peers) {
+      if (IpAddress::from(each.address) == address) return &each.shutdown;
+    }
+    return no_such("peer", customer, peer);
+  }
+  config::Customer& edited = document.customers.emplace_back(customer.config());
+  if (!address) {
+    const auto circuit =
+        std::ranges::find(edited.circuits, body.value("circuit", ""), &config::Circuit::name);
+    if (circuit == edited.circuits.end()) return no_such("circuit", customer, body.value("circuit", ""));
+    return &circuit->shutdown;
+  }
+  const auto neighbour = std::ranges::find(edited.neighbours, *address, &config::Neighbour::address);
+  if (neighbour == edited.neighbours.end() && has_peer(call.cell(), customer, *address))
+    return invalid({"peer", "a session toward the backbone cannot be disabled for one customer"});
+  if (neighbour == edited.neighbours.end()) return no_such("peer", customer, peer);
+  neighbour->shutdown_message = body.value("message", "");
+  return &neighbour->shutdown;
+}
+
+// It is a revision of the config, so it outlives any failure. It can change nothing else, so an operator may.
+Answer set_shutdown(const Call& call, bool shutdown) {
+  const auto body = texts_in(call.request, {"peer", "circuit", "message"});
+  if (!body) return body.error();
+  if (body->contains("peer") == body->contains("circuit"))
+    return invalid({"", "name either a peer or a circuit"});
+  const Customer* customer = call.cell().find(call.names[0]);
+  if (customer == nullptr) return no_such_customer(call.names[0]);
+  const auto document = std::make_shared<config::Document>();
+  const auto flag = shutdown_flag(call, *customer, *body, *document);
+  if (!flag) return flag.error();
+  **flag = shutdown;
+
+  const char* kind = body->contains("peer") ? "peer" : "circuit";
+  const std::string name = body->value(kind, "");
+  const std::string message = body->value("message", "");
+  const auto applied = call.leader.catalog.apply(
+      {.document = document,
+       .signature = {shutdown ? "disable" : "enable", call.request.caller.name,
+                     call.leader.options.wall_clock(),
+                     fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message)}});
+  if (!applied) return conflict(to_string(applied.error().problem));
+  const RevisionRecord& record = applied->record;
+  Response response = ok(
+      {{"revision", raw(record.revision)}, {"changed", !record.changed.empty() || record.site == "changed"}});
+  response.summary = fmt::format("{}={} revision={}", kind, name, raw(record.revision));
+  return response;
+}
+
+}  // namespace
+
+Answer disable(const Call& call) { return set_shutdown(call, true); }
+Answer enable(const Call& call) { return set_shutdown(call, false); }
+
+// The audit record is committed before the owner hears of the clear, so no clear goes unrecorded.
+void clear(const Call& call, Reply reply) {
+  LeaderState& leader = call.leader;
+  if (auto refusal = call.refuse_arguments_but({"ticket"})) return reply(*std::move(refusal));
+  if (!call.request.query.contains("ticket")) return reply(ticket_required());
+  const std::optional<Ticket> ticket = parse_ticket(call.argument("ticket"));
+  if (!ticket) return reply(invalid({"ticket", "must be what GET /v1/ticket gave"}));
+  if (auto earlier = leader.receipts.check(*ticket, call.request)) return reply(*std::move(earlier));
+  const Customer* customer = call.cell().find(call.names[0]);
+  if (customer == nullptr) return reply(no_such_customer(call.names[0]));
+  const auto arguments = read_clear(call, *customer);
+  if (!arguments) return reply(arguments.error());
+
+  Response accepted{.summary = fmt::format("peer={} kind={}", arguments->value("peer", "all"),
+                                           arguments->value("kind", ""))};
+  if (arguments->contains("message")) accepted.summary += " message=" + arguments->value("message", "");
+  leader.audit.add(call.cell().now(), describe(call.request, accepted, leader.options.wall_clock()));
+  call.cell().ledger.then([&leader, request = call.request, id = customer->id, ticket = *ticket,
+                           arguments = to_text(*arguments), reply = std::move(reply)](Outcome outcome) {
+    if (outcome != Outcome::committed) return reply(refused("the leader is changing; try again"));
+    leader.queries.command(request, id, "clear", arguments, adding_receipt(leader, request, ticket, reply));
+  });
+}
+
+}  // namespace perch::controller

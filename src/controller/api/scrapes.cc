@@ -1,0 +1,82 @@
+#include "controller/api/scrapes.h"
+
+#include "controller/site/dispatch.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kPageTimeout = 3s;
+constexpr size_t kMaxOpen = 8;
+constexpr size_t kMaxBytes = 128 << 20;  // of one scrape; a row takes some 50
+
+}  // namespace
+
+Scrapes::~Scrapes() {
+  for (const Scrape& scrape : open_) scrape.reply(refused("the leader is changing; try again"));
+}
+
+void Scrapes::start(const Request& request, Role counted_by, const Customer* only, Reply reply) {
+  if (open_.size() == kMaxOpen) return reply(refused("too many scrapes are under way; try again"));
+  Scrape& scrape = open_.emplace_back(Scrape{{}, request.caller, request.abandoned, std::move(reply)});
+  scrape.question.set_id(queries_.next_id());
+  scrape.question.set_is_only_customer(only != nullptr);
+  if (only != nullptr) {
+    scrape.counters->names.emplace_back(only->id, only->name());
+  } else {
+    for (const auto& [id, customer] : cell_.customers)
+      scrape.counters->names.emplace_back(id, customer.name());
+  }
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    const bool holds_any = only != nullptr ? node.customers.contains(only->id) : !node.customers.empty();
+    if (node.record.role != counted_by || !holds_any || node.stream == runtime::StreamId{}) continue;
+    if (!node.up) continue;
+    scrape.awaited[node.stream].node = name;
+    ask(scrape, node.stream, only != nullptr ? raw(only->id) : 0);
+  }
+  finish_complete();
+}
+
+void Scrapes::ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer) {
+  proto::FromController message;
+  *message.mutable_scrape_counters() = scrape.question;
+  message.mutable_scrape_counters()->set_first_customer(first_customer);
+  send(cell_, stream, message);
+  scrape.awaited[stream].deadline = cell_.now() + kPageTimeout;
+  scrape.awaited[stream].first_customer = first_customer;
+}
+
+void Scrapes::on_answer(runtime::StreamId stream, proto::Answer& answer) {
+  const auto scrape =
+      std::ranges::find(open_, answer.id(), [](const Scrape& each) { return each.question.id(); });
+  if (scrape == open_.end() || !scrape->awaited.contains(stream)) return;
+  scrape->bytes += sizeof(std::string) + answer.counter_page().size();
+  scrape->counters->pages.push_back(std::move(*answer.mutable_counter_page()));
+  if (answer.next_customer() > scrape->awaited[stream].first_customer && scrape->bytes < kMaxBytes)
+    return ask(*scrape, stream, answer.next_customer());
+  scrape->awaited.erase(stream);
+  finish_complete();
+}
+
+// A node that fails does not fail the scrape: its customers are counted as missing.
+void Scrapes::tick() {
+  for (Scrape& scrape : open_) {
+    std::erase_if(scrape.awaited, [&](const auto& entry) {
+      const Node* node = cell_.fleet.find(entry.second.node);
+      return node == nullptr || node->stream != entry.first || cell_.now() >= entry.second.deadline ||
+             (scrape.abandoned && *scrape.abandoned);
+    });
+  }
+  finish_complete();
+}
+
+void Scrapes::finish_complete() {
+  open_.remove_if([&](const Scrape& scrape) {
+    if (!scrape.awaited.empty()) return false;
+    rate_limits_.charge(cell_.now(), scrape.caller, scrape.bytes);
+    scrape.reply(
+        {.render = [counters = scrape.counters] { return metrics_text(*counters); }, .is_bulky = true});
+    return true;
+  });
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,57 @@
+#pragma once
+
+// Gathers the counters of all circuits from the gates, or of all peers from the owners, when a client asks.
+//
+// Each node is asked for one short page after another. The leader's thread does not read the pages: the
+// client's own thread turns them into text. So between scrapes the counters cost the leader nothing. See
+// journal/customer-counters.md.
+
+#include <list>
+
+#include "controller/api/counter_metrics.h"
+#include "controller/api/queries.h"
+
+namespace perch::controller {
+
+class Scrapes {
+ public:
+  Scrapes(Cell& cell, RateLimits& rate_limits, Queries& queries)
+      : cell_(cell), rate_limits_(rate_limits), queries_(queries) {}
+  ~Scrapes();
+  Scrapes(const Scrapes&) = delete;
+  Scrapes& operator=(const Scrapes&) = delete;
+
+  // `only` may be null.
+  void start(const Request& request, Role counted_by, const Customer* only, Reply reply);
+
+  // Takes the page out of the answer.
+  void on_answer(runtime::StreamId stream, proto::Answer& answer);
+  void tick();
+
+ private:
+  struct Source {
+    std::string node;
+    Time deadline{};
+    uint32_t first_customer = 0;
+  };
+
+  struct Scrape {
+    proto::ScrapeCounters question;
+    Principal caller;
+    std::shared_ptr<const std::atomic<bool>> abandoned;
+    Reply reply;
+    std::map<runtime::StreamId, Source> awaited;
+    std::shared_ptr<ScrapedCounters> counters = std::make_shared<ScrapedCounters>();
+    size_t bytes = 0;
+  };
+
+  void ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer);
+  void finish_complete();
+
+  Cell& cell_;
+  RateLimits& rate_limits_;
+  Queries& queries_;
+  std::list<Scrape> open_;
+};
+
+}  // namespace perch::controller
