@@ -1,15 +1,20 @@
 // Chooses the view by the URL, and takes clicks and forms to where they belong.
 
-import { operate } from "./drain.js";
+import { explainFailure } from "./dialog.js";
+import { drain, refill, undrain } from "./drain.js";
 import { keepDrawing, query } from "./feeds.js";
 import { signInWithFleetFile, signInWithToken, signOut, sites } from "./fleet.js";
 import { html, show } from "./html.js";
 import { absence, badge, note, url, userOf, verdictOf } from "./parts.js";
+import { clear, disable, enable } from "./session_commands.js";
 import { customerView } from "./views/customer.js";
 import { customersView } from "./views/customers.js";
+import { eventsView, incidentsView } from "./views/events.js";
 import { fleetView } from "./views/fleet.js";
 import { nodeView } from "./views/node.js";
 import { siteView } from "./views/site.js";
+
+const COMMANDS = { drain, undrain, refill, clear, disable, enable };
 
 const siteNamed = (name) => sites.find((site) => site.name === name);
 const brand = html`<a class="brand" href="#/"><img src="icon.svg" alt="">Perch</a>`;
@@ -25,6 +30,8 @@ function content(view) {
   if (!first) return sites.length > 1 ? fleetView() : siteView(sites[0]);
   if (first === "customers") return customersView(view);
   if (site && !kind) return siteView(site);
+  if (site && kind === "events") return eventsView(view, site);
+  if (site && kind === "incidents") return incidentsView(view, site);
   if (site && kind === "node") return nodeView(view, site, name);
   if (site && kind === "customer") return customerView(view, site, name);
   return note("There is no such page among the sites that you have signed in to.");
@@ -74,7 +81,7 @@ const signIn = (attempt) => attempt.catch((error) => show(root, signInPage(error
 
 root.addEventListener("click", ({ target: { dataset } }) => {
   if (dataset.action === "sign-out") signOut();
-  if (dataset.node) operate(dataset.action, siteNamed(dataset.site), dataset.node);
+  if (dataset.site) COMMANDS[dataset.action](siteNamed(dataset.site), { ...dataset }).catch(explainFailure);
 });
 
 root.addEventListener("change", ({ target }) => {

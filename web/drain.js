@@ -1,7 +1,8 @@
 // A drain's progress, and the buttons that start and end one.
 
+import { ask } from "./dialog.js";
 import { number } from "./format.js";
-import { html, show } from "./html.js";
+import { html } from "./html.js";
 import { badge, customerLink, mayOperate, nodeLink } from "./parts.js";
 
 const blockers = (site, drain) => html`<ul>${
@@ -25,32 +26,31 @@ export const drainProgress = (site, drain) => html`<div class="drain">
 
 export function drainButton(site, node) {
   if (node.role === "controller" || !mayOperate(site)) return "";
-  return html`<button data-action="${node.drain ? "undrain" : "drain"}" data-site="${site.name}" data-node="${node.name}">${
-    node.drain ? "Undrain" : "Drain"}</button>`;
+  const button = (action, text) => html`<button data-action="${action}" data-site="${site.name}" data-node="${node.name}" data-role="${node.role}">${text}</button>`;
+  if (node.drain) return button("undrain", "Undrain");
+  const isEmpty = node.role === "host" && node.state === "up" && node.owners + node.shadows === 0;
+  return [button("drain", "Drain"), isEmpty && button("refill", "Refill")];
 }
 
-// Whether the user agreed. Without `verb` there is nothing to agree to.
-function ask(title, body, verb) {
-  const dialog = document.getElementById("dialog");
-  show(dialog, html`<form method="dialog"><h2>${title}</h2>${body}
-    <footer><button value="">${verb ? "Cancel" : "Close"}</button>${verb && html`<button class="primary" value="yes">${verb}</button>`}</footer></form>`);
-  dialog.returnValue = "";
-  dialog.showModal();
-  return new Promise((resolve) => { dialog.onclose = () => resolve(dialog.returnValue === "yes"); });
-}
-
-async function drain(site, node) {
-  const [plan] = (await site.post("/v1/drain?dry_run=true", { nodes: [node] })).drains;
+export async function drain(site, { node }) {
+  const { drains: [plan], short } = await site.post("/v1/drain?dry_run=true", { nodes: [node] });
   const body = html`<p>${number(plan.total)} customers have a part on it, and will move with their sessions up.</p>
     ${plan.moved_aside && html`<p>Room is short, so ${number(plan.moved_aside)} copies on other hosts will move to make it.</p>`}
+    ${short.length > 0 && html`<p>${badge("unprotected")} While it is out, customers are not safe from one more failure:</p>
+      <ul>${short.map(({ message }) => html`<li>${message}</li>`)}</ul>`}
     ${plan.blocked.length > 0 && html`<p>${badge("blocked")} As things stand it could not finish:</p>${blockers(site, plan)}`}`;
   if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.change("/v1/drain", { nodes: [node] });
 }
 
-async function undrain(site, node) {
-  const body = html`<p>It will take customers again, so it must not be switched off afterwards.</p>`;
-  if (await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain")) await site.change("/v1/undrain", { nodes: [node] });
+export async function undrain(site, { node, role }) {
+  const body = html`<p>It will take customers again, so it must not be switched off afterwards.</p>
+    ${role === "host" && html`<label class="choice"><input type="checkbox" name="refill" checked>Refill it. Otherwise it stays empty until a customer needs a place.</label>`}`;
+  const chosen = await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain");
+  if (chosen) await site.change("/v1/undrain", { nodes: [node] });
+  if (chosen?.refill) await site.change("/v1/refill", { nodes: [node] });
 }
 
-export const operate = (action, site, node) => ({ drain, undrain })[action](site, node)
-  .catch((error) => ask(error.code === "outcome_unknown" ? "Outcome unknown" : "Refused", html`<p>${error.message}</p>`));
+export async function refill(site, { node }) {
+  const body = html`<p>It will be given its share of owners and shadows, which move with their sessions up.</p>`;
+  if (await ask(`Refill ${node} of ${site.name}?`, body, "Refill")) await site.change("/v1/refill", { nodes: [node] });
+}

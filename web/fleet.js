@@ -4,7 +4,7 @@ import { readFleetFile } from "./fleet_file.js";
 
 const PATIENCE_MS = 2500;
 const HEAD_START_MS = 150;
-const RATE_LIMIT_PAUSE_MS = 1000;
+const RETRY_PAUSE_MS = 1000;
 const CHANGE_PATIENCE_MS = 15000;
 
 export class ApiError extends Error {
@@ -53,7 +53,7 @@ class Site {
     const origin = await choice;
     const answer = origin && await this.#send(origin, path, PATIENCE_MS).catch(() => null);
     if (answer?.error?.code === "rate_limited" && tries > 1) {
-      await new Promise((resolve) => setTimeout(resolve, RATE_LIMIT_PAUSE_MS));
+      await new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));
       return this.get(path, tries - 1);
     }
     const failed = !answer || answer.error?.code === "refused" || answer.verdict === "no_leader";
@@ -62,13 +62,24 @@ class Site {
     return checked(answer ?? { error: { code: "unreachable", message: "no controller answers" } });
   }
 
-  // The ticket keeps a change that arrives late from undoing a later one.
+  // Every try shows the same ticket, so the change is made once, and one that arrives late undoes no later one.
   async change(path, body) {
-    return this.post(`${path}?ticket=${(await this.get("/v1/ticket")).ticket}`, body);
+    const target = `${path}?ticket=${(await this.get("/v1/ticket")).ticket}`;
+    const giveUpAt = performance.now() + CHANGE_PATIENCE_MS;
+    for (let doubt = null; ;) {
+      try {
+        return await this.post(target, body);
+      } catch (error) {
+        if (error.code === "outcome_unknown") doubt = error;
+        if (!["outcome_unknown", "refused"].includes(error.code) || performance.now() > giveUpAt) throw doubt ?? error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, RETRY_PAUSE_MS));
+      await this.#choose();
+    }
   }
 
   async post(path, body) {
-    const lost = { error: { code: "outcome_unknown", message: "there was no answer; it is safe to try again" } };
+    const lost = { error: { code: "outcome_unknown", message: "there was no answer; look whether it was done before you try again" } };
     const options = { method: "POST", body: JSON.stringify(body) };
     return checked(await this.#send(this.origin, path, CHANGE_PATIENCE_MS, options).catch(() => lost));
   }
@@ -93,6 +104,11 @@ export async function signInWithToken(token) {
   const site = new Site({ origins: [location.origin], token });
   const { role } = await site.get("/v1/whoami");
   site.name = (role !== "customer" && (await site.get("/v1/status")).site) || location.hostname;
+  // An insecure site lets only a controller's own page read it.
+  if (role !== "customer" && location.protocol === "https:") {
+    const controllers = (await site.get("/v1/nodes")).nodes.filter((node) => node.role === "controller");
+    site.origins.push(...controllers.map(({ address }) => `https://${address}:${location.port}`));
+  }
   remember([site]);
 }
 

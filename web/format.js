@@ -13,6 +13,7 @@ export function duration(seconds) {
 }
 
 export const ago = (seconds) => `${seconds < 120 ? `${Math.floor(seconds)} s` : duration(seconds)} ago`;
+export const time = (unixMs) => new Date(unixMs).toLocaleString("sv");  // local, and written as in ISO 8601
 export const words = (name) => name.replaceAll("_", " ");
 export const sum = (list, value) => list.reduce((total, each) => total + (value(each) ?? 0), 0);
 export const byName = (a, b) => a.name.localeCompare(b.name, "en", { numeric: true });

@@ -1,19 +1,21 @@
 // What several views are made of.
 
 import { feed, query } from "./feeds.js";
-import { ago, duration, number, scaled, words } from "./format.js";
+import { ago, duration, number, scaled, time, words } from "./format.js";
 import { html } from "./html.js";
 
 const TONES = {
-  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained"],
-  busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching"],
+  good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained", "bgp_up", "bfd_up"],
+  busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching", "cleared", "lost_protection"],
   warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "incompatible_build",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "switch_not_following", "not_in_flood_list",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "tables_full", "sessions_down", "routes_refused", "shared_rack",
-            "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes"],
+            "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes",
+            "bgp_failed", "disabled"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
-        "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm"],
+        "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm",
+        "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down"],
 };
 const MARKS = { good: "●", busy: "◐", warning: "▲", bad: "✕", plain: "○" };
 
@@ -29,8 +31,10 @@ export const customerLink = (site, name) => name && html`<a href="${url("site", 
 export const nodeLink = (site, name) => (name ? html`<a href="${url("site", site.name, "node", name)}">${name}</a>` : "–");
 export const crumbs = (site, ...rest) => html`<nav class="crumbs"><a href="#/">Fleet</a> / ${siteLink(site)}${rest.map((part) => html` / ${part}`)}</nav>`;
 
+export const customerApi = (name) => `/v1/customers/${encodeURIComponent(name)}`;
 export const statusOf = (site) => feed(site, "/v1/status");
 export const userOf = (site) => feed(site, "/v1/whoami", { interval: 3000 });
+export const seesSite = (site) => (userOf(site).data?.role ?? "customer") !== "customer";
 export const mayOperate = (site) => ["operator", "admin"].includes(userOf(site).data?.role);
 
 // What was last heard is never passed off as the verdict.
@@ -82,15 +86,18 @@ export const pager = (view, next) => (next || view.arguments.after) && html`<nav
   ${view.arguments.after && html`<a href="${withArguments(view, { after: "" })}">First page</a>`}
   ${next && html`<a rel="next" href="${withArguments(view, { after: next })}">Next page →</a>`}</nav>`;
 
-export const eventTable = (site, events, limit) => table(events.slice(-limit).reverse(), {
-  When: (event) => ago(event.age_s),
+export const when = (ageS, unixMs) => html`${time(unixMs)} <small>${ago(ageS)}</small>`;
+
+export const eventTable = (site, events) => table([...events].reverse(), {
+  When: (event) => when(event.age_s, event.unix_ms),
   Event: (event) => badge(event.kind),
   Customer: (event) => customerLink(site, event.customer),
   Detail: (event) => event.message,
+  By: (event) => event.by,
   Cause: (event) => event.cause,
   "#Took": (event) => event.duration_s !== undefined && duration(event.duration_s),
   "#Paused": (event) => event.pause_s !== undefined && duration(event.pause_s),
-}, "Nothing has happened under this leader.");
+}, "There are no such events.");
 
 export const moveTable = (site, moves) => table(moves, {
   Customer: (move) => customerLink(site, move.customer),

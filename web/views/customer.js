@@ -1,44 +1,94 @@
 import { feed, query } from "../feeds.js";
-import { duration, number, scaled, sum } from "../format.js";
+import { duration, number, scaled, sum, time } from "../format.js";
 import { html } from "../html.js";
-import { badge, crumbs, dropTable, eventTable, figures, mayOperate, moveTable, nodeLink, note, pager, panel, share, table,
-         url } from "../parts.js";
+import { badge, crumbs, customerApi, dropTable, figures, moveTable, nodeLink, note, pager, panel, seesSite, share, table, url, when,
+         withArguments } from "../parts.js";
 import { plot, rates } from "../plot.js";
+import { commandButton } from "../session_commands.js";
 import { stateOf } from "./customers.js";
+import { eventPages } from "./events.js";
 
 const ROUTES_ON_PAGE = 50;
 const CIRCUITS_ON_PAGE = 500;
-const EVENTS_SHOWN = 100;
+const CHANGES_ON_PAGE = 40;
+const ROUTE_VIEWS = { table: "In the table", received: "As received", advertised: "As advertised to the peer" };
 
 const code = (text) => html`<code>${text}</code>`;
 
-const peerTable = (peers) => table(peers, {
-  Peer: (peer) => code(peer.peer),
+function peerButtons({ site, name }, peer) {
+  const button = (action) => commandButton(site, name, action, "peer", peer.peer);
+  if (peer.disabled_circuit) return commandButton(site, name, "enable", "circuit", peer.disabled_circuit);
+  if (peer.options?.shutdown) return button("enable");
+  const mayDisable = peer.role === "customer" || (name.startsWith("border:") && peer.role !== "client");
+  return [button("clear"), mayDisable && button("disable")];
+}
+
+function lastError(peer) {
+  if (peer.why_down && peer.why_down !== peer.last_error) return peer.why_down;
+  return peer.last_error && `${peer.last_error} (${duration(peer.last_error_age_s)} ago)`;
+}
+
+const peerTable = (subject, peers) => table(peers, {
+  Peer: ({ peer }) => html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a>`,
   "#AS": (peer) => peer.asn,
   Role: (peer) => peer.role,
   State: (peer) => badge(peer.state),
-  "#Up/down": (peer) => duration(peer.since_s),
+  "#Up/down": (peer) => peer.since_s !== undefined && duration(peer.since_s),
   "#Resets": (peer) => peer.resets,
   "#Received": (peer) => number(peer.received),
   "#Accepted": (peer) => number(peer.accepted),
   "#Advertised": (peer) => number(peer.advertised),
   BFD: (peer) => (peer.bfd ? badge(peer.bfd.state) : "–"),
-  "Last error": (peer) => peer.last_error && `${peer.last_error} (${duration(peer.last_error_age_s)} ago)`,
+  "Reset by": (peer) => peer.last_reset?.by,
+  "Last error": lastError,
+  "": (peer) => peerButtons(subject, peer),
 });
 
-function sessions({ site, api, view }) {
-  const page = feed(site, `${api}/show/peers` + query({ after: view.arguments.after }), { interval: 2000 });
-  return panel("BGP sessions", page, (data) => [peerTable(data.peers), pager(view, data.next)]);
+function sessionChanges(title, { site, api, view }, filters) {
+  const page = feed(site, `${api}/show/history` + query({ ...filters, limit: CHANGES_ON_PAGE }), { interval: 2000 });
+  return panel(title, page, (data) => [table(data.history, {
+    When: (change) => when(change.age_s, Date.now() - 1000 * (change.age_s + page.age)),
+    Peer: (change) => code(change.peer),
+    Event: (change) => badge(change.kind),
+    By: (change) => change.by,
+    Reason: (change) => change.reason,
+  }, "No session has changed."), !filters.peer && pager(view, data.next)]);
 }
+
+function peerDetail(subject, peer) {
+  const sample = ({ peers: [row] }) => ({ ...row, updates: row?.counters?.updates_received, discontinuity: row?.discontinuity_id });
+  const source = feed(subject.site, `${subject.api}/show/peers` + query({ peer }), { sample });
+  const level = (key) => source.samples.map(({ at, value }) => ({ at, value: value[key] ?? 0 }));
+  return html`${sessionChanges(`Changes of ${peer}`, subject, { peer })}<div class="columns">
+    ${panel(`Routes of ${peer}`, source, () => plot("", { Accepted: level("accepted"), Advertised: level("advertised") }))}
+    ${panel(`UPDATEs from ${peer}`, source, () => plot("/s", { Received: rates(source.samples, (value) => value.updates) }))}</div>`;
+}
+
+function sessions(subject) {
+  const { site, api, view } = subject;
+  const page = feed(site, `${api}/show/peers` + query({ after: view.arguments.after }), { interval: 2000 });
+  return [view.arguments.peer && peerDetail(subject, view.arguments.peer),
+          panel("BGP sessions", page, (data) => [peerTable(subject, data.peers), pager(view, data.next)])];
+}
+
+const dropped = (counted) => sum(Object.values(counted.drops ?? {}), (count) => count);
 
 function counters(data) {
   const own = data.circuits.filter((circuit) => circuit.name !== "core");
+  const each = data.circuits.map((circuit) => [circuit.name, {
+    received: 8 * circuit.received_bytes,
+    sent: 8 * circuit.sent_bytes,
+    packets: circuit.received_packets,
+    dropped: dropped(circuit),
+    discontinuity: circuit.discontinuity_time_ms,
+  }]);
   return {
+    circuits: new Map(each),
     received: 8 * sum(own, (circuit) => circuit.received_bytes),
     sent: 8 * sum(own, (circuit) => circuit.sent_bytes),
-    discontinuity: Math.max(...data.circuits.map((circuit) => circuit.discontinuity_time_ms)),
+    discontinuity: Math.max(...data.circuits.map((circuit) => circuit.discontinuity_time_ms ?? 0)),
     forwarded: data.forwarded_packets,
-    dropped: sum(Object.values(data.drops), (count) => count),
+    dropped: dropped(data),
   };
 }
 
@@ -53,16 +103,26 @@ function traffic(subject) {
     ${panel("Packets", source, () => plot("pps", { Forwarded: rate("forwarded"), Dropped: rate("dropped") }))}</div>`;
 }
 
-const circuits = (subject) => html`${panel("Circuits", circuitsOf(subject), (data) => table(data.circuits, {
-  Circuit: (circuit) => circuit.name,
+function circuitTraffic(subject, name) {
+  const source = circuitsOf(subject);
+  const samples = source.samples.map(({ at, value }) => ({ at, value: value.circuits.get(name) ?? {} }));
+  const rate = (key) => rates(samples, (value) => value[key]);
+  return html`<div id="circuit-traffic" class="columns">
+    ${panel(`Traffic on ${name}`, source, () => plot("bit/s", { In: rate("received"), Out: rate("sent") }))}
+    ${panel(`Packets from ${name}`, source, () => plot("pps", { Received: rate("packets"), Dropped: rate("dropped") }))}</div>`;
+}
+
+const circuits = (subject) => html`${subject.view.arguments.circuit && circuitTraffic(subject, subject.view.arguments.circuit)}${panel("Circuits", circuitsOf(subject), (data) => table(data.circuits, {
+  Circuit: ({ name, disabled }) => html`<a href="${withArguments(subject.view, { circuit: name })}">${name}</a> ${disabled && badge("disabled")}`,
   "#VNI": (circuit) => circuit.vni,
   VLAN: (circuit) => [circuit.vlan, circuit.inner_vlan].filter(Boolean).join("."),
   Addresses: (circuit) => code(circuit.addresses.join(" ")),
   "#MTU": (circuit) => circuit.mtu,
   "#Packets in": (circuit) => number(circuit.received_packets),
   "#Packets out": (circuit) => number(circuit.sent_packets),
-  "#Dropped": (circuit) => number(sum(Object.values(circuit.drops), (count) => count)),
-  "Counted since": (circuit) => new Date(circuit.discontinuity_time_ms).toLocaleString(),
+  "#Dropped": (circuit) => number(dropped(circuit)),
+  "Counted since": (circuit) => !circuit.disabled && time(circuit.discontinuity_time_ms),
+  "": ({ name, disabled }) => name !== "core" && commandButton(subject.site, subject.name, disabled ? "enable" : "disable", "circuit", name),
 }))}${panel("Drops", circuitsOf(subject), (data) => dropTable(data.drops))}`;
 
 function nextHop(hop) {
@@ -72,9 +132,9 @@ function nextHop(hop) {
 
 const routeTable = (routes) => table(routes.flatMap(({ prefix, paths }) => paths.map((path, i) => ({ ...path, prefix: i === 0 && prefix }))), {
   Prefix: (path) => path.prefix && code(path.prefix),
-  Status: (path) => [badge(path.status), path.stale && badge("stale")],
+  Status: (path) => [badge(path.status ?? "advertised"), path.stale && badge("stale")],
   From: (path) => path.protocol,
-  "Next hop": (path) => nextHop(path.next_hop),
+  "Next hop": (path) => (path.next_hop ? nextHop(path.next_hop) : "self"),
   "AS path": (path) => code(path.as_path),
   "#Local pref": (path) => path.local_pref,
   "#MED": (path) => path.med,
@@ -82,20 +142,33 @@ const routeTable = (routes) => table(routes.flatMap(({ prefix, paths }) => paths
   Why: (path) => path.reason,
 }, "No route matches.");
 
-function routes({ site, api, view }) {
-  const { prefix, peer, after } = view.arguments;
-  const page = feed(site, `${api}/show/routes` + query({ prefix, peer, after, limit: ROUTES_ON_PAGE }), { interval: 2000 });
-  return html`<form class="filters" data-url="${url(...view.path)}">
-      <input name="prefix" value="${prefix}" aria-label="Prefix" placeholder="A prefix, or an address for its longest match">
-      <input name="peer" value="${peer}" aria-label="Peer" placeholder="From peer"><button>Search</button></form>
-    ${panel("Routes", page, (data) => [routeTable(data.routes), pager(view, data.next)])}`;
+// No route lies within the prefix, so the longest match of its first address is one that covers it.
+function coveringRoute({ site, api }, { prefix, ...filters }) {
+  const found = feed(site, `${api}/show/routes` + query({ ...filters, prefix: prefix.split("/")[0] }), { interval: 2000 }).data?.routes;
+  return found && [found.length > 0 && note(`No route lies within ${prefix}. This one covers it:`), routeTable(found)];
 }
 
-const history = ({ site, name }) => panel("Moves and failovers under this leader", feed(site, "/v1/events" + query({ customer: name }), { interval: 2000 }),
-  (data) => eventTable(site, data.events, EVENTS_SHOWN));
+function routes(subject) {
+  const { site, api, view } = subject;
+  const { prefix, peer, after } = view.arguments;
+  const filters = { prefix, peer, view: view.arguments.view };
+  const page = feed(site, `${api}/show/routes` + query({ ...filters, after, limit: ROUTES_ON_PAGE }), { interval: 2000 });
+  const isBare = (data) => data.routes.length === 0 && !data.next && !after && prefix?.includes("/");
+  return html`<form class="filters" data-url="${url(...view.path)}">
+      <input name="prefix" value="${prefix}" aria-label="Prefix" placeholder="A prefix, or an address for its longest match">
+      <input name="peer" value="${peer}" aria-label="Peer" placeholder="Peer">
+      <select name="view" aria-label="View">${Object.entries(ROUTE_VIEWS).map(([value, text]) => html`
+        <option value="${value}" ${value === filters.view && "selected"}>${text}</option>`)}</select><button>Search</button></form>
+    ${panel("Routes", page, (data) => (isBare(data) ? coveringRoute(subject, filters) : [routeTable(data.routes), pager(view, data.next)]))}`;
+}
+
+const history = (subject) => [
+  sessionChanges("Changes of its sessions", subject, { after: subject.view.arguments.after }),
+  seesSite(subject.site) && eventPages("Moves, failovers and other events", subject.view, subject.site, { customer: subject.name }),
+];
 
 function summary(site, customer) {
-  const node = (name) => (mayOperate(site) ? nodeLink(site, name) : name ?? "–");
+  const node = (name) => (seesSite(site) ? nodeLink(site, name) : name ?? "–");
   return html`${figures({
     Sessions: share(customer.established, customer.sessions),
     Routes: number(customer.routes),
@@ -111,9 +184,9 @@ function summary(site, customer) {
 export function customerView(view, site, name) {
   const subject = { view, site, name, api: `/v1/customers/${encodeURIComponent(name)}` };
   const customer = feed(site, `${subject.api}?config=false`);
-  const tabs = { sessions, circuits, routes, ...(mayOperate(site) && { history }) };
+  const tabs = { sessions, circuits, routes, history };
   const current = Object.hasOwn(tabs, view.path[4]) ? view.path[4] : "sessions";
-  return html`${mayOperate(site) && crumbs(site, name)}
+  return html`${seesSite(site) && crumbs(site, name)}
     ${panel(html`<big>${name}</big> ${customer.fresh && badge(stateOf(customer.data))}`, customer, (data) => summary(site, data))}
     ${customer.data && html`${traffic(subject)}
       <nav class="tabs">${Object.keys(tabs).map((tab) => html`

@@ -3,8 +3,9 @@ import { feed, query } from "../feeds.js";
 import { byName, number, scaled, sum } from "../format.js";
 import { html } from "../html.js";
 import { absence, age, badge, customerLink, eventTable, figures, moveTable, nodeLink, note, panel, share, statusOf,
-         toneOf, verdictOf } from "../parts.js";
+         toneOf, url, verdictOf } from "../parts.js";
 import { plot } from "../plot.js";
+import { latestIncident } from "./events.js";
 
 const BRISKLY = { interval: 400 };
 const MOVES_SHOWN = 4;
@@ -18,7 +19,7 @@ export const problemList = (site, problems) => problems.length > 0 && html`<ul c
   <li>${badge(problem.kind)} ${problem.message}
     ${problem.customers.slice(0, 5).map((name) => html` ${customerLink(site, name)}`)}
     ${problem.count > 5 && html` <a href="#/customers${query({ site: site.name, troubled: true })}">and more</a>`}
-    ${problem.command && html` <code>${problem.command}</code>`}</li>`)}</ul>`;
+    ${problem.command && html` <code>${site ? problem.command.replace("perch ", `perch --site ${site.name} `) : problem.command}</code>`}</li>`)}</ul>`;
 
 export const patchNote = ({ patch }) => patch && note(html`${badge("patching")} by ${patch.by} (${patch.note})`);
 
@@ -75,7 +76,7 @@ const controllers = (nodes) => html`<ul class="plain-list">${nodes.filter((node)
 
 export function siteView(site) {
   const nodes = nodesOf(site);
-  return html`${health(site)}
+  return html`${health(site)}${latestIncident(site)}
     <div class="columns">
       ${panel("Drains and moves", feed(site, "/v1/moves", BRISKLY), (moves) => activity(site, moves))}
       ${panel("Traffic", nodes, () => plot("pps", { Forwarded: nodes.samples }))}
@@ -85,5 +86,6 @@ export function siteView(site) {
       ${panel("I/O nodes", nodes, (data) => tiles(site, data.nodes, "io", ["gate"]))}
       ${panel("Controllers", nodes, (data) => controllers(data.nodes))}
     </div>
-    ${panel("Events", feed(site, "/v1/events", { interval: 2000 }), (data) => eventTable(site, data.events, EVENTS_SHOWN))}`;
+    ${panel("Events", feed(site, `/v1/events?limit=${EVENTS_SHOWN}`, { interval: 2000 }), (data) => [eventTable(site, data.events), html`
+      <nav class="pager"><a href="${url("site", site.name, "incidents")}">Incidents</a><a href="${url("site", site.name, "events")}">All events →</a></nav>`])}`;
 }

@@ -1,0 +1,80 @@
+// What has happened in a site: its incidents, and all its events.
+
+import { feed, query } from "../feeds.js";
+import { ago, duration, number, time, words } from "../format.js";
+import { html } from "../html.js";
+import { badge, crumbs, eventTable, note, panel, table, url, withArguments } from "../parts.js";
+
+const EVENTS_ON_PAGE = 50;
+const CUSTOMERS_ON_PAGE = 50;
+const CUSTOMERS_IN_BRIEF = 8;
+const RECENT_S = 3600;
+const EFFECTS = {
+  lost_sessions: "lost sessions",
+  was_down: "had no sandbox for a time",
+  failed_over: "failed over with no session lost",
+  lost_protection: "only had a spare replaced",
+};
+
+const incidentsOf = (site) => feed(site, "/v1/incidents", { interval: 2000 });
+
+function toll({ customers }) {
+  const counts = Object.entries(EFFECTS).map(([effect, text]) => [customers.filter((each) => each.effect === effect).length, text]);
+  return `Customers affected: ${number(customers.length)}. ${
+    counts.filter(([count]) => count > 0).map(([count, text]) => `${number(count)} ${text}`).join("; ")}.`;
+}
+
+const headline = (incident) => html`<p><b>${incident.causes.join("; ")}</b>, at ${time(incident.unix_ms)} (${ago(incident.age_s)}). ${toll(incident)}</p>`;
+
+const victimTable = (site, customers) => table(customers, {
+  Customer: ({ customer }) => html`<a href="${url("site", site.name, "customer", customer, "history")}">${customer}</a>`,
+  Effect: ({ effect }) => badge(effect),
+  "#Outage": (each) => each.outage_s !== undefined && duration(each.outage_s),
+  "#Sessions lost": (each) => number(each.sessions_lost),
+});
+
+// For the site's own page. The worst hit come first.
+export function latestIncident(site) {
+  const source = incidentsOf(site);
+  const [incident] = source.data?.incidents ?? [];
+  return incident?.age_s < RECENT_S && html`<div id="incident">${panel("What just happened", source, () => [
+    headline(incident),
+    victimTable(site, incident.customers.slice(0, CUSTOMERS_IN_BRIEF)),
+    html`<nav class="pager"><a href="${url("site", site.name, "incidents")}">All ${number(incident.customers.length)}, and earlier incidents →</a></nav>`,
+  ])}</div>`;
+}
+
+export function incidentsView(view, site) {
+  const source = incidentsOf(site);
+  const { customer = "" } = view.arguments;
+  const shown = Number(view.arguments.shown) || CUSTOMERS_ON_PAGE;
+  const listed = (incident) => {
+    const matching = incident.customers.filter((each) => each.customer.includes(customer));
+    return [headline(incident), victimTable(site, matching.slice(0, shown)), matching.length > shown && html`
+      <nav class="pager"><a href="${withArguments(view, { shown: matching.length })}">Show all ${number(matching.length)}</a></nav>`];
+  };
+  return html`${crumbs(site, "incidents")}
+    <form class="filters" data-url="${url(...view.path)}">
+      <input name="customer" value="${customer}" aria-label="Customer" placeholder="Part of a customer's name"><button>Filter</button></form>
+    ${panel("Incidents", source, ({ incidents }) => (incidents.length > 0 ? incidents.map(listed) : note("No fault that a customer felt is on record.")))}`;
+}
+
+// `filters` are as GET /v1/events takes them.
+export function eventPages(title, view, site, filters) {
+  const skip = Number(view.arguments.skip) || 0;
+  const source = feed(site, "/v1/events" + query({ ...filters, skip, limit: EVENTS_ON_PAGE }), { interval: 2000 });
+  return panel(title, source, (data) => [eventTable(site, data.events), html`<nav class="pager">
+    ${skip > 0 && html`<a href="${withArguments(view, { skip: "" })}">The latest</a>`}
+    ${data.earlier > 0 && html`<a rel="next" href="${withArguments(view, { skip: skip + EVENTS_ON_PAGE })}">${number(data.earlier)} earlier →</a>`}</nav>`]);
+}
+
+export function eventsView(view, site) {
+  const { customer, node, kind } = view.arguments;
+  const kinds = kind?.split(",").map((each) => each.trim().replaceAll(" ", "_")).join(",");
+  return html`${crumbs(site, "events")}
+    <form class="filters" data-url="${url(...view.path)}">
+      <input name="customer" value="${customer}" aria-label="Customer" placeholder="Customer">
+      <input name="node" value="${node}" aria-label="Node" placeholder="Node">
+      <input name="kind" value="${kind && words(kind)}" aria-label="Kinds" placeholder="bgp down, promoted"><button>Filter</button></form>
+    ${eventPages("Events", view, site, { customer, node, kind: kinds })}`;
+}
