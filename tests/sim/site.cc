@@ -181,8 +181,9 @@ void Site::ask(Machine& controller, controller::Request request, const std::shar
           controller.charge_message(response.body.size());
           timeline_.after(1ms, [=, this] {
             if (!response.forward_to) {
-              return answer_once(*answer, response.status,
-                                 nlohmann::json::parse(response.render ? response.render() : response.body));
+              const std::string body = response.render ? response.render() : response.body;
+              const bool is_text = response.status == 200 && request.path.starts_with("/v1/metrics/");
+              return answer_once(*answer, response.status, is_text ? nlohmann::json(body) : nlohmann::json::parse(body));
             }
             controller::Request forwarded = request;
             forwarded.forwarded = true;
