@@ -15,7 +15,7 @@ const CLEARS = {
 export const commandButton = (site, customer, action, kind, name) => mayOperate(site) && html`
   <button data-action="${action}" data-site="${site.name}" data-customer="${customer}" data-kind="${kind}" data-name="${name}">${action}</button>`;
 
-const messageField = (label) => html`<label>${label}<input name="message" maxlength="255" autocomplete="off"></label>`;
+const messageField = (label) => html`<label>${label}<input name="message" maxlength="240" autocomplete="off"></label>`;
 
 export async function clear(site, { customer, name }) {
   const choices = Object.entries(CLEARS).map(([kind, text]) => html`

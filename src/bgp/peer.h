@@ -228,7 +228,8 @@ class Peer::Listener final : public SessionListener {
       : peer_(peer), context_(context), until_(until) {}
 
   SessionContext lend() {
-    return {context_.now, *this, context_.random, context_.beat_offset, context_.recovery.active(), &context_.history};
+    return {context_.now,     *this, context_.random, context_.beat_offset, context_.recovery.active(),
+            &context_.history};
   }
   [[nodiscard]] size_t prefixes_read() const { return prefixes_read_; }
 

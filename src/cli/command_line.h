@@ -92,9 +92,22 @@ class CommandLine {
     return command;
   }
 
-  CLI::Option* add_filter(CLI::App& command, const std::string& name, const char* description) {
-    std::string key = name.substr(name.find_first_not_of('-'));
+  // As the API spells an option's name.
+  static std::string key_of(const std::string& option) {
+    std::string key = option.substr(option.find_first_not_of('-'));
     std::ranges::replace(key, '-', '_');
+    return key;
+  }
+
+  // A flag whose name is the value of the filter `key`.
+  CLI::Option* add_choice(CLI::App& command, const std::string& name, const char* key,
+                          const char* description) {
+    return command.add_flag_callback(
+        name, [this, key, value = key_of(name)] { arguments_.filters[key] = value; }, description);
+  }
+
+  CLI::Option* add_filter(CLI::App& command, const std::string& name, const char* description) {
+    const std::string key = key_of(name);
     return command.add_option_function<std::string>(
         name, [this, key](const std::string& value) { arguments_.filters[key] = value; }, description);
   }

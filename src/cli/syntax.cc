@@ -20,6 +20,7 @@ class Syntax : public CommandLine {
     add_show();
     add_diagnosis();
     add_operations();
+    add_session_commands();
     add_patching();
     add_keys();
     add_access();
@@ -62,10 +63,16 @@ class Syntax : public CommandLine {
     add("check", check,
         "List the VPNs that span sites; exits 1 if sites' numbers, addresses or targets collide", "check");
     auto& happenings =
-        add("events", events, "Moves, failovers and all else that the leader has lately seen and done",
+        add("events", events, "Moves, failovers, changes of sessions, and all else that has happened lately",
             "events --customer acme --follow");
     add_filter(happenings, "--customer", "Only this customer's");
+    add_filter(happenings, "--node", "Only those that name this node");
+    add_filter(happenings, "--kind", "Only these kinds, as in bgp_down,bfd_down");
+    add_duration(happenings, "--since", arguments_.within_s, "Only those of the last 90s, 10m or 2h");
+    add_filter(happenings, "--limit", "Only the latest so many; 1000 at most");
+    add_filter(happenings, "--skip", "Leave out the latest so many");
     happenings.add_flag("-f,--follow", arguments_.wait, "Go on printing them as they happen");
+    add("incidents", incidents, "The latest faults, and what each customer felt of them", "incidents");
   }
 
   void add_revisions() {
@@ -147,11 +154,23 @@ class Syntax : public CommandLine {
     with_customer(add(show, "peer", show_peer, "All about one BGP session", "show peer acme 10.0.0.2"))
         .add_option("address", arguments_.peer)
         ->required();
+    auto& changes = with_customer(add(show, "history", show_history,
+                                      "When and why BGP and BFD sessions changed, the latest first",
+                                      "show history acme --peer 10.0.0.2"));
+    add_filter(changes, "--peer", "Only this peer's");
+    changes.add_option("--limit", arguments_.limit, "Stop after this many");
+    add_filter(changes, "--after", "Go on from where --limit stopped");
     auto& routes = with_pages(
         with_customer(add(show, "routes", show_routes, "Routes, and why each won, lost or was filtered",
                           "show routes acme 10.1.0.0/16")));
-    add_filter(routes, "--peer", "Only this peer's");
-    add_filter(routes, "--view", "table: after the import policy (the default); received: before it");
+    auto* peer = add_filter(routes, "--peer", "Only this peer's");
+    auto* view =
+        add_filter(routes, "--view", "table: after the import policy (the default); or one of the next two");
+    auto* received =
+        add_choice(routes, "--received", "view", "As they came, before the import policy")->excludes(view);
+    add_choice(routes, "--advertised", "view", "What the peer is sent, after the export policy")
+        ->excludes(view, received)
+        ->needs(peer);
     with_pages(with_customer(add(show, "fib", show_fib, "The forwarding table", "show fib acme 10.1.2.3")));
     with_customer(
         add(show, "circuits", show_circuits, "Circuits, their counters and drops", "show circuits acme"));
@@ -278,6 +297,33 @@ class Syntax : public CommandLine {
                    "fence host-3 io-1"));
     with_customer(add("pardon", pardon, "Let a customer that crashed hosts share them again", "pardon acme"),
                   Intent::change);
+  }
+
+  void add_session_commands() {
+    auto& clearing = with_customer(add("clear", clear, "Reset BGP sessions, or have their routes sent again",
+                                       "clear acme 10.0.0.2 -m 'ticket 4711'"),
+                                   Intent::change);
+    clearing.add_option("peer", arguments_.peer, "An address; or all, for the customer's own routers")
+        ->required();
+    auto* message =
+        clearing.add_option("-m,--message", arguments_.comment, "For the router's log (RFC 9003)");
+    auto* in =
+        add_choice(clearing, "--soft-in", "kind", "Only ask it for its routes again")->excludes(message);
+    auto* out =
+        add_choice(clearing, "--soft-out", "kind", "Only send it our routes again")->excludes(message, in);
+    add_choice(clearing, "--prefix-limit", "kind", "Only let back a session that a limit has closed")
+        ->excludes(message, in, out);
+
+    auto& disabling = add("disable", disable, "Shut down a peer or a circuit, as a revision of the config",
+                          "disable acme 10.0.0.2 -m 'back at 03:00'");
+    auto& enabling = add("enable", enable, "Undo `perch disable`", "enable acme london");
+    for (CLI::App* command : {&disabling, &enabling}) {
+      with_customer(*command, Intent::change)
+          .add_option("what", arguments_.peer, "A peer's address, or a circuit's name")
+          ->required();
+    }
+    disabling.add_option("-m,--message", arguments_.comment,
+                         "For `perch history`, and for a peer's log (RFC 9003)");
   }
 
   void add_keys() {

@@ -26,7 +26,7 @@ void Checker::name(std::string_view key, std::string_view name) {
 }
 
 // The text is UTF-8, in which the C1 controls and the two separators of lines take several bytes.
-void Checker::description(std::string_view text) {
+void Checker::description(std::string_view text, std::string_view key) {
   constexpr size_t kMaxBytes = 240;
   const auto is_c0 = [](uint8_t byte) { return byte < ' ' || byte == 0x7f; };
   const auto is_c1 = [](uint8_t first, uint8_t second) { return first == 0xc2 && second < 0xa0; };
@@ -35,7 +35,7 @@ void Checker::description(std::string_view text) {
           std::ranges::adjacent_find(text, is_c1) == text.end() &&
           std::ranges::none_of(std::array{"\u2028", "\u2029", "\ufffe", "\uffff"},
                                [&](const char* other) { return text.find(other) != std::string_view::npos; }),
-      "description", "must be one line of up to {} bytes, with no control character", kMaxBytes);
+      key, "must be one line of up to {} bytes, with no control character", kMaxBytes);
 }
 
 void Checker::reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,

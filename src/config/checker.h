@@ -42,7 +42,7 @@ class Checker {
 
   void range(std::string_view key, uint64_t value, uint64_t least, uint64_t most);
   void name(std::string_view key, std::string_view name);
-  void description(std::string_view text);
+  void description(std::string_view text, std::string_view key = "description");
   // An empty name refers to nothing. One of the site's is left to SharedChecker.
   void reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,
                  std::string_view list);

@@ -5,10 +5,12 @@
 
 namespace perch::config {
 
-const Circuit* shut_circuit_of(const Customer& customer, const IpAddress& address, const std::string& circuit_name) {
+const Circuit* shut_circuit_of(const Customer& customer, const IpAddress& address,
+                               const std::string& circuit_name) {
   const auto holds = [&](const Prefix& subnet) { return subnet.contains(address); };
   const auto found = std::ranges::find_if(customer.circuits, [&](const Circuit& circuit) {
-    return circuit.shutdown && (circuit_name.empty() ? std::ranges::any_of(circuit.addresses, holds) : circuit.name == circuit_name);
+    return circuit.shutdown && (circuit_name.empty() ? std::ranges::any_of(circuit.addresses, holds)
+                                                     : circuit.name == circuit_name);
   });
   return found == customer.circuits.end() ? nullptr : &*found;
 }

@@ -8,7 +8,8 @@
 namespace perch::config {
 
 // Null if the address is on no circuit that is shut down. `circuit_name` is as in Neighbour.
-const Circuit* shut_circuit_of(const Customer& customer, const IpAddress& address, const std::string& circuit_name);
+const Circuit* shut_circuit_of(const Customer& customer, const IpAddress& address,
+                               const std::string& circuit_name);
 
 // Without the circuits that are shut down, their neighbours and their next hops.
 Customer in_service(Customer customer);

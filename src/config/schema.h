@@ -82,7 +82,7 @@ SCHEMA(Priority, KEY_AS(dscp, DscpForm), REQUIRED(rate_kbps));
 SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), TAG(vlan, VlanForm),
        TAG(inner_vlan, InnerVlanForm), TAG(vlan_protocol, VlanProtocolForm), REQUIRED(switches), KEY(framing),
        REQUIRED(addresses), KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps),
-       KEY(rate_out_kbps), KEY(priority));
+       KEY(rate_out_kbps), KEY(priority), KEY(shutdown));
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
 SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
@@ -94,8 +94,8 @@ SCHEMA(MaxPrefix, REQUIRED(limit), KEY(warn_percent), KEY(tear_down), KEY(retry_
 SCHEMA(Bfd, KEY(interval_ms), KEY(multiplier));
 SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(description),
        key("template", &T::from_template, Presence::optional), KEY(families), KEY(hold_s), KEY(import_policy),
-       KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(graceful_restart),
-       KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
+       KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(shutdown_message),
+       KEY(graceful_restart), KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
        KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in), KEY(local_as), KEY(remove_private_as),
        KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
 SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via));

@@ -2,6 +2,7 @@
 
 #include "config/checker.h"
 #include "config/cost.h"
+#include "config/in_service.h"
 #include "config/schema.h"
 #include "config/validate.h"
 
@@ -99,6 +100,7 @@ bool uses_templates(const Customer& customer) {
 }
 
 Router router_of(CustomerId id, Revision revision, const Site& site, Customer customer) {
+  customer = in_service(std::move(customer));
   const Uses uses(customer, site.shared);
   add_copies(customer.prefix_lists, uses.prefix_lists);
   add_copies(customer.policies, uses.policies);

@@ -4,6 +4,7 @@
 
 #include "config/checker.h"
 #include "config/circuit_key_text.h"
+#include "config/in_service.h"
 #include "config/validate.h"
 
 namespace perch::config {
@@ -177,6 +178,7 @@ class CustomerChecker {
     check_policies(neighbour);
     check_session_options(check_, neighbour);
     check_.description(neighbour.description);
+    check_.description(neighbour.shutdown_message, "shutdown_message");
     if (neighbour.from_template != TemplateUse{}) check_.name("template", neighbour.from_template.name);
   }
 
@@ -232,6 +234,12 @@ std::optional<Problem> check_customer(Checker check, const Customer& customer) {
   return CustomerChecker(customer, std::move(check)).run();
 }
 
-std::optional<Problem> validate(const Customer& customer) { return check_customer({}, customer); }
+std::optional<Problem> validate(const Customer& customer) {
+  auto problem = check_customer({}, customer);
+  if (problem || std::ranges::none_of(customer.circuits, &Circuit::shutdown)) return problem;
+  problem = check_customer({}, in_service(customer));
+  if (!problem) return std::nullopt;
+  return Problem{"circuits", "without those that are shut down, " + to_string(*problem)};
+}
 
 }  // namespace perch::config

@@ -34,6 +34,7 @@ constexpr char kBearer[] = "Bearer ";
 
 // The parameter also keeps httplib from compressing, which takes it seconds for a large answer.
 constexpr const char* kJson = "application/json; charset=utf-8";
+constexpr const char* kMetrics = "text/plain; version=0.0.4";
 
 Response invalid(int status, std::string_view message) {
   return {status, nlohmann::json{{"error", {{"code", "invalid"}, {"message", message}}}}.dump()};
@@ -134,6 +135,9 @@ ApiServer::ApiServer(Endpoint local, const std::shared_ptr<const security::Crede
   server_->Post(".*", with_body).Put(".*", with_body).Patch(".*", with_body).Delete(".*", with_body);
   server_->Get(".*", [this](const httplib::Request& request, httplib::Response& response) {
     respond(response, serve(request, nullptr));
+    if (response.status != 200 || !request.path.starts_with("/v1/metrics/")) return;
+    response.headers.erase("Content-Type");
+    set_uncompressed(response, std::exchange(response.body, {}), kMetrics);
   });
 }
 

@@ -13,7 +13,8 @@ Lines history_of(Sim& sim, const FakeRouter& router) {
   Lines lines;
   for (const SessionChange& change : sim.speaker().history().of(router.envelope.remote)) {
     lines.emplace_back(name_of(change.kind));
-    if (!change.reason->empty()) lines.back() += fmt::format(" by {}: {}", name_of(change.initiator), *change.reason);
+    if (!change.reason->empty())
+      lines.back() += fmt::format(" by {}: {}", name_of(change.initiator), *change.reason);
   }
   return lines;
 }
@@ -26,7 +27,8 @@ TEST(History, KeepsEachChangeWithItsReasonThroughAMove) {
   sim.move();
   sim.ce(0).silent = false;
   sim.run_for(6s);
-  EXPECT_EQ(history_of(sim, sim.ce(0)), (Lines{"bgp_up", "bgp_down by path: sent: hold timer expired", "bgp_up"}));
+  EXPECT_EQ(history_of(sim, sim.ce(0)),
+            (Lines{"bgp_up", "bgp_down by path: sent: hold timer expired", "bgp_up"}));
 }
 
 TEST(History, BlamesPerchOnlyForATimeoutThatFollowsItsOwnSilence) {
@@ -39,7 +41,8 @@ TEST(History, BlamesPerchOnlyForATimeoutThatFollowsItsOwnSilence) {
   sim.ce(2).notify({ErrorCode::hold_timer_expired});
   sim.run_for(1s);
   EXPECT_EQ(history_of(sim, sim.ce(0)).at(1), "bgp_down by perch: received: hold timer expired");
-  EXPECT_EQ(history_of(sim, sim.ce(1)).at(1), "bgp_down by peer: received: administrative shutdown \"new line card\"");
+  EXPECT_EQ(history_of(sim, sim.ce(1)).at(1),
+            "bgp_down by peer: received: administrative shutdown \"new line card\"");
   EXPECT_EQ(history_of(sim, sim.ce(2)).at(1), "bgp_down by path: received: hold timer expired");
 }
 
@@ -48,10 +51,12 @@ TEST(History, OwnsUpToARestartWithOrWithoutACopy) {
   sim.start();
   sim.crash(1s, /*with_copy=*/true);
   sim.run_for(3s);
-  EXPECT_EQ(history_of(sim, sim.ce(0)), (Lines{"bgp_up", "bgp_down by perch: the sandbox restarted", "bgp_up"}));
+  EXPECT_EQ(history_of(sim, sim.ce(0)),
+            (Lines{"bgp_up", "bgp_down by perch: the sandbox restarted", "bgp_up"}));
   sim.crash(1s, /*with_copy=*/false);
   sim.run_for(3s);
-  EXPECT_EQ(history_of(sim, sim.ce(0)), (Lines{"state_lost by perch: the sandbox has started again from its config", "bgp_up"}));
+  EXPECT_EQ(history_of(sim, sim.ce(0)),
+            (Lines{"state_lost by perch: the sandbox has started again from its config", "bgp_up"}));
 }
 
 TEST(History, HasOneEntryForAttemptsThatFailAlike) {
@@ -91,14 +96,17 @@ TEST(History, DigestsSessionsThatChangeTogetherAndStillShowsEachFlap) {
   }
   history.add(now + 1min, peer(8), ChangeKind::bgp_down, Initiator::peer, "connection closed");
   Lines digest;
-  for (const ChangeGroup& group : history.digest()) digest.push_back(fmt::format("{} {}", name_of(group.first.kind), group.peers));
-  EXPECT_EQ(digest, (Lines{"bgp_up 1000", "bfd_up 1000", "bgp_down 1", "bgp_up 1", "bgp_down 1", "bgp_up 1", "bgp_down 1"}));
+  for (const ChangeGroup& group : history.digest())
+    digest.push_back(fmt::format("{} {}", name_of(group.first.kind), group.peers));
+  EXPECT_EQ(digest, (Lines{"bgp_up 1000", "bfd_up 1000", "bgp_down 1", "bgp_up 1", "bgp_down 1", "bgp_up 1",
+                           "bgp_down 1"}));
 }
 
 TEST(Clear, TellsTheRouterWhyAndLeavesTheOthersAlone) {
   Sim sim;
   sim.start();
-  sim.speaker().clear(sim.now, {.peer = sim.ce(0).envelope.remote, .message = "ticket 4711", .author = "ada"});
+  sim.speaker().clear(sim.now,
+                      {.peer = sim.ce(0).envelope.remote, .message = "ticket 4711", .author = "ada"});
   sim.run_for(2s);
   EXPECT_EQ(sim.ce(0).sessions, 2);
   EXPECT_EQ(sim.ce(0).last_notification(), "administrative reset \"ticket 4711\"");

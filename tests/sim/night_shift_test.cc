@@ -27,9 +27,13 @@ class NightShift : public OperationsTest {
   }
 
   Json get(const std::string& path) { return insist("GET", path); }
-  std::string with_ticket(const std::string& path) { return path + "?ticket=" + get("ticket")["ticket"].get<std::string>(); }
+  std::string with_ticket(const std::string& path) {
+    return path + "?ticket=" + get("ticket")["ticket"].get<std::string>();
+  }
   Machine& leader() { return machine(get("status")["leader"]); }
-  Json row_of(const std::string& address) { return get(customer + "/show/peers?peer=" + address)["peers"][0]; }
+  Json row_of(const std::string& address) {
+    return get(customer + "/show/peers?peer=" + address)["peers"][0];
+  }
   Json events(const std::string& filter) { return get("events?" + filter)["events"]; }
 
   void replace_leader() {
@@ -77,7 +81,8 @@ TEST_F(NightShift, EventsOutliveMovesACrashAndElections) {
 TEST_F(NightShift, AFollowerOfEventsSeesNoneTwiceAfterAnElection) {
   const Json first = get("events");
   replace_leader();
-  const Json next = events(fmt::format("after={}&generation={}", first["last"].dump(), first["generation"].dump()));
+  const Json next =
+      events(fmt::format("after={}&generation={}", first["last"].dump(), first["generation"].dump()));
   ASSERT_FALSE(next.empty());
   EXPECT_EQ(next[0]["kind"], "leading");
   for (const Json& event : next) EXPECT_NE(event["kind"], "bgp_up");
@@ -127,16 +132,20 @@ TEST_F(NightShift, ADrainedNodesRebootIsNoIncident) {
 }
 
 TEST_F(NightShift, AClearAtAnyMomentOfAMoveIsDoneOnce) {
-  const auto clears = [&] { return get(customer + "/show/history?limit=1")["history"][0]["sequence"].get<int>(); };
+  const auto clears = [&] {
+    return get(customer + "/show/history?limit=1")["history"][0]["sequence"].get<int>();
+  };
   const int before = clears();
   const std::string owner = seat("owner");
   site.call("POST", "/v1/" + customer + "/move", Json::object());
   int done = 0;
   for (int sent = 0; sent < 400; ++sent, timeline.run_for(500us)) {
-    site.call("POST", "/v1/" + customer + "/clear", {{"peer", peer}, {"kind", "soft_in"}}, [&](int status, const Json& answer) {
-      done += status == 200 ? 1 : 0;
-      EXPECT_TRUE(status == 200 || answer.value("/error/code"_json_pointer, "") == "overtaken") << answer;
-    });
+    site.call("POST", "/v1/" + customer + "/clear", {{"peer", peer}, {"kind", "soft_in"}},
+              [&](int status, const Json& answer) {
+                done += status == 200 ? 1 : 0;
+                EXPECT_TRUE(status == 200 || answer.value("/error/code"_json_pointer, "") == "overtaken")
+                    << answer;
+              });
   }
   EXPECT_NE(seat("owner"), owner) << "the move must end while the clears come";
   timeline.run_for(4s);
@@ -194,14 +203,16 @@ TEST_F(NightShift, ACustomerWithEveryCircuitDisabledStillMoves) {
   for (const char* part : {"owner", "gate"}) empty({seat(part)});
   EXPECT_TRUE(becomes(customer, "/protected", true));
   EXPECT_EQ(row_of(peer)["disabled_circuit"], circuits[0]["name"]);
-  EXPECT_TRUE(call("POST", "apply", {{"customers", {{{"name", "heir"}, {"circuits", circuits}}}}}).contains("error"));
+  EXPECT_TRUE(
+      call("POST", "apply", {{"customers", {{{"name", "heir"}, {"circuits", circuits}}}}}).contains("error"));
   for (const Json& circuit : circuits) call("POST", customer + "/enable", {{"circuit", circuit["name"]}});
   EXPECT_TRUE(becomes(customer + "/show/peers?peer=" + peer, "/peers/0/state", "Established"));
 }
 
 TEST_F(NightShift, ScrapedCountersNeverFallInAMove) {
   const std::string circuit = get(customer)["config"]["circuits"][0]["name"];
-  const std::string series = fmt::format(R"(perch_circuit_received_bytes_total{{customer="{}",circuit="{}"}})", name, circuit);
+  const std::string series =
+      fmt::format(R"(perch_circuit_received_bytes_total{{customer="{}",circuit="{}"}})", name, circuit);
   const int64_t first = scraped("circuits", series);
   ASSERT_GT(first, 0);
   const std::string gate = seat("gate");
@@ -217,7 +228,8 @@ TEST_F(NightShift, ScrapedCountersNeverFallInAMove) {
 }
 
 TEST_F(NightShift, AFrozenHostCostsAScrapeOnlyItsOwnCustomers) {
-  const std::string series = fmt::format(R"(perch_peer_established{{customer="{}",peer="{}",side="customer"}})", name, peer);
+  const std::string series =
+      fmt::format(R"(perch_peer_established{{customer="{}",peer="{}",side="customer"}})", name, peer);
   EXPECT_EQ(scraped("peers", "perch_scrape_missing_customers"), 0);
   machine(seat("owner")).pause();
   EXPECT_EQ(scraped("peers", "perch_scrape_missing_customers"), 1);

@@ -183,7 +183,8 @@ void Site::ask(Machine& controller, controller::Request request, const std::shar
             if (!response.forward_to) {
               const std::string body = response.render ? response.render() : response.body;
               const bool is_text = response.status == 200 && request.path.starts_with("/v1/metrics/");
-              return answer_once(*answer, response.status, is_text ? nlohmann::json(body) : nlohmann::json::parse(body));
+              return answer_once(*answer, response.status,
+                                 is_text ? nlohmann::json(body) : nlohmann::json::parse(body));
             }
             controller::Request forwarded = request;
             forwarded.forwarded = true;

@@ -28,7 +28,8 @@ void add_peers(const config::Customer& customer, const std::optional<IpAddress>&
                     {"asn", neighbour.asn},
                     {"state", "Idle"},
                     {"resets", 0},
-                    {"options", {{"shutdown", true}}}, {"disabled_circuit", circuit->name},
+                    {"options", {{"shutdown", true}}},
+                    {"disabled_circuit", circuit->name},
                     {"why_down", fmt::format("its circuit {} is disabled", circuit->name)}});
   }
 }

@@ -10,7 +10,7 @@
 namespace perch::controller {
 namespace {
 
-constexpr size_t kMaxTextBytes = 255;  // RFC 9003
+constexpr size_t kMaxTextBytes = 240;  // as for a description; RFC 9003 allows 255
 
 // Each of its values is a short text.
 Result<Json, Response> texts_in(const Request& request, std::initializer_list<std::string_view> keys) {

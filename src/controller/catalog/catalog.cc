@@ -544,6 +544,7 @@ void Catalog::remove(Customer& customer) {
 }
 
 void Catalog::forget(CustomerId id) {
+  cell_.events.forget_sessions_of(id);
   Customer& customer = cell_.customers.at(id);
   cell_.log({.kind = "deleted", .customer = customer.name()});
   discharge(customer);
