@@ -22,15 +22,42 @@ paths:
         default: &error {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
-      summary: What the leader has done lately
+      summary: What has happened lately
       x-role: operator
       parameters:
         - {name: after, in: query, schema: &count {type: integer, minimum: 0}}
         - {name: wait_s, in: query, schema: {type: integer, minimum: 0, maximum: 10}}
-        - {name: customer, in: query, schema: {type: string}}
+        - {name: generation, in: query, schema: *count, description: That of the answer whose `last` is `after`}
+        - &of_customer {name: customer, in: query, schema: {type: string}}
+        - {name: node, in: query, schema: {type: string}}
+        - {name: kind, in: query, schema: {type: string}, description: One or more with commas between them}
+        - {name: within_s, in: query, schema: *count}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 1000}}
+        - {name: skip, in: query, schema: *count}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Events"}}}}
         default: *error
+  /v1/incidents:
+    get:
+      summary: The last ten faults that customers felt, the latest first
+      x-role: operator
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Incidents"}}}}
+        default: *error
+  /v1/metrics/circuits:
+    get:
+      summary: Every circuit's counters, for Prometheus
+      x-role: operator
+      parameters: [*of_customer]
+      responses: &metrics
+        "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
+        default: *error
+  /v1/metrics/peers:
+    get:
+      summary: Every peer's counters, for Prometheus
+      x-role: operator
+      parameters: [*of_customer]
+      responses: *metrics
   /v1/moves:
     get:
       summary: Moves under way, and totals
@@ -224,6 +251,38 @@ paths:
           description: OK
           content: {application/json: {schema: {type: object, required: [customer], properties: {customer: *text}}}}
         default: *error
+  /v1/customers/{name}/clear:
+    parameters: [*name]
+    post:
+      summary: Resets BGP sessions, or has their routes sent again
+      x-role: operator
+      parameters: [*ticket]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Clear"}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Cleared"}}}}
+        default: *error
+  /v1/customers/{name}/disable:
+    parameters: [*name]
+    post:
+      summary: Shuts down a peer or a circuit, as a revision of the config
+      x-role: operator
+      parameters: [*ticket]
+      requestBody: &peer_or_circuit
+        required: true
+        content: {application/json: {schema: {type: object, properties: {peer: *text, circuit: *text, message: *text}}}}
+      responses: &shutdown_set
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [revision, changed], properties: {revision: *count, changed: *flag}}}}
+        default: *error
+  /v1/customers/{name}/enable:
+    parameters: [*name]
+    post:
+      summary: Ends the shutdown of a peer or a circuit
+      x-role: operator
+      parameters: [*ticket]
+      requestBody: *peer_or_circuit
+      responses: *shutdown_set
 
   /v1/customers/{name}/show/peers:
     parameters: [*name]
@@ -245,11 +304,20 @@ paths:
       parameters:
         - &prefix {name: prefix, in: query, schema: *text, description: "A prefix, for all within it, or an address"}
         - {name: peer, in: query, schema: *text}
-        - {name: view, in: query, schema: {enum: [table, received], default: table}}
+        - {name: view, in: query, schema: {enum: [table, received, advertised], default: table}, description: The last needs `peer`}
         - &limit {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
         - *after
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Routes"}}}}
+        default: *error
+  /v1/customers/{name}/show/history:
+    parameters: [*name]
+    get:
+      summary: Changes of BGP and BFD sessions, the latest first
+      x-role: customer
+      parameters: [{name: peer, in: query, schema: *text}, *limit, *after]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SessionHistory"}}}}
         default: *error
   /v1/customers/{name}/show/fib:
     parameters: [*name]
@@ -531,7 +599,7 @@ components:
       required: [revision, site, created, changed, deleted, unchanged]
       properties:
         revision: *count
-        action: {enum: [apply, delete, rollback, restore]}
+        action: {enum: [apply, delete, rollback, restore, disable, enable]}
         author: *text
         time: *text
         comment: *text
@@ -607,6 +675,7 @@ components:
       properties:
         generation: *count
         last: *count
+        earlier: *count
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
     Event:
       type: object
@@ -623,6 +692,59 @@ components:
         cause: *text
         duration_s: *number
         pause_s: *number
+        unix_ms: &unix_ms {type: integer, format: int64}
+        peer: *text
+        peers: *count
+        by: &initiator {enum: [peer, operator, path, perch]}
+    Incidents:
+      type: object
+      required: [incidents]
+      properties:
+        incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}
+    Incident:
+      type: object
+      required: [age_s, unix_ms, duration_s, causes, customers]
+      properties:
+        age_s: *number
+        unix_ms: *unix_ms
+        duration_s: *number
+        causes: *names
+        customers:
+          type: array
+          items:
+            type: object
+            required: [customer, effect, sessions_lost]
+            properties: {customer: *text, effect: {enum: [lost_sessions, was_down, failed_over, lost_protection]},
+                         sessions_lost: *count, outage_s: *number}
+    SessionHistory:
+      type: object
+      required: [history]
+      properties:
+        history: {type: array, items: {$ref: "#/components/schemas/SessionChange"}}
+        next: *text
+    SessionChange:
+      type: object
+      required: [sequence, age_s, peer, kind]
+      properties:
+        sequence: *count
+        age_s: *number
+        peer: *text
+        kind: {enum: [bgp_up, bgp_down, bgp_failed, bfd_up, bfd_down, cleared, state_lost]}
+        by: *initiator
+        reason: *text
+    Clear:
+      type: object
+      required: [peer]
+      properties:
+        peer: {type: string, description: "An address, or all"}
+        kind: {enum: [hard, soft_in, soft_out, prefix_limit], default: hard}
+        message: *text
+    Cleared:
+      type: object
+      required: [cleared, skipped]
+      properties:
+        cleared: *count
+        skipped: {type: array, items: {type: object, required: [peer, reason], properties: {peer: *text, reason: *text}}}
     Moves:
       type: object
       required: [moves, moves_failed, bytes_copied, repairs, gate_failovers, copies_diverged, queued, in_progress]
@@ -781,8 +903,8 @@ components:
       properties: {peers: {type: array, items: {$ref: "#/components/schemas/Peer"}}, next: *text}
     Peer:
       type: object
-      required: [peer, role, vni, asn, local_address, local_asn, state, since_s, resets, received, accepted, stale,
-                 advertised, last_error, counters]
+      description: A peer whose circuit is disabled has few of these
+      required: [peer, role, asn, state, resets]
       properties:
         peer: *text
         role: {enum: [customer, reflector, client, site]}
@@ -799,6 +921,10 @@ components:
         advertised: *count
         last_error: *text
         last_error_age_s: *number
+        last_reset: {$ref: "#/components/schemas/SessionChange"}
+        why_down: *text
+        held_down: *flag
+        disabled_circuit: *text
         unexplained_reset_s: *number
         incomplete_targets: {type: array, items: *text}
         discontinuity_id: *count
@@ -846,7 +972,8 @@ components:
         next: *text
     Path:
       type: object
-      required: [status, reason, protocol, next_hop, stale, as_path, origin, communities]
+      description: What a customer advertises has only its attributes and a reason
+      required: [reason, as_path, origin, communities]
       properties:
         status: {enum: [best, multipath, candidate, filtered]}
         reason: *text
@@ -942,9 +1069,10 @@ components:
         next: *text
     Circuit:
       type: object
-      required: [name, vni, addresses, mtu, received_packets, received_bytes, sent_packets, sent_bytes, drops,
-                 discontinuity_time_ms]
+      description: A disabled one has no counters
+      required: [name, vni, addresses, mtu]
       properties:
+        disabled: *flag
         name: *text
         vni: *count
         vlan: *count

@@ -1,4 +1,4 @@
-// Rates over the time that the view has been open. Prometheus has the longer past of sites and nodes.
+// Rates over the time that the view has been open. Prometheus has the longer past.
 
 import { duration, scaled } from "./format.js";
 import { html } from "./html.js";

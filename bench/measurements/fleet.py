@@ -115,7 +115,7 @@ def measure(run):
 
     scenario = run.folder / "fleet.yaml"
     scenario.write_text(json.dumps(SCENARIO))
-    with running_fleet(scenario) as fleet, open_page(fleet.sites[0].urls[0]) as page:
+    with running_fleet(scenario) as fleet, open_page(fleet.sites[0].urls[0], fleet.sites) as page:
         with concurrent.futures.ThreadPoolExecutor(SITES) as pool:
             list(pool.map(provision, fleet.sites))
         found = {"fleet_leader_cores_idle": leader_cores(fleet),

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import subprocess
+import tempfile
 import time
 
 from selenium import webdriver
@@ -55,13 +57,24 @@ class Page:
         return [entry for entry in self.driver.get_log("browser") if entry["level"] == "SEVERE" and entry["source"] != "network"]
 
 
+def trust(home, sites):
+    """As docs/web.md tells a user to."""
+    os.makedirs(f"{home}/.pki/nssdb")
+    certutil = ["certutil", "-d", f"sql:{home}/.pki/nssdb"]
+    subprocess.run([*certutil, "-N", "--empty-password"], check=True)
+    for site in sites:
+        subprocess.run([*certutil, "-A", "-t", "C,,", "-n", site.name], input=site.ca, text=True, check=True)
+
+
 @contextlib.contextmanager
-def open_page(origin):
+def open_page(origin, sites):
     options = webdriver.ChromeOptions()
-    options.accept_insecure_certs = True  # each lab has authorities of its own
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for argument in ["--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1400,1150", "--no-proxy-server",
                      "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]:
         options.add_argument(argument)
-    with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver")) as driver:
-        yield Page(driver, origin)
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
+        trust(home, sites)
+        service = Service("/usr/bin/chromedriver", env=os.environ | {"HOME": home})
+        with webdriver.Chrome(options=options, service=service) as driver:
+            yield Page(driver, origin)

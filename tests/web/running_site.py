@@ -52,7 +52,7 @@ class Site:
         def attempt():
             status, text = self.fetch(self.urls[0] + path, method=method, data=None if body is None else json.dumps(body).encode(),
                                       headers={"Authorization": f"Bearer {token or self.token}"})
-            return status != 503 and (status, json.loads(text))
+            return status != 503 and (status, text if status == 200 and path.startswith("/v1/metrics/") else json.loads(text))
         return eventually(attempt)
 
     def __call__(self, method, path, body=None):

@@ -22,6 +22,9 @@ REQUESTS = [
     ("POST", "/v1/rollback?dry_run=true", {"to": 1}, 200),
     ("POST", "/v1/restore", {"customers": []}, 400),
     ("POST", "/v1/apply?dry_run=true", {"customers": [{"name": "no name"}]}, 400),
+    ("POST", "/v1/customers/bakery/disable", {"circuit": "shop", "message": "unpaid"}, 200),
+    ("POST", "/v1/customers/bakery/enable", {"circuit": "shop"}, 200),
+    ("POST", "/v1/customers/branch-0/clear", {"peer": "all", "kind": "prefix_limit"}, 200),
     ("POST", "/v1/customers/bakery/pardon", None, 200),
     ("DELETE", "/v1/customers/bakery", None, 200),
     ("GET", "/v1/customers/bakery", None, 404),
@@ -62,7 +65,7 @@ def closed(schema):
 
 def validate(value, described):
     described = API["components"]["responses"]["Error"] if "$ref" in described else described
-    schema = described["content"]["application/json"]["schema"]
+    schema = described["content"]["text/plain" if isinstance(value, str) else "application/json"]["schema"]
     jsonschema.Draft202012Validator(closed({**schema, "components": API["components"]})).validate(value)
 
 

@@ -17,7 +17,7 @@ def fleet():
 
 @pytest.fixture(scope="module")
 def browser(fleet):
-    with open_page(fleet.sites[0].urls[0]) as page:
+    with open_page(fleet.sites[0].urls[0], fleet.sites) as page:
         yield page
 
 

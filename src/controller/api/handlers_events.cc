@@ -125,8 +125,10 @@ Answer list_events(const Call& call) {
 
   std::vector<Row> rows = select(call.leader, *selection);
   const size_t end = std::min(rows.size(), selection->skip + selection->limit);
-  std::ranges::partial_sort(rows, rows.begin() + static_cast<ptrdiff_t>(end), std::greater{},
-                            [](const Row& row) { return std::pair(row.event->at, row.event->sequence); });
+  std::ranges::partial_sort(
+      rows, rows.begin() + static_cast<ptrdiff_t>(end), std::greater{}, [&](const Row& row) {
+        return std::pair(selection->after == 0 ? row.event->at : Time{}, row.event->sequence);
+      });
   Json events = Json::array();
   const Time now = call.cell().now();
   const int64_t unix_ms = call.leader.options.wall_clock_ms();
