@@ -714,7 +714,7 @@ components:
           items:
             type: object
             required: [customer, effect, sessions_lost]
-            properties: {customer: *text, effect: {enum: [lost_sessions, was_down, failed_over, lost_protection]},
+            properties: {customer: *text, effect: {enum: [is_down, lost_sessions, was_down, failed_over, lost_protection]},
                          sessions_lost: *count, outage_s: *number}
     SessionHistory:
       type: object

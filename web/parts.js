@@ -15,7 +15,7 @@ const TONES = {
             "bgp_failed", "disabled"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
         "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm",
-        "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down"],
+        "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down", "is_down"],
 };
 const MARKS = { good: "●", busy: "◐", warning: "▲", bad: "✕", plain: "○" };
 

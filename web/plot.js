@@ -37,7 +37,7 @@ export function plot(unit, series) {
   const line = (run) => run.map((point) => `${x(point)},${(HEIGHT * (1 - point.value / top)).toFixed(1)}`).join(" ");
   return html`<figure class="plot">
     <figcaption>${Object.entries(series).map(([name, list], i) => html`
-      <span class="series-${i}">${name} <b>${list.length > 0 ? scaled(list.at(-1).value, unit) : "–"}</b></span>`)}</figcaption>
+      <span class="series-${i}">${name} <b>${now - list.at(-1)?.at <= LONGEST_GAP_S ? scaled(list.at(-1).value, unit) : "–"}</b></span>`)}</figcaption>
     <div class="y"><span>${scaled(top)}</span><span>${scaled(top / 2)}</span><span>0</span></div>
     <svg viewBox="0 0 ${WIDTH} ${HEIGHT}" preserveAspectRatio="none" role="img" aria-label="${unit} over time">
       <path class="grid" d="M0,0H${WIDTH}M0,${HEIGHT / 2}H${WIDTH}M0,${HEIGHT}H${WIDTH}"/>

@@ -15,7 +15,7 @@ from test_patching import Machines, all_well, patch
 from world import eventually
 
 GUIDE = (Path(__file__).parents[2] / "docs/counters.md").read_text()
-ETHERNET_HEADER_BYTES = 14
+FRAME_BYTES, DISCARD_PORT = 1042, 9
 
 
 def start_prometheus(site):
@@ -38,10 +38,10 @@ def start_prometheus(site):
 def traffic(source, target):
     """Yields a list whose length is the number of frames that have been sent."""
     sent, stop = [], threading.Event()
-    with source.udp("ipv4") as sender, target.udp("ipv4") as receiver:
+    with source.udp("ipv4") as sender:
         def send():
             while not stop.wait(0.002):
-                sent.extend(sender.sendto(bytes(1000), receiver.getsockname()) for _ in range(2))
+                sent.extend(sender.sendto(bytes(1000), (target.address["ipv4"], DISCARD_PORT)) for _ in range(2))
 
         thread = threading.Thread(target=send)
         thread.start()
@@ -61,9 +61,8 @@ def test_a_circuit_is_billed_exactly_through_a_whole_patch(world):
         eventually(lambda: west.reaches(east.address["ipv4"]) and all_well(site))
 
         def delivered():
-            """Bytes of Ethernet frames, by the kernel of the host at the circuit's other end."""
-            counts = json.loads(east.run(f"ip -s -j link show {east.device}"))[0]["stats64"]["rx"]
-            return counts["bytes"] + ETHERNET_HEADER_BYTES * counts["packets"]
+            """In bytes, by the kernel at the circuit's other end. Its device also counts probes, which are free."""
+            return int(east.run("nstat -asz UdpNoPorts").split()[-2]) * FRAME_BYTES
 
         series = 'perch_circuit_sent_bytes_total{customer="acme",circuit="acme-2"}'
         eventually(lambda: value_of(series))
@@ -72,7 +71,10 @@ def test_a_circuit_is_billed_exactly_through_a_whole_patch(world):
             assert status == 0 and sorted(machines.names()) == sorted(site.addresses), output
             eventually(lambda: delivered() > 5e6)
 
-        eventually(lambda: value_of(series) == pytest.approx(delivered(), rel=0.001))
+        def is_billed():
+            assert value_of(series) == pytest.approx(delivered(), rel=0.001)
+
+        eventually(is_billed)
         print(f"sent {len(sent)} frames; delivered {delivered()} bytes, billed {value_of(series)}")
         assert value_of(f"resets({series}[1h])") == 0
         assert "placed" in site.perch("events --customer acme")

@@ -56,8 +56,7 @@ def test_a_router_is_told_why_it_is_cleared_or_disabled(world, daemon):
         perch, peer = operator_of(backbone.site), link.neighbour["address"]
 
         def was_told(text):
-            logs = "".join(log.read_text() for log in link.router.machine.folder.glob("*.log"))
-            return text in logs + str(link.router.describe(link.session.address))
+            return any(text in log.read_text() for log in link.router.machine.folder.glob("*.log"))
 
         assert perch(f"clear acme {peer} -m 'ticket 4711'") == "cleared 1 session of acme\n"
         eventually(lambda: was_told("ticket 4711") and acme.peer(link)["state"] == "Established")

@@ -20,6 +20,7 @@ class NightShift : public OperationsTest {
   Json insist(const std::string& method, const std::string& path, const Json& body = nullptr) {
     for (int tries = 0; tries < 200; ++tries, timeline.run_for(100ms)) {
       Json answer = call(method, path, body);
+      if (answer.is_string()) return answer;
       const std::string code = answer.empty() ? "refused" : answer.value("/error/code"_json_pointer, "");
       if (code != "refused" && code != "outcome_unknown") return answer;
     }
@@ -139,7 +140,14 @@ TEST_F(NightShift, AClearAtAnyMomentOfAMoveIsDoneOnce) {
   const std::string owner = seat("owner");
   site.call("POST", "/v1/" + customer + "/move", Json::object());
   int done = 0;
-  for (int sent = 0; sent < 400; ++sent, timeline.run_for(500us)) {
+  int sent = 0;
+  bool has_moved = false;
+  for (; !has_moved && sent < 4000; ++sent, timeline.run_for(500us)) {
+    if (sent % 50 == 0) {
+      site.call("GET", "/v1/" + customer, nullptr, [&](int /*status*/, const Json& answer) {
+        has_moved = answer.value("owner", owner) != owner;
+      });
+    }
     site.call("POST", "/v1/" + customer + "/clear", {{"peer", peer}, {"kind", "soft_in"}},
               [&](int status, const Json& answer) {
                 done += status == 200 ? 1 : 0;
@@ -147,9 +155,9 @@ TEST_F(NightShift, AClearAtAnyMomentOfAMoveIsDoneOnce) {
                     << answer;
               });
   }
-  EXPECT_NE(seat("owner"), owner) << "the move must end while the clears come";
+  EXPECT_TRUE(has_moved);
   timeline.run_for(4s);
-  EXPECT_GT(done, 300);
+  EXPECT_GT(done, sent * 3 / 4);
   EXPECT_EQ(clears() - before, done);
 }
 
@@ -220,7 +228,8 @@ TEST_F(NightShift, ScrapedCountersNeverFallInAMove) {
   int64_t last = first;
   for (int scrapes = 0; scrapes < 400; ++scrapes, timeline.run_for(2ms)) {
     const int64_t next = scraped("circuits", series);
-    if (next != -1) ASSERT_GE(next, std::exchange(last, next));
+    if (next == -1) continue;
+    ASSERT_GE(next, std::exchange(last, next));
   }
   EXPECT_NE(seat("gate"), gate);
   EXPECT_GT(last, first);

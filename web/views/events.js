@@ -10,6 +10,7 @@ const CUSTOMERS_ON_PAGE = 50;
 const CUSTOMERS_IN_BRIEF = 8;
 const RECENT_S = 3600;
 const EFFECTS = {
+  is_down: "yet to recover",
   lost_sessions: "lost sessions",
   was_down: "had no sandbox for a time",
   failed_over: "failed over with no session lost",
@@ -20,8 +21,8 @@ const incidentsOf = (site) => feed(site, "/v1/incidents", { interval: 2000 });
 
 function toll({ customers }) {
   const counts = Object.entries(EFFECTS).map(([effect, text]) => [customers.filter((each) => each.effect === effect).length, text]);
-  return `Customers affected: ${number(customers.length)}. ${
-    counts.filter(([count]) => count > 0).map(([count, text]) => `${number(count)} ${text}`).join("; ")}.`;
+  return `Customers affected: ${number(customers.length)} (${
+    counts.filter(([count]) => count > 0).map(([count, text]) => `${number(count)} ${text}`).join("; ")}).`;
 }
 
 const headline = (incident) => html`<p><b>${incident.causes.join("; ")}</b>, at ${time(incident.unix_ms)} (${ago(incident.age_s)}). ${toll(incident)}</p>`;

@@ -1,6 +1,8 @@
 // GET /v1/incidents: what has gone wrong lately, and to whom. It is worked out from the events each time, so
 // it outlives a leader as they do.
 
+#include <ranges>
+
 #include "controller/api/handlers.h"
 
 namespace perch::controller {
@@ -12,8 +14,8 @@ constexpr Duration kLongestGap = 15s;
 constexpr size_t kListed = 10;
 
 // What a customer went through, from the least to the worst.
-enum class Effect : uint8_t { lost_protection, failed_over, was_down, lost_sessions };
-constexpr std::array kEffects{"lost_protection", "failed_over", "was_down", "lost_sessions"};
+enum class Effect : uint8_t { lost_protection, failed_over, was_down, lost_sessions, is_down };
+constexpr std::array kEffects{"lost_protection", "failed_over", "was_down", "lost_sessions", "is_down"};
 
 struct Symptom {
   const Event* event = nullptr;
@@ -26,6 +28,12 @@ struct Victim {
   Effect effect{};
   Duration outage{};
   uint32_t sessions = 0;
+  bool has_failed_over = false;
+
+  // The leader may also see a failover as a short outage.
+  [[nodiscard]] Effect worst() const {
+    return effect == Effect::was_down && has_failed_over ? Effect::failed_over : effect;
+  }
 };
 
 std::optional<Symptom> symptom_in(const Event& event) {
@@ -38,8 +46,23 @@ std::optional<Symptom> symptom_in(const Event& event) {
   return is_fault ? std::optional(Symptom{&event}) : std::nullopt;
 }
 
-std::vector<Symptom> symptoms_in(const Events& events) {
+// An outage makes its event only when it is over.
+std::vector<Event> present_outages(const Cell& cell) {
+  std::vector<Event> outages;
+  for (const auto& [id, customer] : cell.customers) {
+    if (!customer.down_since || customer.deleted) continue;
+    outages.push_back({.customer = customer.name(),
+                       .cause = customer.down_cause,
+                       .duration = cell.now() - *customer.down_since,
+                       .at = *customer.down_since});
+  }
+  return outages;
+}
+
+std::vector<Symptom> symptoms_in(const Events& events, const std::vector<Event>& outages) {
   std::vector<Symptom> symptoms;
+  symptoms.reserve(outages.size());
+  for (const Event& outage : outages) symptoms.push_back({&outage, Effect::is_down});
   for (const Event& event : events.recent()) {
     if (const auto symptom = symptom_in(event)) symptoms.push_back(*symptom);
   }
@@ -57,12 +80,12 @@ std::vector<Symptom> symptoms_in(const Events& events) {
 Json victims_view(const std::map<std::string, Victim>& by_name) {
   std::vector<std::pair<std::string, Victim>> victims(by_name.begin(), by_name.end());
   std::ranges::stable_sort(victims, std::greater{}, [](const auto& each) {
-    return std::pair(each.second.effect, each.second.outage);
+    return std::pair(each.second.worst(), each.second.outage);
   });
   Json view = Json::array();
   for (const auto& [name, victim] : victims) {
     view.push_back(
-        {{"customer", name}, {"effect", kEffects[raw(victim.effect)]}, {"sessions_lost", victim.sessions}});
+        {{"customer", name}, {"effect", kEffects[raw(victim.worst())]}, {"sessions_lost", victim.sessions}});
     if (victim.outage != Duration{}) view.back()["outage_s"] = to_seconds(victim.outage);
   }
   return view;
@@ -75,22 +98,33 @@ struct Incident {
   std::map<std::string, Victim> victims;
 };
 
+// A failover names its cause too, which stands in if the node was back before the leader missed it.
+std::vector<std::string> causes_of(std::span<const Symptom> symptoms) {
+  std::map<std::string, std::string> faults;
+  std::set<std::string> blamed;
+  for (const auto& [event, effect, sessions, is_perchs] : symptoms) {
+    // A node is silent before it is gone, and only its last state is named.
+    const std::string& text = event->message;
+    if (!effect) faults[event->kind == "node" ? text.substr(0, text.find(' ')) : text] = text;
+    if (is_perchs && !event->cause.empty()) blamed.insert(event->cause);
+  }
+  if (faults.empty()) return {blamed.begin(), blamed.end()};
+  const auto texts = std::views::values(faults);
+  return {texts.begin(), texts.end()};
+}
+
 // Nothing if no customer felt it, as when a drained node is switched off.
 std::optional<Incident> incident_of(std::span<const Symptom> symptoms) {
   if (std::ranges::none_of(symptoms, &Symptom::is_perchs)) return std::nullopt;
   Incident incident{symptoms.front().event->at, symptoms.back().event->at};
-  // A failover names its cause too, which stands in if the node was back before the leader missed it.
-  const bool has_fault = std::ranges::any_of(symptoms, [](const Symptom& each) { return !each.effect; });
+  incident.causes = causes_of(symptoms);
   for (const auto& [event, effect, sessions, is_perchs] : symptoms) {
-    const std::string& cause = effect ? event->cause : event->message;
-    if ((!effect || (!has_fault && is_perchs)) && !cause.empty() &&
-        std::ranges::count(incident.causes, cause) == 0)
-      incident.causes.push_back(cause);
     if (!effect) continue;
     Victim& victim = incident.victims[event->customer];
     victim.effect = std::max(victim.effect, *effect);
     victim.outage = std::max(victim.outage, event->duration.value_or(Duration{}));
     victim.sessions += sessions;
+    victim.has_failed_over |= effect == Effect::failed_over;
   }
   return incident.victims.empty() ? std::nullopt : std::optional(std::move(incident));
 }
@@ -99,7 +133,8 @@ std::optional<Incident> incident_of(std::span<const Symptom> symptoms) {
 
 Answer list_incidents(const Call& call) {
   if (auto refusal = call.refuse_arguments_but({})) return refusal;
-  const std::vector<Symptom> symptoms = symptoms_in(call.cell().events);
+  const std::vector<Event> outages = present_outages(call.cell());
+  const std::vector<Symptom> symptoms = symptoms_in(call.cell().events, outages);
   std::vector<Incident> incidents;
   for (size_t end = symptoms.size(); end > 0 && incidents.size() < kListed;) {
     size_t first = end - 1;

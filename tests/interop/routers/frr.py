@@ -49,7 +49,7 @@ class Frr(Router):
     def customer_config(self):
         first = self.sessions[0]  # its restart times are the router's, not a session's
         lines = [f"router bgp {self.asn}", f"bgp router-id {self.machine.address}", "no bgp ebgp-requires-policy",
-                 "no bgp network import-check", "no bgp default ipv4-unicast", "bgp graceful-restart",
+                 "bgp log-neighbor-changes", "no bgp network import-check", "no bgp default ipv4-unicast", "bgp graceful-restart",
                  "bgp graceful-restart preserve-fw-state", f"bgp graceful-restart restart-time {first.restart_s}"]
         lines += [f"bgp long-lived-graceful-restart stale-time {first.long_lived_s}"] * bool(first.long_lived_s)
         for session in self.sessions:
