@@ -154,8 +154,17 @@ class Speaker {
   bool finish_loading(bool is_sound);
 
   PeerContext context_at(Time now) {
-    return {now,      table_,      recovery_,      random_,        beat_offset_,
-            budget(), silent_pes_, restarted_pes_, history_, monitor_.get(), internet_gateways_.preferred()};
+    return {now,
+            table_,
+            recovery_,
+            random_,
+            beat_offset_,
+            budget(),
+            silent_pes_,
+            restarted_pes_,
+            history_,
+            monitor_.get(),
+            internet_gateways_.preferred()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);

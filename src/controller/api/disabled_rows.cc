@@ -1,5 +1,6 @@
 #include "controller/api/disabled_rows.h"
 
+#include "config/circuit_key_text.h"
 #include "config/in_service.h"
 #include "controller/api/responses.h"
 
@@ -12,10 +13,10 @@ void add_circuits(const config::Customer& customer, Json& rows) {
     Json addresses = Json::array();
     for (const Prefix& address : circuit.addresses) addresses.push_back(to_string(address));
     rows.push_back({{"name", circuit.name},
-                    {"vni", raw(circuit.vni)},
                     {"addresses", std::move(addresses)},
                     {"mtu", circuit.mtu},
                     {"disabled", true}});
+    config::add_circuit_key(rows.back(), circuit.vni);
   }
 }
 

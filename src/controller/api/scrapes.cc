@@ -28,8 +28,8 @@ void Scrapes::start(const Request& request, Role counted_by, const Customer* onl
   }
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     const bool holds_any = only != nullptr ? node.customers.contains(only->id) : !node.customers.empty();
-    if (node.record.role != counted_by || !holds_any || node.stream == runtime::StreamId{}) continue;
-    if (!node.up) continue;
+    if (node.record.role != counted_by || !holds_any || !node.up || node.stream == runtime::StreamId{})
+      continue;
     scrape.awaited[node.stream].node = name;
     ask(scrape, node.stream, only != nullptr ? raw(only->id) : 0);
   }
@@ -62,8 +62,8 @@ void Scrapes::tick() {
   for (Scrape& scrape : open_) {
     std::erase_if(scrape.awaited, [&](const auto& entry) {
       const Node* node = cell_.fleet.find(entry.second.node);
-      return node == nullptr || node->stream != entry.first || cell_.now() >= entry.second.deadline ||
-             (scrape.abandoned && *scrape.abandoned);
+      return node == nullptr || !node->up || node->stream != entry.first ||
+             cell_.now() >= entry.second.deadline || (scrape.abandoned && *scrape.abandoned);
     });
   }
   finish_complete();
