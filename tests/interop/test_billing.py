@@ -3,6 +3,7 @@
 import json
 import re
 import threading
+import time
 from contextlib import closing, contextmanager
 from pathlib import Path
 
@@ -40,8 +41,8 @@ def traffic(source, target):
     sent, stop = [], threading.Event()
     with source.udp("ipv4") as sender:
         def send():
-            while not stop.wait(0.002):
-                sent.extend(sender.sendto(bytes(1000), (target.address["ipv4"], DISCARD_PORT)) for _ in range(2))
+            while not stop.wait(0.01):
+                sent.extend(sender.sendto(bytes(1000), (target.address["ipv4"], DISCARD_PORT)) for _ in range(40))
 
         thread = threading.Thread(target=send)
         thread.start()
@@ -57,6 +58,7 @@ def test_a_circuit_is_billed_exactly_through_a_whole_patch(world):
         acme, site = backbone.add_customer("acme"), backbone.site
         west, east = Host(backbone, acme, 1), Host(backbone, acme, 2)
         value_of = start_prometheus(site)
+        started = time.monotonic()
         backbone.start()
         eventually(lambda: west.reaches(east.address["ipv4"]) and all_well(site))
 
@@ -69,7 +71,8 @@ def test_a_circuit_is_billed_exactly_through_a_whole_patch(world):
         with traffic(west, east) as sent, closing(Machines(site)) as machines:
             status, output = patch(site)
             assert status == 0 and sorted(machines.names()) == sorted(site.addresses), output
-            eventually(lambda: delivered() > 5e6)
+            # ARP and neighbour discovery are billed too, at some 100 bytes a second.
+            eventually(lambda: delivered() > 3e5 * (time.monotonic() - started))
 
         def is_billed():
             assert value_of(series) == pytest.approx(delivered(), rel=0.001)
