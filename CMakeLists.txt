@@ -14,7 +14,7 @@ foreach(folder
     proto
     src/base src/version
     src/config src/wire src/security src/manual
-    src/fib src/routing src/tcp
+    src/fib src/routing src/rpki src/tcp
     src/bgp src/forwarding
     src/border
     src/sandbox src/ownership

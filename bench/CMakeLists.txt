@@ -33,6 +33,9 @@ add_executable(reflector_peers reflector_peers.cc)
 target_link_libraries(reflector_peers PRIVATE sample_table bgp runtime)
 set_target_properties(reflector_peers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 
+add_executable(rpki_bench rpki_bench.cc)
+target_link_libraries(rpki_bench PRIVATE sandbox benchmark::benchmark_main)
+
 add_executable(security_bench security_bench.cc)
 target_link_libraries(security_bench PRIVATE node benchmark::benchmark_main)
 

@@ -1196,6 +1196,9 @@ components:
         name: {"type":"string"}
         description: {"type":"string"}
         vni: {"type":"integer","format":"int64","minimum":0}
+        vlan: {"type":"integer","format":"int64","minimum":0}
+        inner_vlan: {"type":"integer","format":"int64","minimum":0}
+        vlan_protocol: {"type":"string","description":"dot1q (EtherType 0x8100) or dot1ad (0x88a8)"}
         switches: {"type":"array","items":{"type":"string","description":"an IPv4 address, with or without :PORT"}}
         framing: {"type":"string","enum":["plain","bundled"]}
         addresses: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
@@ -1204,6 +1207,10 @@ components:
         acl_out: {"type":"string"}
         urpf: {"type":"string","enum":["off","loose","strict"]}
         rate_kbps: {"type":"integer","format":"int64","minimum":0}
+        rate_out_kbps: {"type":"integer","format":"int64","minimum":0}
+        priority: {"$ref":"#/components/schemas/PriorityConfig"}
+        dhcp_relay: {"type":"array","items":{"type":"string","description":"an IP address"}}
+        router_advertisements: {"$ref":"#/components/schemas/RouterAdvertisementsConfig"}
       required: [name, vni, switches, addresses]
     CollectorConfig:
       type: object
@@ -1252,6 +1259,31 @@ components:
         site: {"$ref":"#/components/schemas/SiteConfig"}
         customers: {"type":"array","items":{"$ref":"#/components/schemas/CustomerConfig"}}
         backup: {"$ref":"#/components/schemas/BackupConfig"}
+    EvpnConfig:
+      type: object
+      properties:
+        asn: {"type":"integer","format":"int64","minimum":0}
+        peers: {"type":"array","items":{"$ref":"#/components/schemas/EvpnPeerConfig"}}
+        route_targets: {"type":"array","items":{"$ref":"#/components/schemas/EvpnTargetConfig"}}
+        learning_switches: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
+        hold_s: {"type":"integer","format":"int32","minimum":0}
+      required: [asn, peers]
+    EvpnPeerConfig:
+      type: object
+      properties:
+        address: {"type":"string","description":"an IPv4 address"}
+        asn: {"type":"integer","format":"int64","minimum":0}
+        rack: {"type":"string"}
+        md5_password: {"type":"string"}
+      required: [address, asn]
+    EvpnTargetConfig:
+      type: object
+      properties:
+        first_vni: {"type":"integer","format":"int64","minimum":0}
+        last_vni: {"type":"integer","format":"int64","minimum":0}
+        target: {"type":"string","description":"ASN:NUMBER or ADDRESS:NUMBER, such as 64500:7"}
+        asn: {"type":"integer","format":"int64","minimum":0}
+        form: {"type":"string","enum":["vni","rfc8365"]}
     HoldConfig:
       type: object
       properties:
@@ -1301,6 +1333,7 @@ components:
         prefixes: {"type":"array","items":{"type":"string","description":"a prefix such as 10.0.0.0/8, or 10.0.0.0/8 ge 16 le 24"}}
         as_path: {"type":"string"}
         communities: {"type":"array","items":{"type":"string"}}
+        rpki: {"type":"string","enum":["unverified","not_found","valid","invalid"]}
     MaxPrefixConfig:
       type: object
       properties:
@@ -1336,6 +1369,11 @@ components:
         ttl_security: {"type":"boolean"}
         send_hold_s: {"type":"integer","format":"int64","minimum":0}
         bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
+        circuit: {"type":"string"}
+        multihop: {"type":"integer","format":"int32","minimum":0}
+        local_address: {"type":"string","description":"an IP address"}
+        enforce_first_as: {"type":"boolean"}
+        origin_validation: {"type":"string","enum":["off","mark","reject_invalid"]}
       required: [address, asn]
     NeighbourTemplateConfig:
       type: object
@@ -1360,6 +1398,10 @@ components:
         ttl_security: {"type":"boolean"}
         send_hold_s: {"type":"integer","format":"int64","minimum":0}
         bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
+        multihop: {"type":"integer","format":"int32","minimum":0}
+        local_address: {"type":"string","description":"an IP address"}
+        enforce_first_as: {"type":"boolean"}
+        origin_validation: {"type":"string","enum":["off","mark","reject_invalid"]}
       required: [name]
     PolicyConfig:
       type: object
@@ -1375,6 +1417,26 @@ components:
         description: {"type":"string"}
         prefixes: {"type":"array","items":{"type":"string","description":"a prefix such as 10.0.0.0/8, or 10.0.0.0/8 ge 16 le 24"}}
       required: [name]
+    PriorityConfig:
+      type: object
+      properties:
+        dscp: {"type":"array","items":{"type":"integer","format":"int32","minimum":0}}
+        rate_kbps: {"type":"integer","format":"int64","minimum":0}
+      required: [rate_kbps]
+    RouterAdvertisementsConfig:
+      type: object
+      properties:
+        interval_s: {"type":"integer","format":"int32","minimum":0}
+        default_router: {"type":"boolean"}
+        managed: {"type":"boolean"}
+        other_config: {"type":"boolean"}
+        dns_servers: {"type":"array","items":{"type":"string","description":"an IP address"}}
+    RpkiCacheConfig:
+      type: object
+      properties:
+        address: {"type":"string","description":"an IPv4 address"}
+        port: {"type":"integer","format":"int32","minimum":0}
+      required: [address]
     SetConfig:
       type: object
       properties:
@@ -1410,12 +1472,17 @@ components:
         bmp: {"$ref":"#/components/schemas/CollectorConfig"}
         forwarding: {"type":"string","enum":["gate","host"]}
         shared: {"$ref":"#/components/schemas/SharedConfig"}
+        evpn: {"$ref":"#/components/schemas/EvpnConfig"}
+        rpki_caches: {"type":"array","items":{"$ref":"#/components/schemas/RpkiCacheConfig"}}
       required: [name, asn, core]
     StaticRouteConfig:
       type: object
       properties:
         prefix: {"type":"string","description":"an address and a length such as 192.0.2.0/24"}
         via: {"type":"array","items":{"type":"string","description":"an IP address"}}
+        circuit: {"type":"string"}
+        distance: {"type":"integer","format":"int32","minimum":0}
+        bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
       required: [prefix]
     TermConfig:
       type: object

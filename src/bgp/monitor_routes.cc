@@ -3,10 +3,12 @@
 #include "bgp/monitor.h"
 #include "bgp/render.h"
 #include "bgp/update_writer.h"
+#include "config/numbering.h"
 
 namespace perch::bgp {
 namespace {
 
+constexpr uint16_t kFirstPeerInstance = 0x8000;
 constexpr size_t kMaxQueuedBytes = 512 << 10;
 constexpr Cost kWalkCost = 150 * kMicrosecond;
 
@@ -37,6 +39,13 @@ void report_ends_of_rib(Buffer& out, const bmp::PeerHeader& peer, AfiSafiSet fam
   Buffer updates;
   encode_ends_of_rib(updates, families);
   bmp::encode_route_monitoring(out, peer, updates);
+}
+
+// A collector tells peers apart by this and their address, which link-local peers may have in common.
+std::optional<config::RouteDistinguisher> instance_of(const Peer& peer, const config::Identity& identity) {
+  if (peer.is_reflector()) return std::nullopt;
+  if (!peer.session().settings().names_circuit) return identity.rd;
+  return config::rd_by_address(identity.address.value_or(Ipv4Address{}), kFirstPeerInstance + raw(peer.id()));
 }
 
 }  // namespace
@@ -116,8 +125,8 @@ void Monitor::report_beginnings(Buffer& out, const config::Router& config, const
     if (channel == nullptr || (place != watches_.end() && place->key == peer.key())) continue;
     const bool has_routes = peer.fresh_routes(table) != 0;
     if (has_routes && mid_walk) continue;
-    const bmp::PeerHeader header{peer.is_reflector() ? std::nullopt : config.customer.identity.rd,
-                                 peer.key().address, channel->received().asn, channel->received().router_id};
+    const bmp::PeerHeader header{instance_of(peer, config.customer.identity), peer.key().address,
+                                 channel->received().asn, channel->received().router_id};
     bmp::encode_peer_up(out, header, *channel);
     watches_.insert(place, {peer.key(), session.changed_at(), session.resets(), header, has_routes});
     if (has_routes) walk_.emplace();
@@ -129,8 +138,7 @@ void Monitor::walk(Buffer& out, const Peers& peers, const routing::Table& table)
   walk_ =
       table.visit_received(*walk_, kWalkCost, [&](const Prefix& prefix, const routing::ReceivedPath& path) {
         const auto watch = std::ranges::find_if(watches_, [&](const Watch& each) {
-          return each.walking && each.key.address == path.peer &&
-                 each.header.instance.has_value() == (path.protocol == routing::Protocol::ebgp);
+          return each.walking && each.key.address == path.peer && find(peers, each.key)->id() == path.peer_id;
         });
         // The table may not have come round to such a path yet.
         if (watch == watches_.end() ||

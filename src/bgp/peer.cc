@@ -179,7 +179,8 @@ void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {
 
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t ttl) {
   Listener listener(*this, context);
-  if (session_.settings().ttl_security && ttl != kDirectTtl) {
+  if (session_.settings().ttl_security &&
+      ttl + std::max<int>(session_.settings().multihop, 1) <= kDirectTtl) {
     ++counters_.bad_ttls;
     session_.note_failure(listener.lend(), {Ending::Cause::bad_ttl});
     return true;

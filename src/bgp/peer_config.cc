@@ -1,19 +1,11 @@
 #include "bgp/peer_config.h"
 
-#include <map>
-
 #include "bgp/sandbox_mark.h"
+#include "config/edge_checks.h"
 #include "config/internet.h"
 
 namespace perch::bgp {
 namespace {
-
-// Our address on the subnet that holds `address`.
-const Prefix* subnet_of(const config::Packed::Circuit& circuit, const IpAddress& address) {
-  const auto found =
-      std::ranges::find_if(circuit.addresses, [&](const Prefix& own) { return own.contains(address); });
-  return found == circuit.addresses.end() ? nullptr : &*found;
-}
 
 // The last chunk of a copy carries every buffer, so the sessions of a sandbox share a few megabytes.
 uint16_t buffer_kb(const config::Packed& config) {
@@ -32,6 +24,16 @@ bool can_be_a_pe(const IpAddress& address, const config::Core& core) {
 
 routing::Policy vpn_policy(const routing::Table& table, const std::string& name) {
   return name.empty() ? routing::Policy::accept_all() : table.policy(name);
+}
+
+void add_edge_checks(routing::ImportRules& rules, const config::Router& router,
+                     const config::Neighbour& neighbour) {
+  if (config::enforces_first_as(router, neighbour)) rules.first_as = neighbour.asn;
+  rules.origin_validation = config::origin_validation_of(router, neighbour);
+  if (!rules.validates_origins() || router.customer.public_prefixes.empty()) return;
+  rules.public_origin = router.site.asn;
+  // The customer's other routes stay in its VPN, which may use anybody's addresses.
+  if (!neighbour.origin_validation) rules.validated_prefixes = router.customer.public_prefixes;
 }
 
 }  // namespace
@@ -53,20 +55,11 @@ std::vector<std::pair<PeerKey, PeerConfig>> PeerConfig::all_of(const config::Pac
     peers.push_back({{site.core.vni, IpAddress::from(reflector)}, peer});
     if (site.border_at(reflector)) peers.back().second.neighbour_ = kBorder;
   }
-  const auto circuits = config.circuits();
-  std::map<IpAddress, uint16_t> by_subnet;
-  for (size_t index = 0; index < circuits.size(); ++index) {
-    for (const Prefix& own : circuits[index].addresses) by_subnet.emplace(own.network().address, index);
-  }
   // NOLINTNEXTLINE(bugprone-too-small-loop-variable): a valid config has far fewer neighbours.
   for (; peer.neighbour_ < config.neighbour_count(); ++peer.neighbour_) {
     const config::Neighbour neighbour = config.neighbour(peer.neighbour_);
-    // Subnets do not overlap, so only the last that starts at or below the address can hold it.
-    const auto above = by_subnet.upper_bound(neighbour.address);
-    if (above == by_subnet.begin()) continue;
-    peer.circuit_ = std::prev(above)->second;
-    const config::Packed::Circuit& circuit = circuits[peer.circuit_];
-    if (subnet_of(circuit, neighbour.address) == nullptr) continue;
+    const config::Packed::Circuit& circuit = config.circuit_of(peer.neighbour_);
+    peer.circuit_ = static_cast<uint16_t>(&circuit - config.circuits().data());
     const auto& max_prefix = neighbour.max_prefix;
     peer.prefix_limit_ = max_prefix && max_prefix->tear_down ? max_prefix->limit : kNoLimit;
     peers.push_back({{circuit.vni, neighbour.address}, peer});
@@ -109,13 +102,18 @@ void PeerConfig::fill_in_reflector(SessionSettings& settings) const {
 
 void PeerConfig::fill_in_neighbour(SessionSettings& settings, const config::Neighbour& neighbour) const {
   const Family transport = settings.remote.family;
-  settings.local = subnet_of(circuit(), settings.remote)->address;
-  settings.mss = tcp::mss_for(transport, circuit().mtu);
+  settings.local = config_->local_address_of(neighbour_);
+  settings.multihop = neighbour.multihop;
+  settings.names_circuit = !neighbour.circuit.empty();
+  const auto narrowest = [&] {
+    return std::ranges::min(config_->circuits(), {}, &config::Packed::Circuit::mtu).mtu;
+  };
+  settings.mss = tcp::mss_for(transport, neighbour.multihop == 0 ? circuit().mtu : narrowest());
   settings.hold_s = neighbour.hold_s;
   settings.remote_asn = neighbour.asn;
   if (neighbour.families.empty()) settings.families.add(unicast(transport));
   for (const Family family : neighbour.families) {
-    if (own_next_hop(settings.remote, family)) settings.families.add(unicast(family));
+    if (own_next_hop(family)) settings.families.add(unicast(family));
   }
 }
 
@@ -137,6 +135,7 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
                              .blackhole = neighbour.blackhole,
                              .site_of_origin = neighbour.site_of_origin};
   if (neighbour.local_as) rules.own_asns.push_back(*neighbour.local_as);
+  add_edge_checks(rules, router(), neighbour);
   return rules;
 }
 
@@ -158,7 +157,7 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   if (is_reflector()) {
     view.policy = vpn_policy(table, router().customer.vpn.export_policy);
     view.rewrite.targets = router().customer.vpn.export_targets;
-    const Ipv4Address own = own_next_hop({}, Family::ipv4)->v4();
+    const Ipv4Address own = own_next_hop(Family::ipv4)->v4();
     view.rewrite.mark =
         is_border() && router().customer.vpn.external ? external_sandbox_mark(own) : sandbox_mark(own);
     view.rewrite.tenancy = routing::Shared(routing::Tenancy::of(router().customer));
@@ -172,9 +171,9 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
   return view;
 }
 
-std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Family family) const {
+std::optional<IpAddress> PeerConfig::own_next_hop(Family family) const {
   if (is_reflector()) return IpAddress::from(router().customer.identity.address.value_or(Ipv4Address{}));
-  const IpAddress& local = subnet_of(circuit(), remote)->address;
+  const IpAddress& local = config_->local_address_of(neighbour_);
   if (local.family == family && (family == Family::ipv4 || !local.is_link_local())) return local;
   for (const Prefix& own : circuit().addresses) {
     if (own.family() == family && !own.address.is_link_local()) return own.address;
@@ -184,10 +183,11 @@ std::optional<IpAddress> PeerConfig::own_next_hop(const IpAddress& remote, Famil
   return link_local == circuit().addresses.end() ? std::nullopt : std::optional(link_local->address);
 }
 
-bool PeerConfig::reaches(const IpAddress& next_hop) const {
+bool PeerConfig::reaches(const IpAddress& next_hop, bool is_multihop) const {
   if (next_hop.is_unspecified() || next_hop.is_multicast()) return false;
   if (is_reflector())
-    return can_be_a_pe(next_hop, router().site.core) && next_hop != own_next_hop({}, Family::ipv4);
+    return can_be_a_pe(next_hop, router().site.core) && next_hop != own_next_hop(Family::ipv4);
+  if (is_multihop) return !next_hop.is_link_local() && !config_->has_address(next_hop);
   return routing::is_on_circuit(addresses(), next_hop);
 }
 

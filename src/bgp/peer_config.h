@@ -43,9 +43,9 @@ class PeerConfig {
   // Ours, on a customer router's circuit.
   [[nodiscard]] std::span<const Prefix> addresses() const { return circuit().addresses; }
   // The next hop that we give the peer, if we have one for the family.
-  [[nodiscard]] std::optional<IpAddress> own_next_hop(const IpAddress& remote, Family family) const;
+  [[nodiscard]] std::optional<IpAddress> own_next_hop(Family family) const;
   // Whether packets can be sent to a next hop that the peer has given us (RFC 4271, 6.3).
-  [[nodiscard]] bool reaches(const IpAddress& next_hop) const;
+  [[nodiscard]] bool reaches(const IpAddress& next_hop, bool is_multihop) const;
 
  private:
   static constexpr uint32_t kNoLimit = UINT32_MAX;

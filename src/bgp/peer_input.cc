@@ -189,6 +189,7 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
                    .is_sandbox = marks.is_sandbox,
                    .tenant_mark = marks.tenant_mark};
   via.next_hop.is_internet = marks.next_hop.is_internet;
+  if (session_.settings().multihop != 0) via.indirect = next_hop;
   const bool is_kept = !context.table.discards(id_, via, update.attributes);
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
@@ -229,7 +230,8 @@ void Peer::withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& sli
 
 std::optional<IpAddress> Peer::usable_next_hop(const Announcement& routes) const {
   const auto usable = [&](const IpAddress& address) {
-    return config_.reaches(address) && (is_reflector() || address.family == family_of(routes.nlri.kind()));
+    return config_.reaches(address, session_.settings().multihop != 0) &&
+           (is_reflector() || address.family == family_of(routes.nlri.kind()));
   };
   if (usable(routes.next_hop)) return routes.next_hop;
   return routes.link_local && usable(*routes.link_local) ? routes.link_local : std::nullopt;

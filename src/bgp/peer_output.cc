@@ -77,9 +77,8 @@ void Peer::leave_configured_rd() {
 Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   start_refreshes(context.table);
   const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
-  const routing::ByFamily<IpAddress> next_hops{
-      config_.own_next_hop(key().address, Family::ipv4).value_or(IpAddress{}),
-      config_.own_next_hop(key().address, Family::ipv6).value_or(IpAddress{})};
+  const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
+                                               config_.own_next_hop(Family::ipv6).value_or(IpAddress{})};
   // Half a send buffer at least, so that UPDATEs are well packed though the window opens a little at a time.
   routing::PullLimit pull_limit(limit);
   pull_limit.bytes =
@@ -179,8 +178,7 @@ void Peer::update_export(PeerContext& context, const PeerConfig& before) {
       is_reflector() && public_routes_.configure(before.router(), config_.router());
   for (const Family family : kFamilies) {
     if (has_other_public_routes) context.table.refresh(id_, family);
-    const bool moved =
-        config_.own_next_hop(key().address, family) != before.own_next_hop(key().address, family);
+    const bool moved = config_.own_next_hop(family) != before.own_next_hop(family);
     if (moved && channel->families().has(unicast(family))) context.table.refresh(id_, family);
   }
   view_changed_ = context.table.is_sweeping(id_);

@@ -4,7 +4,8 @@
 
 #include "bgp/peer.h"
 #include "bgp/render.h"
-#include "config/text.h"
+#include "config/edge_checks.h"
+#include "config/forms.h"
 
 namespace perch::bgp {
 namespace {
@@ -18,7 +19,7 @@ json describe_max_prefix(const config::MaxPrefix& max_prefix, uint64_t routes) {
 }
 
 // What the sandbox is running, which may be behind what is stored. Options that are off are left out.
-json describe_options(const config::Neighbour& neighbour) {
+json describe_options(const config::Router& router, const config::Neighbour& neighbour) {
   json options = json::object();
   const auto add = [&]<class T>(const char* key, const T& value) {
     if (value != T{}) options[key] = value;
@@ -39,6 +40,12 @@ json describe_options(const config::Neighbour& neighbour) {
   add("ttl_security", neighbour.ttl_security);
   add("send_hold_s", neighbour.send_hold_s);
   add("bfd", neighbour.bfd.has_value());
+  add("circuit", neighbour.circuit);
+  add("multihop", neighbour.multihop);
+  add("enforce_first_as", config::enforces_first_as(router, neighbour));
+  if (const auto mode = config::origin_validation_of(router, neighbour);
+      mode != config::OriginValidation::off)
+    add("origin_validation", config::Form<config::OriginValidation>::print(mode));
   if (neighbour.site_of_origin) add("site_of_origin", config::to_string(*neighbour.site_of_origin));
   return options;
 }
@@ -66,7 +73,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
               {"accepted", ipv4.accepted + ipv6.accepted},
               {"stale", ipv4.stale + ipv6.stale},
               {"advertised", ipv4.advertised + ipv6.advertised}});
-  if (!is_reflector()) row["options"] = describe_options(config_.neighbour());
+  if (!is_reflector()) row["options"] = describe_options(config_.router(), config_.neighbour());
   if (session_.established() != nullptr) {
     row["session"]["end_of_rib_received"] = awaited_.empty();
     row["session"]["end_of_rib_sent"] = !owes_end_of_rib_;

@@ -5,6 +5,7 @@
 #include "bgp/encapsulation.h"
 #include "bgp/tenant_mark.h"
 #include "bgp/update_writer.h"
+#include "config/edge_checks.h"
 
 namespace perch::bgp {
 namespace {
@@ -12,11 +13,6 @@ namespace {
 using routing::Attributes;
 using routing::Rewrite;
 using Type = AttributeType;
-
-// RFC 6996, 5.
-bool is_private(config::Asn asn) {
-  return (asn >= 64512 && asn <= 65534) || (asn >= 4'200'000'000 && asn <= 4'294'967'294);
-}
 
 void erase_if(auto& list, const auto& unwanted) {
   list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
@@ -27,7 +23,7 @@ void rewrite_path(const Rewrite& rewrite, config::Asn ours, routing::AsPath& pat
     if (rewrite.as_override) std::ranges::replace(segment.asns, *rewrite.as_override, ours);
     if (rewrite.remove_private_as) {
       erase_if(segment.asns, [&](config::Asn asn) {
-        return is_private(asn) && asn != ours && asn != *rewrite.remove_private_as;
+        return config::is_private(asn) && asn != ours && asn != *rewrite.remove_private_as;
       });
     }
   }

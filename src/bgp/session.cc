@@ -202,7 +202,7 @@ void Session::configure(const SessionContext& context, SessionSettings settings,
     channel.tcp().limit_mss(settings.mss);
   }
   if (retry_at_once || settings.md5_password != settings_.md5_password ||
-      settings.ttl_security != settings_.ttl_security)
+      settings.ttl_security != settings_.ttl_security || settings.multihop != settings_.multihop)
     last_failure_.reset();
   settings_ = std::move(settings);
 }

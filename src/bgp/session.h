@@ -40,6 +40,8 @@ struct SessionSettings {
   bool ttl_security = false;
   bool has_bfd = false;
   routing::Shared<std::string> md5_password;
+  uint8_t multihop = 0;
+  bool names_circuit = false;  // so another peer may have the same address
 
   [[nodiscard]] bool internal() const { return local_asn == remote_asn; }
 };

@@ -78,6 +78,9 @@ class Speaker {
 
   // One slice of parsing, table walks and encoding. Returns the prefixes that counted against the allowance.
   uint32_t work(Time now, uint32_t backbone_allowance, SegmentSink& out);
+  [[nodiscard]] bool is_relearning() const {
+    return recovery_.active() && !recovery_.whole_for(/*reflector=*/false);
+  }
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
     return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_) ||
            (monitor_ && monitor_->has_work());

@@ -75,7 +75,7 @@ Summary Speaker::summary() const {
                           history_.memory_bytes(),
           .monitor_bytes = monitor_bytes,
           .recovering = recovery_.active(),
-          .relearning = recovery_.active() && !recovery_.whole_for(/*reflector=*/false)};
+          .relearning = is_relearning()};
 }
 
 nlohmann::json Speaker::describe_peers(Time now, const PeerSelection& selection) const {

@@ -13,11 +13,19 @@ inline Duration bfd_silence(const Bfd& bfd) {
   return bfd.multiplier > 1 ? (bfd.multiplier - 1) * interval : interval / 10;
 }
 
-// The least among the customer's neighbours.
+// One session serves all who watch an address (RFC 5882, 4.4).
+inline std::optional<Bfd> faster_of(const std::optional<Bfd>& a, const std::optional<Bfd>& b) {
+  return !a || (b && bfd_silence(*b) < bfd_silence(*a)) ? b : a;
+}
+
+// The least among the customer's neighbours and static routes.
 inline Duration bfd_silence(const Customer& customer) {
   Duration least = Duration::max();
   for (const Neighbour& neighbour : customer.neighbours) {
     if (neighbour.bfd && !neighbour.shutdown) least = std::min(least, bfd_silence(*neighbour.bfd));
+  }
+  for (const StaticRoute& route : customer.static_routes) {
+    if (route.bfd) least = std::min(least, bfd_silence(*route.bfd));
   }
   return least;
 }

@@ -23,7 +23,8 @@ constexpr Cost kNeighbourCost = 3500;
 constexpr Cost kPolicySearchCost = 6;  // for each neighbour and each policy
 constexpr Cost kStaticRouteCost = 350;
 constexpr Cost kNextHopCost = 450;
-constexpr Cost kFilterCost = 3000;  // a prefix list, policy or ACL
+constexpr Cost kBfdSessionCost = 5000;  // of static routes
+constexpr Cost kFilterCost = 3000;      // a prefix list, policy or ACL
 constexpr Cost kIpv4RangeCost = 140;
 constexpr Cost kIpv6RangeCost = 180;
 constexpr Cost kTermCost = 2500;
@@ -63,10 +64,20 @@ Cost term_cost(const Term& term) {
 Cost policy_cost(const Policy& policy) { return kFilterCost + sum(policy.terms, term_cost); }
 
 Cost circuit_cost(const Circuit& circuit) {
-  return kCircuitCost + kAddressCost * circuit.addresses.size() + kSwitchCost * circuit.switches.size();
+  return kCircuitCost + kAddressCost * (circuit.addresses.size() + circuit.dhcp_relay.size()) +
+         kSwitchCost * circuit.switches.size();
 }
 
 Cost route_cost(const StaticRoute& route) { return kStaticRouteCost + kNextHopCost * route.via.size(); }
+
+Cost bfd_cost(const std::vector<StaticRoute>& routes) {
+  std::set<std::pair<IpAddress, std::string_view>> sessions;
+  for (const StaticRoute& route : routes) {
+    if (!route.bfd) continue;
+    for (const IpAddress& via : route.via) sessions.emplace(via, route.circuit);
+  }
+  return kBfdSessionCost * sessions.size();
+}
 
 Cost acl_cost(const Acl& acl) { return kFilterCost + kRuleCost * acl.rules.size(); }
 
@@ -78,7 +89,7 @@ void check_apply_cost(Checker& check, const Customer& customer, Cost shared) {
       {{"circuits", sum(customer.circuits, circuit_cost)},
        {"neighbours",
         (kNeighbourCost + kPolicySearchCost * customer.policies.size()) * customer.neighbours.size()},
-       {"static_routes", sum(customer.static_routes, route_cost)},
+       {"static_routes", sum(customer.static_routes, route_cost) + bfd_cost(customer.static_routes)},
        {"prefix_lists", sum(customer.prefix_lists, list_cost)},
        {"policies", sum(customer.policies, policy_cost)},
        {"acls", sum(customer.acls, acl_cost)}}};

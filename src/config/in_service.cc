@@ -3,7 +3,24 @@
 #include <algorithm>
 #include <utility>
 
+#include "config/subnets.h"
+
 namespace perch::config {
+namespace {
+
+void remove_unreachable_multihop_neighbours(Customer& customer) {
+  const Subnets subnets(customer.circuits);
+  std::erase_if(customer.neighbours, [&](const Neighbour& neighbour) {
+    if (neighbour.multihop == 0) return false;
+    const auto leads_there = [&](const StaticRoute& route) {
+      return !route.via.empty() && route.prefix.contains(neighbour.address);
+    };
+    return !subnets.of_session(neighbour) || (!subnets.contains(neighbour.address) &&
+                                              std::ranges::none_of(customer.static_routes, leads_there));
+  });
+}
+
+}  // namespace
 
 const Circuit* shut_circuit_of(const Customer& customer, const IpAddress& address,
                                const std::string& circuit_name) {
@@ -28,6 +45,7 @@ Customer in_service(Customer customer) {
     if (cut_off == 0 || !route.via.empty()) customer.static_routes.push_back(std::move(route));
   }
   std::erase_if(customer.circuits, [](const Circuit& circuit) { return circuit.shutdown; });
+  remove_unreachable_multihop_neighbours(customer);
   return customer;
 }
 

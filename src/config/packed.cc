@@ -2,8 +2,11 @@
 
 #include "base/archive.h"
 #include "base/cost.h"
+#include "config/bfd_timers.h"
+#include "config/edge_checks.h"
 #include "config/internet.h"
 #include "config/route_targets.h"
+#include "config/subnets.h"
 
 namespace perch::config {
 namespace {
@@ -17,6 +20,23 @@ Circuit core_circuit(const Router& router) {
           .framing = core.framing,
           .addresses = {{IpAddress::from(own), core.subnet.length}},
           .mtu = core.mtu};
+}
+
+std::vector<Packed::StaticNextHop> next_hops_of(const std::vector<StaticRoute>& routes,
+                                                const Subnets& subnets) {
+  std::map<std::pair<Vni, IpAddress>, std::optional<Bfd>> found;
+  for (const StaticRoute& route : routes) {
+    for (const IpAddress& via : route.via) {
+      const Result<Subnet> subnet = subnets.find(via, route.circuit);
+      if (!subnet) continue;
+      std::optional<Bfd>& bfd = found[{subnet->circuit->vni, via}];
+      bfd = faster_of(bfd, route.bfd);
+    }
+  }
+  std::vector<Packed::StaticNextHop> next_hops;
+  next_hops.reserve(found.size());
+  for (const auto& [adjacency, bfd] : found) next_hops.push_back({adjacency.first, adjacency.second, bfd});
+  return next_hops;
 }
 
 // `next` moves past them.
@@ -43,18 +63,27 @@ Packed::Packed(Router router) : outline_(std::move(router)) {
     out(circuit);
     ends.push_back(bytes_.size());
   }
-  neighbours_at_.reserve(customer.neighbours.size());
+  const Subnets subnets{std::span(circuits).first(circuits.size() - 1)};
+  neighbours_.reserve(customer.neighbours.size());
   for (const Neighbour& neighbour : std::exchange(customer.neighbours, {})) {
-    neighbours_at_.push_back(static_cast<uint32_t>(bytes_.size()));
+    const Result<Subnet> subnet = subnets.of_session(neighbour);
+    if (!subnet) continue;
+    const std::vector<Prefix>& addresses = subnet->circuit->addresses;
+    neighbours_.push_back(
+        {static_cast<uint32_t>(bytes_.size()), static_cast<uint16_t>(subnet->circuit - circuits.data()),
+         static_cast<uint8_t>(std::ranges::find(addresses, subnet->ours) - addresses.begin())});
     out(neighbour);
+    validates_origins_ |= origin_validation_of(outline_, neighbour) != OriginValidation::off;
   }
+  next_hops_at_ = bytes_.size();
+  out(next_hops_of(customer.static_routes, subnets));
   static_routes_at_ = bytes_.size();
   out(std::exchange(customer.static_routes, {}), std::exchange(customer.prefix_lists, {}),
       std::exchange(customer.policies, {}));
   bytes_.shrink_to_fit();
   lay_out(circuits, ends);
 
-  memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_at_) +
+  memory_bytes_ = sizeof(Packed) + allocated_size_of(bytes_) + allocated_size_of(neighbours_) +
                   allocated_size_of(circuits_) + allocated_size_of(addresses_) +
                   allocated_size_of(switches_) + allocated_size_of(route_targets_) +
                   allocated_size_of(customer.acls);
@@ -79,7 +108,7 @@ void Packed::lay_out(const std::vector<config::Circuit>& circuits, std::span<con
 }
 
 Neighbour Packed::neighbour(size_t index) const {
-  return Loader(Bytes(bytes_).subspan(neighbours_at_[index])).get<Neighbour>();
+  return Loader(Bytes(bytes_).subspan(neighbours_[index].offset)).get<Neighbour>();
 }
 
 std::vector<Neighbour> Packed::neighbours() const {
@@ -91,6 +120,10 @@ std::vector<Neighbour> Packed::neighbours() const {
 
 std::vector<StaticRoute> Packed::static_routes() const {
   return Loader(Bytes(bytes_).subspan(static_routes_at_)).get<std::vector<StaticRoute>>();
+}
+
+std::vector<Packed::StaticNextHop> Packed::static_next_hops() const {
+  return Loader(Bytes(bytes_).subspan(next_hops_at_)).get<std::vector<StaticNextHop>>();
 }
 
 Router Packed::unpack() const {

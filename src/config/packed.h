@@ -24,6 +24,12 @@ class Packed {
     [[nodiscard]] config::Circuit unpack() const;
   };
 
+  struct StaticNextHop {
+    Vni circuit{};
+    IpAddress address;
+    std::optional<Bfd> bfd;  // the fastest that any route by it asks for
+  };
+
   explicit Packed(Router router);
   Packed(const Packed&) = delete;
 
@@ -33,7 +39,19 @@ class Packed {
   // The core is set out as a circuit too, with the sandbox's address on it.
   [[nodiscard]] const Circuit& core() const { return circuits_.back(); }
   [[nodiscard]] std::span<const Circuit> circuits() const { return {circuits_.data(), circuits_.size() - 1}; }
-  [[nodiscard]] size_t neighbour_count() const { return neighbours_at_.size(); }
+  [[nodiscard]] size_t neighbour_count() const { return neighbours_.size(); }
+  [[nodiscard]] bool validates_origins() const { return validates_origins_; }  // of any neighbour
+  // Whether it is ours on any of the customer's circuits.
+  [[nodiscard]] bool has_address(const IpAddress& address) const {
+    return std::ranges::count(addresses_.begin(), addresses_.end() - 1, address, &Prefix::address) != 0;
+  }
+  // Our end of the session with that neighbour.
+  [[nodiscard]] const Circuit& circuit_of(size_t neighbour) const {
+    return circuits_[neighbours_[neighbour].circuit];
+  }
+  [[nodiscard]] const IpAddress& local_address_of(size_t neighbour) const {
+    return circuit_of(neighbour).addresses[neighbours_[neighbour].address].address;
+  }
   // All that the customer imports, exports or adds in a policy.
   [[nodiscard]] std::span<const ExtendedCommunity> route_targets() const { return route_targets_; }
 
@@ -41,18 +59,27 @@ class Packed {
   [[nodiscard]] Neighbour neighbour(size_t index) const;
   [[nodiscard]] std::vector<Neighbour> neighbours() const;
   [[nodiscard]] std::vector<StaticRoute> static_routes() const;
+  [[nodiscard]] std::vector<StaticNextHop> static_next_hops() const;  // each once, in order
   [[nodiscard]] Router unpack() const;
 
   [[nodiscard]] size_t memory_bytes() const { return memory_bytes_; }
 
  private:
+  struct NeighbourPlace {
+    uint32_t offset = 0;  // in `bytes_`
+    uint16_t circuit = 0;
+    uint8_t address = 0;  // among that circuit's
+  };
+
   void lay_out(const std::vector<config::Circuit>& circuits, std::span<const size_t> ends);
 
   Router outline_;
-  Buffer bytes_;  // circuits, neighbours, static routes, prefix lists, policies
-  std::vector<uint32_t> neighbours_at_;
+  Buffer bytes_;  // circuits, neighbours, static next hops, static routes, prefix lists, policies
+  std::vector<NeighbourPlace> neighbours_;
+  size_t next_hops_at_ = 0;
   size_t static_routes_at_ = 0;
   size_t memory_bytes_ = 0;
+  bool validates_origins_ = false;
   std::vector<Circuit> circuits_;
   std::vector<Prefix> addresses_;
   std::vector<Endpoint> switches_;

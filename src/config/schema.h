@@ -79,13 +79,15 @@ SCHEMA(AclRule, SHOWN(action), KEY(source), KEY(destination), KEY_AS(protocol, P
        KEY(source_port), KEY(destination_port));
 SCHEMA(Acl, REQUIRED(name), KEY(description), KEY(rules));
 SCHEMA(Priority, KEY_AS(dscp, DscpForm), REQUIRED(rate_kbps));
+SCHEMA(RouterAdvertisements, KEY(interval_s), KEY(default_router), KEY(managed), KEY(other_config),
+       KEY(dns_servers));
 SCHEMA(Circuit, REQUIRED(name), KEY(description), REQUIRED(vni), TAG(vlan, VlanForm),
        TAG(inner_vlan, InnerVlanForm), TAG(vlan_protocol, VlanProtocolForm), REQUIRED(switches), KEY(framing),
        REQUIRED(addresses), KEY(mtu), KEY(acl_in), KEY(acl_out), KEY(urpf), KEY(rate_kbps),
-       KEY(rate_out_kbps), KEY(priority), KEY(shutdown));
+       KEY(rate_out_kbps), KEY(priority), KEY(shutdown), KEY(dhcp_relay), KEY(router_advertisements));
 
 SCHEMA(PrefixList, REQUIRED(name), KEY(description), KEY(prefixes));
-SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities));
+SCHEMA(Match, KEY(family), KEY(prefix_list), KEY(prefixes), KEY(as_path), KEY(communities), KEY(rpki));
 SCHEMA(Set, KEY(local_pref), KEY(med), KEY(prepend), KEY(remove_communities), KEY(add_communities));
 SCHEMA(Term, KEY(name), KEY(match), KEY(set), SHOWN(action));
 SCHEMA(Policy, REQUIRED(name), KEY(description), KEY(terms));
@@ -97,8 +99,9 @@ SCHEMA(Neighbour, REQUIRED(address), REQUIRED(asn), KEY(description),
        KEY(export_policy), KEY(default_originate), KEY(passive), KEY(shutdown), KEY(shutdown_message),
        KEY(graceful_restart), KEY(graceful_shutdown), KEY(blackhole), KEY(as_override),
        KEY_AS(site_of_origin, ExtendedForm<kOrigin>), KEY(allowas_in), KEY(local_as), KEY(remove_private_as),
-       KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd));
-SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via));
+       KEY(max_prefix), KEY(md5_password), KEY(ttl_security), KEY(send_hold_s), KEY(bfd), KEY(circuit),
+       KEY(multihop), KEY(local_address), KEY(enforce_first_as), KEY(origin_validation));
+SCHEMA(StaticRoute, REQUIRED(prefix), KEY(via), KEY(circuit), KEY(distance), KEY(bfd));
 SCHEMA(Identity, KEY(address), KEY(mac), KEY(rd), KEY(label));
 SCHEMA(SharedTarget, key<AnyTargetForm>("target", &T::target, Presence::required), REQUIRED(with));
 SCHEMA(BackboneFilter, KEY(max_as_path_length), KEY(max_attribute_bytes), KEY(pass_attributes),
@@ -115,6 +118,7 @@ SCHEMA(Customer, REQUIRED(name), KEY(description), KEY(tenant), KEY(identity), K
 SCHEMA(Core, REQUIRED(vni), REQUIRED(switches), KEY(framing), REQUIRED(subnet), REQUIRED(sandbox_addresses),
        KEY(gateways), KEY(mtu), KEY(remote_subnets));
 SCHEMA(Collector, REQUIRED(address), KEY(port));
+SCHEMA(RpkiCache, REQUIRED(address), KEY(port));
 SCHEMA(BorderPeer, REQUIRED(address), KEY(role), KEY(border), KEY(vpns), KEY(md5_password), KEY(bfd),
        KEY(shutdown));
 SCHEMA(InternetTargets, key<ExtendedForm<kTarget>>("table", &T::table, Presence::required),
@@ -153,7 +157,8 @@ struct Schema<NeighbourTemplate> {
 
 SCHEMA(Shared, KEY(prefix_lists), KEY(policies), KEY(acls), KEY(neighbour_templates));
 SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(borders), KEY(reflectors),
-       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared), KEY(evpn));
+       KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared), KEY(evpn),
+       KEY(rpki_caches));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
 SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),

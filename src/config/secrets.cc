@@ -3,9 +3,12 @@
 namespace perch::config {
 namespace {
 
-std::string password_of(const Customer* customer, const IpAddress& address) {
+std::string password_of(const Customer* customer, const Neighbour& neighbour) {
   if (!customer) return "";
-  const auto found = std::ranges::find(customer->neighbours, address, &Neighbour::address);
+  const auto found = std::ranges::find_if(customer->neighbours, [&](const Neighbour& stored) {
+    return stored.address == neighbour.address &&
+           (stored.circuit == neighbour.circuit || stored.circuit.empty() || neighbour.circuit.empty());
+  });
   return found == customer->neighbours.end() ? "" : found->md5_password;
 }
 
@@ -36,7 +39,7 @@ std::optional<Problem> restore_secrets(Customer& customer, const Customer* store
   for (size_t i = 0; i < customer.neighbours.size(); ++i) {
     Neighbour& neighbour = customer.neighbours[i];
     if (neighbour.md5_password != kRedacted) continue;
-    neighbour.md5_password = password_of(stored, neighbour.address);
+    neighbour.md5_password = password_of(stored, neighbour);
     if (neighbour.md5_password.empty()) {
       return no_stored_password(fmt::format("neighbours[{}].md5_password", i), neighbour.address);
     }

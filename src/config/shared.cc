@@ -129,6 +129,7 @@ std::optional<Problem> SharedChecker::check(const Customer& customer) {
   add("prefix_lists", customer.prefix_lists, uses.prefix_lists);
   add("policies", customer.policies, uses.policies);
   add("acls", customer.acls, uses.acls);
+  check_uses_of_rpki(uses.check, customer, uses.policies);
   if (uses.check.problem()) return uses.check.problem();
   if (auto problem = uses_templates(customer) ? validate(customer) : std::nullopt) return problem;
   return cost == 0 ? std::nullopt : check_cost(customer, cost);

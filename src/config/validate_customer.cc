@@ -1,10 +1,9 @@
-#include <map>
-
 #include <absl/container/flat_hash_set.h>
 
 #include "config/checker.h"
 #include "config/circuit_key_text.h"
 #include "config/in_service.h"
+#include "config/subnets.h"
 #include "config/validate.h"
 
 namespace perch::config {
@@ -17,6 +16,7 @@ constexpr size_t kMaxStaticRoutes = 10'000;
 constexpr size_t kMaxPaths = 64;
 constexpr size_t kMaxTargets = 64;
 constexpr size_t kMaxPublicPrefixes = 64;
+constexpr size_t kMaxServers = 8;  // for DHCP or DNS, on one circuit
 
 class CustomerChecker {
  public:
@@ -28,13 +28,16 @@ class CustomerChecker {
     check_.description(c.description);
     if (!c.tenant.empty()) check_.name("tenant", c.tenant);
     filters_ = check_filters(check_, c);
+    check_uses_of_rpki(check_, c, {});
     check_.within("identity", [&] { check_identity(c.identity); });
     check_.within("vpn", [&] { check_vpn(c.vpn); });
     check_public_prefixes();
     check_.each("circuits", c.circuits, kMaxCircuits, [&](const auto& item) { check_circuit(item); });
+    check_.each("circuits", c.circuits, kMaxCircuits, [&](const auto& item) { check_dhcp_relay(item); });
     check_.each("neighbours", c.neighbours, kMaxNeighbours, [&](const auto& item) { check_neighbour(item); });
     check_.each("static_routes", c.static_routes, kMaxStaticRoutes,
                 [&](const auto& item) { check_route(item); });
+    check_.each("neighbours", c.neighbours, kMaxNeighbours, [&](const auto& item) { check_route_to(item); });
     check_.range("max_paths", c.max_paths, 1, kMaxPaths);
     check_.within("limits", [&] { check_limits(c.limits); });
     if (!c.preferred_host.empty()) check_.name("preferred_host", c.preferred_host);
@@ -42,11 +45,6 @@ class CustomerChecker {
   }
 
  private:
-  struct Subnet {
-    Prefix ours;
-    const Circuit* circuit;
-  };
-
   void check_identity(const Identity& identity) {
     if (identity.address) check_.unicast("address", IpAddress::from(*identity.address));
     if (identity.mac) {
@@ -101,6 +99,9 @@ class CustomerChecker {
     check_.range("mtu", circuit.mtu, has_family(circuit, Family::ipv6) ? 1280 : 576, 9000);
     check_.reference("acl_in", circuit.acl_in, filters_.acls, "acls");
     check_.reference("acl_out", circuit.acl_out, filters_.acls, "acls");
+    if (circuit.router_advertisements)
+      check_.within("router_advertisements",
+                    [&] { check_advertisements(circuit, *circuit.router_advertisements); });
     if (circuit.priority) check_.within("priority", [&] { check_priority(circuit, *circuit.priority); });
   }
 
@@ -133,38 +134,78 @@ class CustomerChecker {
     const Prefix network = subnet.ours.network();
     check_.require(network.length != 0, "", "a subnet cannot have length 0");
     check_.host_of("", subnet.ours.address, network);
-    const Subnet* other = subnet_of(network.address);
-    if (const auto after = subnets_.lower_bound(network.address);
-        after != subnets_.end() && network.contains(after->first))
-      other = &after->second;
-    if (other)
-      check_.require(false, "", "{} overlaps {} on circuit {}", subnet.ours, other->ours,
+    if (const auto other = subnets_.add(subnet))
+      check_.require(/*holds=*/false, "", "{} overlaps {} on circuit {}", subnet.ours, other->ours,
                      other->circuit->name);
-    subnets_.emplace(network.address, subnet);
   }
 
-  [[nodiscard]] const Subnet* subnet_of(const IpAddress& address) const {
-    auto after = subnets_.upper_bound(address);
-    if (after == subnets_.begin()) return nullptr;
-    const Subnet& subnet = (--after)->second;
-    return subnet.ours.contains(address) ? &subnet : nullptr;
+  void check_dhcp_relay(const Circuit& circuit) {
+    std::set<IpAddress> seen;
+    check_.each("dhcp_relay", circuit.dhcp_relay, kMaxServers, [&](const IpAddress& server) {
+      check_.unicast("", server);
+      check_.unique("", seen, server);
+      check_.require(!server.is_link_local(), "", "{} is link-local, so no route leads to it", server);
+      if (subnets_.contains(server)) check_adjacent("", server, {});
+      const auto can_be_answered = [&](const Prefix& ours) {
+        return ours.family() == server.family && !ours.address.is_link_local();
+      };
+      check_.require(std::ranges::any_of(circuit.addresses, can_be_answered), "",
+                     "the circuit has no routable {} address for the server to answer to", server.family);
+    });
+  }
+
+  void check_advertisements(const Circuit& circuit, const RouterAdvertisements& advertisements) {
+    check_.require(has_family(circuit, Family::ipv6), "", "the circuit has no IPv6 address");
+    check_.range("interval_s", advertisements.interval_s, 4, 1800);  // RFC 4861, 6.2.1
+    check_.each("dns_servers", advertisements.dns_servers, kMaxServers, [&](const IpAddress& server) {
+      check_.require(server.family == Family::ipv6, "", "{} is not an IPv6 address", server);
+      check_.unicast("", server);
+    });
   }
 
   // Returns the circuit that leads to it, if any.
-  const Circuit* check_adjacent(std::string_view key, const IpAddress& address) {
-    const Subnet* subnet = subnet_of(address);
-    check_.require(subnet != nullptr, key, "{} is not on the subnet of any circuit", address);
-    if (!subnet) return nullptr;
+  const Circuit* check_adjacent(std::string_view key, const IpAddress& address, std::string_view circuit) {
+    const Result<Subnet> subnet = subnets_.find(address, circuit);
+    if (!subnet) {
+      check_.require(/*holds=*/false, key, "{}", subnet.error().message);
+      return nullptr;
+    }
     check_.host_of(key, address, subnet->ours);
     check_.require(address != subnet->ours.address, key, "{} is our own address on circuit {}", address,
                    subnet->circuit->name);
     return subnet->circuit;
   }
 
+  // Returns the circuit that has our end of the session, if any.
+  const Circuit* check_ends(const Neighbour& neighbour) {
+    if (neighbour.multihop == 0) {
+      check_.require(!neighbour.local_address, "local_address", "needs `multihop`");
+      return check_adjacent("address", neighbour.address, neighbour.circuit);
+    }
+    check_.require(neighbour.circuit.empty(), "circuit",
+                   "a multihop session takes whichever circuit its route does");
+    check_.unicast("address", neighbour.address);
+    check_.require(!neighbour.address.is_link_local(), "multihop", "{} is link-local", neighbour.address);
+    if (subnets_.contains(neighbour.address)) check_adjacent("address", neighbour.address, {});
+    const Result<Subnet> subnet = subnets_.of_session(neighbour);
+    if (!subnet) check_.require(/*holds=*/false, "local_address", "{}", subnet.error().message);
+    return subnet ? subnet->circuit : nullptr;
+  }
+
+  void check_route_to(const Neighbour& neighbour) {
+    if (neighbour.multihop == 0 || subnets_.contains(neighbour.address)) return;
+    for (int length = address_bits(neighbour.address.family); length >= 0; --length) {
+      if (routed_.contains(Prefix{neighbour.address, static_cast<uint8_t>(length)}.network())) return;
+    }
+    check_.require(/*holds=*/false, "address", "no static route leads to {}", neighbour.address);
+  }
+
   void check_neighbour(const Neighbour& neighbour) {
-    const Circuit* circuit = check_adjacent("address", neighbour.address);
+    const Circuit* circuit = check_ends(neighbour);
     if (!circuit) return;
-    check_.unique("address", neighbours_, neighbour.address);
+    const Circuit* scope = neighbour.address.is_link_local() ? circuit : nullptr;
+    check_.require(neighbours_.emplace(neighbour.address, scope).second, "address", "{} is given twice",
+                   neighbour.address);
     check_.asn("asn", neighbour.asn);
     if (neighbour.local_as) check_.asn("local_as", *neighbour.local_as);
     check_.require(neighbour.local_as != neighbour.asn, "local_as",
@@ -184,11 +225,18 @@ class CustomerChecker {
 
   void check_route(const StaticRoute& route) {
     check_.network("prefix", route.prefix);
-    check_.unique("prefix", static_routes_, route.prefix);
+    const uint8_t distance = route.distance.value_or(kStaticDistance);
+    check_.range("distance", distance, 1, UINT8_MAX - 1);
+    check_.require(static_routes_.emplace(route.prefix, distance, route.circuit).second, "prefix",
+                   "{} is given twice", route.prefix);
+    check_.require(!route.via.empty() || !route.bfd, "bfd", "needs `via`");
+    check_.require(!route.via.empty() || route.circuit.empty(), "circuit", "needs `via`");
+    check_.bfd(route.bfd);
+    if (!route.via.empty()) routed_.insert(route.prefix);
     std::set<IpAddress> seen;
     check_.each("via", route.via, kMaxPaths, [&](const IpAddress& via) {
       check_.require(via.family == route.prefix.family(), "", "{} is of another family than the prefix", via);
-      check_adjacent("", via);
+      check_adjacent("", via, route.circuit);
       if (route.via.size() > 1) check_.unique("", seen, via);
     });
   }
@@ -207,12 +255,14 @@ class CustomerChecker {
   const Customer& customer_;
   Checker check_;
   Filters filters_;
-  std::map<IpAddress, Subnet> subnets_;  // by network address
+  Subnets subnets_;
   std::set<std::string_view> circuit_names_;
   std::set<uint32_t> untagged_vnis_;
   std::set<std::string> vlans_;
-  std::set<IpAddress> neighbours_;
-  absl::flat_hash_set<Prefix> static_routes_;
+  absl::flat_hash_set<std::pair<IpAddress, const Circuit*>> neighbours_;
+  absl::flat_hash_set<std::tuple<Prefix, uint8_t, std::string_view>>
+      static_routes_;                   // with distance and circuit
+  absl::flat_hash_set<Prefix> routed_;  // by a static route with a next hop
 };
 
 }  // namespace

@@ -143,4 +143,24 @@ Filters check_filters(Checker& check, const Customer& customer) {
           check_named(check, "acls", customer.acls, [&](const Acl& acl) { check_rules(check, acl); })};
 }
 
+void check_uses_of_rpki(Checker& check, const Customer& customer, const std::set<const Policy*>& shared) {
+  std::set<std::string> matching;
+  const auto note = [&](std::string_view prefix, const Policy& policy) {
+    if (std::ranges::any_of(policy.terms, [](const Term& term) { return term.match.rpki.has_value(); }))
+      matching.insert(std::string(prefix) + policy.name);
+  };
+  for (const Policy& policy : customer.policies) note("", policy);
+  for (const Policy* policy : shared) note(kSharedPrefix, *policy);
+  const auto refuse = [&](std::string_view key, const std::string& policy) {
+    check.require(!matching.contains(policy), key,
+                  "{} matches `rpki`, which only a neighbour's import policy can; add a community there, and "
+                  "match that",
+                  abridged(policy));
+  };
+  refuse("vpn.import_policy", customer.vpn.import_policy);
+  refuse("vpn.export_policy", customer.vpn.export_policy);
+  check.each("neighbours", customer.neighbours, SIZE_MAX,
+             [&](const Neighbour& each) { refuse("export_policy", each.export_policy); });
+}
+
 }  // namespace perch::config

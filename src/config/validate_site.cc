@@ -6,6 +6,7 @@ namespace {
 
 constexpr size_t kMaxGateways = 256;
 constexpr size_t kMaxReflectors = 8;
+constexpr size_t kMaxRpkiCaches = 4;
 
 void check_core_address(Checker& check, std::string_view key, Ipv4Address address, const Core& core) {
   check.host_of(key, IpAddress::from(address), core.subnet);
@@ -36,6 +37,15 @@ void check_core(Checker& check, const Core& core) {
   check.backbone_prefixes("remote_subnets", core.remote_subnets);
 }
 
+void check_rpki_caches(Checker& check, const std::vector<RpkiCache>& caches) {
+  std::set<Endpoint> seen;
+  check.each("rpki_caches", caches, kMaxRpkiCaches, [&](const RpkiCache& cache) {
+    check.unicast("address", IpAddress::from(cache.address));
+    check.range("port", cache.port, 1, UINT16_MAX);
+    check.unique("address", seen, {cache.address, cache.port});
+  });
+}
+
 }  // namespace
 
 std::optional<Problem> validate(const Site& site) {
@@ -49,6 +59,7 @@ std::optional<Problem> validate(const Site& site) {
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
   check.within("shared", [&] { check_shared(check, site.shared); });
+  check_rpki_caches(check, site.rpki_caches);
   if (site.bmp) {
     check.within("bmp", [&] {
       check_core_address(check, "address", site.bmp->address, site.core);

@@ -89,6 +89,10 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     lead.set_unix_s(options.wall_clock());
     renew_lease(cell, hello.process().node(), stream, lead);
   }
+  if (hello.role() == proto::ROLE_HOST && cell.site) {
+    for (const config::RpkiCache& cache : cell.site->rpki_caches)
+      lead.add_rpki_caches(to_string(Endpoint{cache.address, cache.port}));
+  }
   tokens.tell_of_revocations(lead, ticks_ / (kLeadInterval / kTick));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());

@@ -20,6 +20,7 @@
 #include "daemon/metrics_server.h"
 #include "daemon/power_hook.h"
 #include "daemon/revocation_watch.h"
+#include "daemon/rpki_source.h"
 #include "daemon/solos.h"
 #include "daemon/token_files.h"
 #include "fib/fib.h"
@@ -172,6 +173,7 @@ Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& 
   node::Settings settings = settings_for(config, incarnation);
   limit_memory(config, settings);
   settings.resident_bytes = runtime::resident_bytes;
+  settings.rpki = make_rpki_source();
   settings.solo_for = config.solo_for;
   settings.previous_crash = take_previous_crash();
   if (settings.previous_crash)

@@ -103,6 +103,7 @@ class Forwarder {
     TokenBucket errors;
     TokenBucket too_big_errors;
     TokenBucket echoes;
+    TokenBucket dhcp_requests;
     TokenBucket announcements;  // multicast frames, each of which may show that its sender has moved
   };
 

@@ -14,6 +14,18 @@ bool is_ipv6_link_local(const IpAddress& address) {
   return address.family == Family::ipv6 && address.is_link_local();
 }
 
+std::vector<MultihopPeer> multihop_peers_of(const config::Packed& config) {
+  std::vector<MultihopPeer> peers;
+  for (size_t index = 0; index < config.neighbour_count(); ++index) {
+    const config::Neighbour neighbour = config.neighbour(index);
+    if (neighbour.multihop == 0) continue;
+    const uint8_t ttl = neighbour.ttl_security ? UINT8_MAX : neighbour.multihop;
+    peers.push_back({neighbour.address, config.local_address_of(index), ttl, config.circuit_of(index).vni});
+  }
+  std::ranges::sort(peers, AddressOrder{}, &MultihopPeer::address);
+  return peers;
+}
+
 }  // namespace
 
 bool Interface::has_switch(Ipv4Address address) const {
@@ -56,6 +68,7 @@ Interfaces::Interfaces(std::shared_ptr<const config::Packed> config)
     vnis_.push_back(interface.vni);
   }
   core_ = &*std::ranges::find(interfaces_, true, &Interface::core);
+  multihop_peers_ = multihop_peers_of(*config_);
   const config::Site& site = config_->outline().site;
   core_routers_.assign(site.core.gateways.begin(), site.core.gateways.end());
   for (const Ipv4Address reflector : site.reflectors) {
@@ -80,12 +93,15 @@ void Interfaces::add(const config::Packed::Circuit& packed) {
        .has_several_switches = circuit.switches.size() > 1,
        .is_policed = circuit.rate_kbps != 0 || circuit.rate_out_kbps != 0 || circuit.priority,
        .urpf = circuit.urpf,
+       .relays_dhcp = !circuit.dhcp_relay.empty(),
+       .advertises_router = circuit.router_advertisements.has_value(),
        .acl_in = find_acl(config_->outline().customer, circuit.acl_in),
        .acl_out = find_acl(config_->outline().customer, circuit.acl_out),
        .circuit = &packed,
        .priority_dscps = circuit.priority ? circuit.priority->dscp_bits() : 0,
        .rate_kbps = {circuit.rate_kbps, circuit.rate_out_kbps}});
   if (core) return;
+  relays_dhcp_ |= interfaces_.back().relays_dhcp;
   for (const Prefix& own : circuit.addresses) local_.push_back({own.address, own.length, circuit.vni});
 }
 
@@ -97,6 +113,17 @@ const Interface* Interfaces::facing(const IpAddress& address) const {
   const auto above = std::ranges::lower_bound(local_, address, AddressOrder{}, &Local::address);
   if (above != local_.end() && holds(*above)) return find(above->vni);
   return above != local_.begin() && holds(above[-1]) ? find(above[-1].vni) : nullptr;
+}
+
+const MultihopPeer* Interfaces::multihop_peer(const IpAddress& address) const {
+  const auto found =
+      std::ranges::lower_bound(multihop_peers_, address, AddressOrder{}, &MultihopPeer::address);
+  return found != multihop_peers_.end() && found->address == address ? &*found : nullptr;
+}
+
+const MultihopPeer* Interfaces::multihop_sender(const Interface& in, const wire::IpHeader& packet) const {
+  const MultihopPeer* peer = in.core ? nullptr : multihop_peer(packet.source);
+  return peer != nullptr && peer->local == packet.destination ? peer : nullptr;
 }
 
 bool Interfaces::owns(const Interface& interface, const IpAddress& address) const {

@@ -12,6 +12,7 @@
 #include "base/token_bucket.h"
 #include "config/packed.h"
 #include "forwarding/policer.h"
+#include "wire/ip.h"
 
 namespace perch::forwarding {
 
@@ -33,6 +34,8 @@ struct Interface {
   bool has_several_switches = false;
   bool is_policed = false;  // in either direction
   config::Urpf urpf = config::Urpf::off;
+  bool relays_dhcp = false;
+  bool advertises_router = false;
   const config::Acl* acl_in = nullptr;
   const config::Acl* acl_out = nullptr;
   const config::Packed::Circuit* circuit = nullptr;
@@ -50,6 +53,14 @@ struct Interface {
 
   // Ours on the subnet of `other`, or else our first in its family.
   [[nodiscard]] std::optional<IpAddress> address_toward(const IpAddress& other) const;
+};
+
+// Its packets may come and go by any circuit. Its sessions count as on the one that has our end's address.
+struct MultihopPeer {
+  IpAddress address;
+  IpAddress local;
+  uint8_t ttl = 0;  // of our BGP segments
+  Vni circuit{};
 };
 
 class Interfaces {
@@ -96,8 +107,18 @@ class Interfaces {
     return static_cast<size_t>(&interface - interfaces_.data());
   }
 
-  // The customer's circuit whose subnet holds `address`.
+  // The customer's circuit whose subnet holds `address`; any of them if that is link-local.
   [[nodiscard]] const Interface* facing(const IpAddress& address) const;
+
+  [[nodiscard]] const MultihopPeer* multihop_peer(const IpAddress& address) const;
+  // The one whose session has the packet's two addresses, if any.
+  [[nodiscard]] const MultihopPeer* multihop_sender(const Interface& in, const wire::IpHeader& packet) const;
+  [[nodiscard]] Vni session_circuit(const Interface& in, const wire::IpHeader& packet) const {
+    const MultihopPeer* peer = multihop_sender(in, packet);
+    return peer != nullptr ? peer->circuit : in.vni;
+  }
+
+  [[nodiscard]] bool relays_dhcp() const { return relays_dhcp_; }  // on any circuit
 
   // Whether it is ours on any of the customer's circuits. The core address is no part of the customer's
   // network, which may well use the same number for something else.
@@ -155,7 +176,9 @@ class Interfaces {
   Vni core_vni_;
   absl::InlinedVector<Ipv4Address, 4> core_routers_;
   absl::InlinedVector<Ipv4Range, 2> configured_pes_;
-  std::vector<Local> local_;  // in AddressOrder
+  std::vector<Local> local_;                  // in AddressOrder
+  std::vector<MultihopPeer> multihop_peers_;  // likewise
+  bool relays_dhcp_ = false;
   std::shared_ptr<const config::Packed> config_;
 };
 

@@ -1,5 +1,8 @@
 #include "forwarding/links.h"
 
+#include <map>
+
+#include "config/bfd_timers.h"
 #include "forwarding/border_paths.h"
 #include "forwarding/meters.h"
 
@@ -12,6 +15,9 @@ BfdEvent reason_given_in(const wire::BfdPacket& packet) {
                                                                           : BfdEvent::down_at_peer;
 }
 
+// For ARP and a handshake of three packets at one a second (RFC 5880, 6.8.3), with one of them lost.
+constexpr Duration kBfdStartsWithin = 5s;
+
 }  // namespace
 
 Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
@@ -23,31 +29,43 @@ void Links::configure(Time now, std::shared_ptr<const config::Packed> config) {
   const auto before = std::exchange(interfaces_, std::make_shared<Interfaces>(std::move(config)));
   neighbours_.configure(now, *interfaces_);
   configure_bfd(now);
+  advertiser_.configure(now, *before, *interfaces_);
 }
 
 void Links::configure_bfd(Time now) {
-  std::vector<BfdPeer> wanted;
-  const auto want = [&](const IpAddress& address, const auto& neighbour) {
-    if (!neighbour.bfd || neighbour.shutdown) return;
-    const BfdSession* running = bfd(address);
-    wanted.push_back({address, running != nullptr ? *running : BfdSession(now, random_.next())});
-    wanted.back().session.configure(now, neighbour.bfd);
+  struct Use {
+    std::optional<config::Bfd> by_bgp;
+    std::optional<config::Bfd> by_routes;
   };
-  for (const config::Neighbour& neighbour : interfaces_->config().neighbours())
-    want(neighbour.address, neighbour);
-  for (const config::BorderPeer& peer : border_peers(interfaces_->config().outline()))
-    want(IpAddress::from(peer.address), peer);
-  std::ranges::sort(wanted, AddressOrder{}, &BfdPeer::address);
-  const size_t configured = wanted.size();
-  for (BfdPeer& peer : bfd_) {
-    if (std::ranges::binary_search(std::span(wanted).first(configured), peer.address, AddressOrder{},
-                                   &BfdPeer::address))
-      continue;
-    peer.is_wanted = false;
-    wanted.push_back(peer);
+  std::map<routing::Adjacency, Use> uses;
+  const config::Packed& config = interfaces_->config();
+  for (size_t index = 0; index < config.neighbour_count(); ++index) {
+    const config::Neighbour peer = config.neighbour(index);
+    if (peer.bfd && !peer.shutdown) uses[{config.circuit_of(index).vni, peer.address}].by_bgp = peer.bfd;
   }
-  std::ranges::stable_sort(wanted, AddressOrder{}, &BfdPeer::address);
-  bfd_ = std::move(wanted);
+  for (const config::BorderPeer& peer : border_peers(config.outline())) {
+    if (peer.bfd && !peer.shutdown)
+      uses[{interfaces_->core_vni(), IpAddress::from(peer.address)}].by_bgp = peer.bfd;
+  }
+  for (const config::Packed::StaticNextHop& hop : config.static_next_hops()) {
+    if (hop.bfd) uses[{hop.circuit, hop.address}].by_routes = hop.bfd;
+  }
+  for (const BfdPeer& peer : bfd_) uses.try_emplace(peer.neighbour);
+
+  std::vector<BfdPeer> peers;
+  peers.reserve(uses.size());
+  for (const auto& [neighbour, use] : uses) {
+    const BfdPeer* running = find_bfd(neighbour);
+    BfdPeer& peer = peers.emplace_back(
+        running != nullptr ? *running
+                           : BfdPeer{neighbour, BfdSession(now, random_.next()), now + kBfdStartsWithin});
+    peer.is_wanted = use.by_bgp || use.by_routes;
+    peer.is_for_bgp = use.by_bgp.has_value();
+    peer.is_for_routes = use.by_routes.has_value();
+    if (peer.is_wanted) peer.session.configure(now, config::faster_of(use.by_bgp, use.by_routes));
+  }
+  bfd_ = std::move(peers);
+  bfd_changed_ = true;
   if (!bfd_.empty()) bfd_at_ = now;
 }
 
@@ -69,7 +87,7 @@ void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, L
 void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                       wire::FrameSink& out, LinkListener& listener) {
   if (packet.protocol == wire::Protocol::tcp) {
-    listener.on_segment(in.vni, packet);
+    listener.on_segment(interfaces_->session_circuit(in, packet), packet);
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
   } else if (packet.protocol == wire::Protocol::icmp) {
@@ -77,39 +95,58 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
       pes_.on_reply(now, packet.source.v4(), reply->body);
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
+  } else if (wire::is_router_solicitation(packet)) {
+    advertiser_.on_solicitation(now, in, back, packet.source, out);
   }
 }
 
 void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet,
                           LinkListener& listener) {
-  BfdSession* session = find_bfd(packet.source);
-  const auto control = wire::parse_bfd(packet, bfd_port(packet.source));
-  if (session == nullptr || !control || circuit_of_bfd(packet.source) != &in) return;
-  const bool was_up = session->state() == wire::BfdState::up;
-  const BfdSession::Change change = session->on_packet(now, *control);
-  if (was_up != (session->state() == wire::BfdState::up))
+  const routing::Adjacency sender{interfaces_->session_circuit(in, packet), packet.source};
+  BfdPeer* peer = find_bfd(sender);
+  const auto control = wire::parse_bfd(packet, bfd_port(sender));
+  if (peer == nullptr || !control) return;
+  const bool was_up = peer->session.state() == wire::BfdState::up;
+  const BfdSession::Change change = peer->session.on_packet(now, *control);
+  if (was_up != (peer->session.state() == wire::BfdState::up))
     listener.on_bfd_event(packet.source, was_up ? reason_given_in(*control) : BfdEvent::up);
-  report_bfd(now, change, packet.source, listener, /*by_packet=*/true);
-  if (session->state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
-  bfd_at_ = std::min(bfd_at_, session->next_deadline());
+  report_bfd(now, change, *peer, listener, /*by_packet=*/true);
+  if (peer->session.state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
+  bfd_at_ = std::min(bfd_at_, peer->session.next_deadline());
 }
 
-void Links::report_bfd(Time now, BfdSession::Change change, const IpAddress& neighbour,
-                       LinkListener& listener, bool by_packet) {
+void Links::report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkListener& listener,
+                       bool by_packet) {
   if (change == BfdSession::Change::none) return;
+  const bool is_up = change == BfdSession::Change::up;
+  peer.verdict = is_up ? BfdPeer::Verdict::up : BfdPeer::Verdict::down;
+  if (peer.is_for_routes) {
+    bfd_changed_ = true;
+    bfd_at_ = now;  // the routing table is told after a poll
+  }
   // A neighbour that reports the failure itself is alive.
-  const Interface* on = interfaces_->facing(neighbour);
-  if (change == BfdSession::Change::failed && !by_packet && on != nullptr)
-    neighbours_.verify_after_bfd_failure(now, *on, neighbour);
-  listener.on_bfd(neighbour, change == BfdSession::Change::up, by_packet);
+  const Interface* on = interfaces_->find(peer.neighbour.circuit);
+  if (!is_up && !by_packet && on != nullptr)
+    neighbours_.verify_after_bfd_failure(now, *on, peer.neighbour.address);
+  if (peer.is_for_bgp) listener.on_bfd(peer.neighbour, is_up, by_packet);
+}
+
+std::optional<std::vector<routing::Adjacency>> Links::take_bfd_down() {
+  if (!bfd_changed_) return std::nullopt;
+  bfd_changed_ = false;
+  std::vector<routing::Adjacency> down;
+  for (const BfdPeer& peer : bfd_) {
+    if (peer.is_for_routes && peer.verdict == BfdPeer::Verdict::down) down.push_back(peer.neighbour);
+  }
+  return down;
 }
 
 void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                         LinkListener& listener) {
   if (!neighbour) return;
   listener.on_resolved(on.vni, *neighbour);
-  if (BfdSession* session = circuit_of_bfd(*neighbour) == &on ? find_bfd(*neighbour) : nullptr) {
-    session->resume(now);
+  if (BfdPeer* peer = find_bfd({on.vni, *neighbour})) {
+    peer->session.resume(now);
     bfd_at_ = now;
   }
 }
@@ -122,50 +159,71 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
   if (!started_) return;
   neighbours_.poll(now, out, [&](const routing::Adjacency& each) { return listener.is_bgp_next_hop(each); });
   if (bfd_at_ <= now) poll_bfd(now, out, listener);
+  advertiser_.poll(now, *interfaces_, out, random_);
 }
 
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
-  for (auto& [address, session, is_wanted] : bfd_) {
+  for (BfdPeer& peer : bfd_) {
+    BfdSession& session = peer.session;
     const bool was_up = session.state() == wire::BfdState::up;
     // BIRD takes AdminDown for a failure. If that overtook our Cease, it would keep our routes as stale.
-    if (!is_wanted && !listener.is_closing_bgp(address)) session.configure(now, std::nullopt);
+    if (!peer.is_wanted && !listener.is_closing_bgp(peer.neighbour)) session.configure(now, std::nullopt);
     const BfdSession::Change change = session.expire(now);
     if (was_up && session.state() != wire::BfdState::up)
-      listener.on_bfd_event(address,
+      listener.on_bfd_event(peer.neighbour.address,
                             change == BfdSession::Change::failed ? BfdEvent::timed_out : BfdEvent::disabled);
-    report_bfd(now, change, address, listener, /*by_packet=*/false);
-    while (const auto packet = session.poll_output(now)) send_bfd(address, *packet, out);
+    report_bfd(now, change, peer, listener, /*by_packet=*/false);
+    while (const auto packet = session.poll_output(now)) send_bfd(peer.neighbour, *packet, out, listener);
     bfd_at_ = std::min(bfd_at_, session.next_deadline());
+    if (!peer.is_for_routes || peer.verdict != BfdPeer::Verdict::starting) continue;
+    if (now < peer.starts_until) {
+      bfd_at_ = std::min(bfd_at_, peer.starts_until);
+    } else {
+      peer.verdict = BfdPeer::Verdict::down;
+      bfd_changed_ = true;
+    }
   }
   std::erase_if(bfd_, [](const BfdPeer& peer) { return peer.session.is_finished(); });
 }
 
-void Links::send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const {
-  const Interface* on = circuit_of_bfd(to);
-  const auto hop = on == nullptr ? std::nullopt : hop_to_peer(*on, to);
-  if (hop) wire::add_bfd_frame(out, *hop, on->address_toward(to).value(), to, packet, bfd_port(to));
+void Links::send_bfd(const routing::Adjacency& to, const wire::BfdPacket& packet, wire::FrameSink& out,
+                     const LinkListener& listener) const {
+  const Interface* on = interfaces_->find(to.circuit);
+  const auto hop = on == nullptr ? std::nullopt : hop_to_peer(*on, to.address, listener);
+  if (!hop) return;
+  const MultihopPeer* multihop = as_multihop(to);
+  const IpAddress source = multihop != nullptr ? multihop->local : on->address_toward(to.address).value();
+  wire::add_bfd_frame(out, *hop, source, to.address, packet, bfd_port(to));
 }
 
-// Only a border runs BFD on the core, and it has no other circuit.
-const Interface* Links::circuit_of_bfd(const IpAddress& neighbour) const {
-  return interfaces_->config().outline().border() ? &interfaces_->core() : interfaces_->facing(neighbour);
+const MultihopPeer* Links::as_multihop(const routing::Adjacency& neighbour) const {
+  return neighbour.circuit == interfaces_->core_vni() ? nullptr
+                                                      : interfaces_->multihop_peer(neighbour.address);
 }
 
-uint16_t Links::bfd_port(const IpAddress& neighbour) const {
-  const bool is_multihop = interfaces_->config().outline().border() &&
-                           next_hop_of_border_session(*interfaces_, neighbours_, neighbour) != neighbour;
+uint16_t Links::bfd_port(const routing::Adjacency& neighbour) const {
+  const bool is_multihop =
+      interfaces_->config().outline().border()
+          ? next_hop_of_border_session(*interfaces_, neighbours_, neighbour.address) != neighbour.address
+          : as_multihop(neighbour) != nullptr;
   return is_multihop ? wire::kMultihopBfdPort : wire::kBfdPort;
 }
 
-std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer) const {
+std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer,
+                                            const LinkListener& listener) const {
+  if (as_multihop({on.vni, peer}) != nullptr) {
+    const auto first = listener.first_hop_to(peer);
+    const Interface* exit = first ? interfaces_->find(first->circuit) : nullptr;
+    return exit != nullptr && !exit->core ? neighbours_.hop_to(*exit, first->address) : std::nullopt;
+  }
   const bool may_be_routed = on.core && ends_at_border(interfaces_->config().outline(), peer);
   return neighbours_.hop_to(
       on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer) : peer);
 }
 
 Time Links::next_deadline() const {
-  return started_ ? std::min(neighbours_.next_deadline(), bfd_at_) : kNever;
+  return started_ ? std::min({neighbours_.next_deadline(), bfd_at_, advertiser_.next_deadline()}) : kNever;
 }
 
 void Links::resume(Time now) {
@@ -207,6 +265,7 @@ void Links::restart(Time now) {
   neighbours_.configure(now, *interfaces_);
   neighbours_.restart(now);
   configure_bfd(now);
+  advertiser_.configure(now, *interfaces_, *interfaces_);
   for (BfdPeer& peer : bfd_) peer.session.allow_for_slow_peer(now);
   resume(now);
 }
@@ -214,11 +273,12 @@ void Links::restart(Time now) {
 void Links::shut_down(Time now) {
   for (BfdPeer& peer : bfd_) peer.is_wanted = false;
   bfd_at_ = now;
+  advertiser_.shut_down(now);
 }
 
-const BfdSession* Links::bfd(const IpAddress& neighbour) const {
-  const auto found = std::ranges::lower_bound(bfd_, neighbour, AddressOrder{}, &BfdPeer::address);
-  return found == bfd_.end() || found->address != neighbour ? nullptr : &found->session;
+const BfdSession* Links::bfd(const routing::Adjacency& neighbour) const {
+  const BfdPeer* peer = find_bfd(neighbour);
+  return peer != nullptr ? &peer->session : nullptr;
 }
 
 size_t Links::memory_bytes() const {
@@ -226,9 +286,16 @@ size_t Links::memory_bytes() const {
   const size_t circuit_bytes = sizeof(CircuitMeters) + sizeof(std::vector<Neighbour>);
   return interfaces_->config().memory_bytes() + interfaces_->memory_bytes() +
          interfaces_->all().size() * circuit_bytes + neighbours_.size() * sizeof(Neighbour) * 4 / 3 +
-         bfd_.size() * sizeof(BfdPeer) + pes_.memory_bytes();
+         bfd_.size() * sizeof(BfdPeer) + pes_.memory_bytes() + advertiser_.memory_bytes();
 }
 
-BfdSession* Links::find_bfd(const IpAddress& neighbour) { return const_cast<BfdSession*>(bfd(neighbour)); }
+const Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour) const {
+  const auto found = std::ranges::lower_bound(bfd_, neighbour, {}, &BfdPeer::neighbour);
+  return found != bfd_.end() && found->neighbour == neighbour ? &*found : nullptr;
+}
+
+Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour) {
+  return const_cast<BfdPeer*>(std::as_const(*this).find_bfd(neighbour));
+}
 
 }  // namespace perch::forwarding

@@ -6,6 +6,7 @@
 #include "forwarding/bfd_session.h"
 #include "forwarding/neighbours.h"
 #include "forwarding/pe_watch.h"
+#include "forwarding/router_advertiser.h"
 
 namespace perch::forwarding {
 
@@ -19,13 +20,17 @@ class LinkListener {
   virtual void on_segment(Vni circuit, const wire::IpPacket& packet) = 0;
   virtual void on_resolved(Vni circuit, const IpAddress& neighbour) = 0;
   // `by_packet`: the neighbour said so, as opposed to falling silent.
-  virtual void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) = 0;
+  virtual void on_bfd(const routing::Adjacency& neighbour, bool up, bool by_packet) = 0;
   // For the record. It comes before on_bfd(), and also for what is no failure.
   virtual void on_bfd_event(const IpAddress& /*neighbour*/, BfdEvent /*event*/) {}
   // Whether a BGP route has it as a third-party next hop.
   [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
   // Whether we have ended the BGP session with it for good, and its connection has yet to close.
-  [[nodiscard]] virtual bool is_closing_bgp(const IpAddress& /*neighbour*/) const { return false; }
+  [[nodiscard]] virtual bool is_closing_bgp(const routing::Adjacency& /*neighbour*/) const { return false; }
+  [[nodiscard]] virtual std::optional<routing::Adjacency> first_hop_to(
+      const IpAddress& /*multihop_peer*/) const {
+    return std::nullopt;
+  }
 };
 
 class Links {
@@ -50,6 +55,9 @@ class Links {
     return neighbours_.take_dead_next_hops();
   }
 
+  // Likewise, the static next hops whose BFD is down.
+  std::optional<std::vector<routing::Adjacency>> take_bfd_down();
+
   // When pes() has a deadline.
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
     pes_.poll(now, in_table, *interfaces_, neighbours_, out);
@@ -67,10 +75,11 @@ class Links {
 
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
-  [[nodiscard]] const BfdSession* bfd(const IpAddress& neighbour) const;
-  [[nodiscard]] uint16_t bfd_port(const IpAddress& neighbour) const;
+  [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour) const;
+  [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.
-  [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer) const;
+  [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer,
+                                                     const LinkListener& listener) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
@@ -79,14 +88,22 @@ class Links {
   // To load, construct it with the config that the saved one had.
   template <class Archive>
   void fields(Archive& a) {
-    a(started_, neighbours_, bfd_, bfd_at_, pes_, random_);
+    a(started_, neighbours_, bfd_, bfd_at_, pes_, random_, bfd_changed_, advertiser_);
   }
 
  private:
   struct BfdPeer {
-    IpAddress address;
+    // A new session is taken for up while it starts. Otherwise a sandbox that is rebuilt after a crash, or a
+    // config that only adds `bfd`, would withdraw routes that work.
+    enum class Verdict : uint8_t { starting, up, down };
+
+    routing::Adjacency neighbour;
     BfdSession session;
+    Time starts_until{};
+    Verdict verdict = Verdict::starting;
     bool is_wanted = true;
+    bool is_for_bgp = false;
+    bool is_for_routes = false;
   };
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
@@ -94,21 +111,24 @@ class Links {
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
   void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                    LinkListener& listener);
-  void report_bfd(Time now, BfdSession::Change change, const IpAddress& neighbour, LinkListener& listener,
-                  bool by_packet);
+  void report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkListener& listener, bool by_packet);
   void configure_bfd(Time now);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
-  void send_bfd(const IpAddress& to, const wire::BfdPacket& packet, wire::FrameSink& out) const;
-  [[nodiscard]] const Interface* circuit_of_bfd(const IpAddress& neighbour) const;
-  BfdSession* find_bfd(const IpAddress& neighbour);
+  void send_bfd(const routing::Adjacency& to, const wire::BfdPacket& packet, wire::FrameSink& out,
+                const LinkListener& listener) const;
+  [[nodiscard]] const MultihopPeer* as_multihop(const routing::Adjacency& neighbour) const;
+  [[nodiscard]] const BfdPeer* find_bfd(const routing::Adjacency& neighbour) const;
+  BfdPeer* find_bfd(const routing::Adjacency& neighbour);
 
   std::shared_ptr<const Interfaces> interfaces_;
   bool started_ = false;
   Neighbours neighbours_;
-  std::vector<BfdPeer> bfd_;  // by address
+  std::vector<BfdPeer> bfd_;  // by neighbour
   Time bfd_at_ = kNever;      // no later than any session's deadline
   PeWatch pes_;
   Random random_;
+  bool bfd_changed_ = false;  // since take_bfd_down()
+  RouterAdvertiser advertiser_;
 };
 
 }  // namespace perch::forwarding

@@ -49,6 +49,7 @@ struct Meters {
   TokenBucket too_big_errors;
   TokenBucket echoes;
   TokenBucket probes;  // from other PEs
+  TokenBucket dhcp_requests;
 };
 
 }  // namespace perch::forwarding

@@ -48,6 +48,15 @@ bool is_news_for_neighbours(const Interface* old, const Interface& interface) {
          !std::ranges::equal(old->circuit->switches, interface.circuit->switches);
 }
 
+std::vector<IpAddress> dhcp_servers_of(const Interfaces& interfaces) {
+  std::vector<IpAddress> servers;
+  for (const Interface& interface : interfaces.all()) {
+    if (interface.relays_dhcp)
+      std::ranges::copy(interface.circuit->unpack().dhcp_relay, std::back_inserter(servers));
+  }
+  return servers;
+}
+
 }  // namespace
 
 bool Neighbour::is_silent() const { return unanswered > kTries; }
@@ -94,12 +103,16 @@ void Neighbours::configure(Time now, const Interfaces& interfaces) {
     if (is_adjacent(peer, config.site.core)) name(&interfaces.core(), IpAddress::from(peer.address));
   }
   if (config.site.bmp) name(&interfaces.core(), IpAddress::from(config.site.bmp->address));
-  for (const config::Neighbour& peer : interfaces.config().neighbours())
-    name(interfaces.facing(peer.address), peer.address);
-  add_named(/*are_next_hops=*/false);
-  for (const config::StaticRoute& route : interfaces.config().static_routes()) {
-    for (const IpAddress& via : route.via) name(interfaces.facing(via), via);
+  const config::Packed& packed = interfaces.config();
+  for (size_t index = 0; index < packed.neighbour_count(); ++index) {
+    const config::Neighbour peer = packed.neighbour(index);
+    name(peer.multihop == 0 ? interfaces.find(packed.circuit_of(index).vni) : interfaces.facing(peer.address),
+         peer.address);
   }
+  for (const IpAddress& server : dhcp_servers_of(interfaces)) name(interfaces.facing(server), server);
+  add_named(/*are_next_hops=*/false);
+  for (const config::Packed::StaticNextHop& hop : packed.static_next_hops())
+    name(interfaces.find(hop.circuit), hop.address);
   add_named(/*are_next_hops=*/true);
 
   learned_on_.clear();

@@ -3,9 +3,10 @@
 // ARP and IPv6 neighbour discovery, over one table.
 //
 // Forwarding must not wait for either, and cannot tell us which entries it uses. So whoever the config names
-// (BGP neighbours, static next hops, reflectors, gateways) is asked for from the start, and every entry is
-// asked again and again: first directly, then by broadcast in case it has moved. A configured neighbour or a
-// next hop that does not answer keeps its last known MAC, and is reported dead; any other is forgotten.
+// (BGP neighbours, static next hops, DHCP servers, reflectors, gateways) is asked for from the start, and
+// every entry is asked again and again: first directly, then by broadcast in case it has moved. A configured
+// neighbour or a next hop that does not answer keeps its last known MAC, and is reported dead; any other is
+// forgotten.
 
 #include <absl/functional/function_ref.h>
 

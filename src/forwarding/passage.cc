@@ -25,6 +25,10 @@ bool is_unicast_reply(Bytes frame) {
   return ethernet && !ethernet->destination.is_multicast() && wire::sender_of_reply(*ethernet);
 }
 
+bool solicits_us(const Interface& in, const wire::IpPacket& packet) {
+  return in.advertises_router && wire::is_router_solicitation(packet);
+}
+
 }  // namespace
 
 Referral Passage::run() {
@@ -83,6 +87,8 @@ Passage::Outcome Passage::receive_arp(Bytes payload) {
 Passage::Outcome Passage::receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet) {
   const IpAddress& to = packet.destination;
   if (ethernet.destination.is_multicast() || to.is_multicast()) [[unlikely]] {
+    if (is_for_dhcp_relay(packet)) return relay_dhcp(packet);
+    if (solicits_us(*in_, packet)) return refer_to_control(packet.source);
     return wire::is_nd(packet) ? receive_nd(packet) : Drop::not_for_us;
   }
   if (in_->core) return receive_from_core(packet);
@@ -132,8 +138,10 @@ Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) 
   return interfaces_.is_local(packet->destination) ? deliver(*packet) : transit(*packet);
 }
 
-// ARP, ND, BFD and BGP are spoken only with those who share a circuit with the address they use.
+// ARP, ND, BFD and BGP are spoken only with those who share a circuit with the address they use, and with
+// multihop peers.
 Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
+  if (is_for_dhcp_relay(packet)) return relay_dhcp(packet);
   enter(Stage::local);
   if (mode_ != Mode::owner) return Drop::standing_in;
   const auto transport = wire::find_transport(packet);
@@ -141,7 +149,8 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
   if (transport->fragment) return Drop::fragment_for_us;
   switch (packet.protocol) {
     case wire::Protocol::tcp:
-      if (tunnelled_ || !interfaces_.owns(*in_, packet.destination)) {
+      if (tunnelled_ ||
+          !(interfaces_.owns(*in_, packet.destination) || interfaces_.multihop_sender(*in_, packet))) {
         return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
       }
       if (const auto segment = tcp::decode(packet.source, packet.destination, packet.payload)) {
@@ -155,6 +164,7 @@ Passage::Outcome Passage::deliver(const wire::IpPacket& packet) {
       return deliver_udp(packet);
     case wire::Protocol::icmp:
     case wire::Protocol::icmpv6:
+      if (solicits_us(*in_, packet)) return refer_to_control(packet.source);
       return !tunnelled_ && wire::is_nd(packet) ? receive_nd(packet) : answer_echo(packet);
     case wire::Protocol::mpls:
       return Drop::labelled;
@@ -168,10 +178,10 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   if (!udp) return Drop::malformed;
   if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
   if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
-  const uint16_t bfd_port = forwarder_.links_.bfd_port(packet.source);
+  const routing::Adjacency peer{interfaces_.session_circuit(*in_, packet), packet.source};
+  const uint16_t bfd_port = forwarder_.links_.bfd_port(peer);
   if (udp->destination_port != bfd_port) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
-  const bool runs_bfd_here = in_->core == interfaces_.config().outline().border().has_value();
-  if (!runs_bfd_here || forwarder_.links_.bfd(packet.source) == nullptr) return Drop::closed_port;
+  if (forwarder_.links_.bfd(peer) == nullptr) return Drop::closed_port;
   return wire::parse_bfd(packet, bfd_port) ? refer_to_control(packet.source) : Drop::malformed;
 }
 
@@ -185,8 +195,9 @@ Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::S
   }
   const bool stranger = known == nullptr || !known->configured;
   const Rate allowed = segment != nullptr ? rate_of_refusals(forwarder_.control_rate()) : kStrangerRate;
-  // The ends of a border's session are no neighbours. The gate limits the segments that belong to none.
-  const bool is_routed = in_->core && ends_at_border(interfaces_.config().outline(), sender);
+  // The ends of a multihop session are no neighbours. The gate limits the segments that belong to none.
+  const bool is_routed = in_->core ? ends_at_border(interfaces_.config().outline(), sender)
+                                   : interfaces_.multihop_peer(sender) != nullptr;
   if (stranger && !is_routed && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))
     return Drop::control_limit;
   const bool is_signed = segment != nullptr && !segment->signature.empty();

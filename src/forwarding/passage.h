@@ -6,6 +6,7 @@
 //   transit.cc   filters, lookup and transmission
 //   answers.cc   ICMP
 //   probes.cc    traces and pings
+//   dhcp_relay.cc
 //
 // Most packets take a shortcut instead; see express.h.
 //
@@ -75,6 +76,13 @@ class Passage {
   Outcome wait_for(const Exit& exit);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
+
+  [[nodiscard]] bool is_for_dhcp_relay(const wire::IpPacket& packet) const;
+  Outcome relay_dhcp(const wire::IpPacket& packet);
+  Outcome relay_to_servers(const IpAddress& client, Bytes request);
+  Outcome relay_to_client(const IpAddress& server, Bytes reply);
+  Outcome send_dhcp(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, uint16_t port,
+                    Bytes message);
 
   Outcome answer_echo(const wire::IpPacket& packet);
   Outcome take_answer(const wire::IpPacket& packet, const wire::IcmpMessage& message);

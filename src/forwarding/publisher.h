@@ -21,8 +21,10 @@ inline constexpr Prefix kEveryRoute{{}, UINT8_MAX};
 
 class Publisher {
  public:
-  // For an empty table, or an overlay.
-  explicit Publisher(const FibSource& source);
+  // For an empty table, or an overlay. The walk for an overlay leaves out floating static routes, as the
+  // gate's table may have the BGP routes that they give way to. The sandbox logs them once it has relearned
+  // those.
+  explicit Publisher(const FibSource& source, bool is_overlay = false);
   // For a table that has all changes before `cursor`, and no group defined.
   explicit Publisher(uint64_t cursor) : cursor_(cursor) {}
 
@@ -41,6 +43,7 @@ class Publisher {
   class Slice;
 
   uint64_t cursor_;
+  bool is_overlay_ = false;
   std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
   std::optional<Prefix> walk_;           // the next route
   Prefix resend_from_;                   // the next route, while the cursor is at kEveryRoute

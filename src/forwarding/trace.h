@@ -18,7 +18,7 @@ namespace perch::forwarding {
 // clang-format off
 BOOST_DEFINE_FIXED_ENUM_CLASS(Stage, uint8_t,
     receive, label, local, martian, urpf, acl_in, policer, ttl, route, tunnel_port, acl_out, mtu, neighbour,
-    policer_out)
+    policer_out, dhcp_relay)
 // clang-format on
 
 // What would become of one frame.

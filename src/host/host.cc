@@ -11,6 +11,7 @@
 #include "host/pings.h"
 #include "host/queries.h"
 #include "host/recovery_budget.h"
+#include "host/rpki_data.h"
 #include "host/scheduler.h"
 #include "host/session_log.h"
 #include "host/suspect.h"
@@ -113,6 +114,7 @@ class Host final : public node::Member {
   SessionLog session_log_{replicas_};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
+  RpkiData rpki_{settings().rpki, surroundings_.rpki};
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
 };
 
@@ -177,6 +179,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
 
 void Host::follow_lead(const proto::Lead& lead) {
   recovery_.set_rate(lead.recovery_updates_per_s());
+  rpki_.follow_lead(lead);
   if (lead.memory_share_bytes() != 0)
     surroundings_.room.set_limit(std::min(lead.memory_share_bytes(), settings().memory_bytes));
   if (!lead.has_solos() || !settings().run_solos) return;
@@ -262,7 +265,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 
 Time Host::work(Time now, bool liveness_changed) {
   surroundings_.is_leaderless = is_leaderless(now);
-  if (liveness_changed) agenda_.wake(replicas_.ids());
+  if (rpki_.refresh() || liveness_changed) agenda_.wake(replicas_.ids());
   if (fabric().take_stall()) {
     for (const CustomerId id : replicas_.ids()) {
       if (replicas_.find(id)->has_bfd()) agenda_.wake(id);
@@ -359,6 +362,7 @@ void Host::recover(Time now, CustomerId id, uint32_t allowance) {
 void Host::measure(Metrics& metrics) {
   Member::measure(metrics);
   replicas_.measure(metrics);
+  rpki_.measure(metrics);
   metrics.add(node::kPacketsDropped, path_.stale_frames(), "reason", "stale_epoch");
   metrics.add(node::kPacketsDropped, path_.malformed(), "reason", "malformed_bundle");
   metrics.add({"memory_limit_bytes", "The most that the process may have resident."},
@@ -367,6 +371,7 @@ void Host::measure(Metrics& metrics) {
 
 void Host::report(Time now, proto::Report& report, bool all) {
   report.set_full(surroundings_.room.is_full(now));
+  rpki_.report(report);
   report.set_copies_diverged(surroundings_.tally.copies_diverged);
   report.set_last_diverged(raw(surroundings_.tally.last_diverged));
   for (const auto& [partner, length] : channels_.silent_partners()) {

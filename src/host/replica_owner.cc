@@ -40,6 +40,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   if (resumes && follower_.has_other_builds())
     holding_.journal().admit_other_build(now, sandbox, host_.format);
+  sandbox.use_rpki(host_.rpki);
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];
   tally();
   tallied_ = std::make_unique<sandbox::Counts>(sandbox.counts());

@@ -7,6 +7,7 @@
 #include "host/scrapyard.h"
 #include "host/tally.h"
 #include "node/fabric.h"
+#include "rpki/source.h"
 #include "sandbox/sandbox.h"
 
 namespace perch::host {
@@ -26,6 +27,7 @@ struct Surroundings {
   Tally tally;
   TableLinks table_links;
   bool is_leaderless = false;
+  rpki::Snapshot rpki;
 
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };

@@ -59,10 +59,37 @@ class Contest {
   absl::InlinedVector<Candidate, 8> left_;
 };
 
+// A path that is a last resort within BGP also gives way to a floating static route.
+uint32_t distance_of_bgp(const Path& path, const Source& source) {
+  if (path.verdict.kind == Verdict::Kind::silent_next_hop || path.merit.long_lived_stale)
+    return kLastResortDistance;
+  if (source.protocol == Protocol::ebgp) return config::kEbgpDistance;
+  const uint32_t as_floating = kLastResortDistance - std::min(path.merit.local_pref, kLastResortDistance);
+  return std::max<uint32_t>(config::kIbgpDistance, as_floating);
+}
+
+// BGP competes as a whole, with the distance of its own best path.
+void keep_best_protocol(Contest& contest, const Paths& paths, std::span<const PathId> ids) {
+  using C = const Candidate&;
+  const auto is_bgp = [](C c) { return c.source->protocol >= Protocol::ebgp; };
+  if (std::ranges::all_of(contest.left(), is_bgp)) return;
+  contest.keep_lowest(Step::protocol, [&](C c) {
+    return is_bgp(c) || c.source->is_floating() ? Protocol::ebgp : c.source->protocol;
+  });
+  PathIds of_bgp;
+  for (C c : contest.left()) {
+    if (is_bgp(c)) of_bgp.push_back(ids[c.index]);
+  }
+  const PathId best = choose(paths, of_bgp, 1).best;
+  const uint32_t distance = best == kNoPath ? 0 : distance_of_bgp(paths[best], paths.source_of(best));
+  contest.keep_lowest(Step::distance, [&](C c) {
+    return std::pair<uint32_t, bool>(is_bgp(c) ? distance : c.source->distance, is_bgp(c));
+  });
+}
+
 // The letters are those of RFC 4271, 9.1.2.2. There is no (e): every next hop is one hop or one tunnel away.
 void keep_equal_cost(Contest& contest) {
   using C = const Candidate&;
-  contest.keep_lowest(Step::protocol, [](C c) { return std::min(c.source->protocol, Protocol::ebgp); });
   contest.keep_lowest(Step::internet, [](C c) { return c.source->via.next_hop.is_internet; });
   contest.keep_lowest(Step::silent_next_hop,
                       [](C c) { return c.path->verdict.kind == Verdict::Kind::silent_next_hop; });
@@ -101,6 +128,7 @@ Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths
   choice.forwards.resize(ids.size(), false);
   Contest contest(paths, ids, choice);
   if (contest.left().empty()) return choice;
+  keep_best_protocol(contest, paths, ids);
   keep_equal_cost(contest);
   contest.sort(tie_breaks);
 

@@ -10,6 +10,7 @@ namespace perch::routing {
 enum class Step : uint8_t {
   filtered,
   protocol,
+  distance,
   internet,
   silent_next_hop,
   long_lived_stale,
@@ -33,5 +34,9 @@ struct Choice {
 };
 
 Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths);
+
+// A static route that gives way to other PEs' routes must lose at those PEs too. So it is sent to them with
+// this local preference less its distance, and they turn that back into a distance.
+inline constexpr uint32_t kLastResortDistance = 256;
 
 }  // namespace perch::routing

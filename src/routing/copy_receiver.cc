@@ -254,9 +254,10 @@ class TableReceiver::Stream {
     prefetch_line(record.received);
     path.edit = read_name<EditId>();
     in_(path.verdict);
-    const bool needs_peer = !path.verdict.accepted() && path.verdict.kind != Verdict::Kind::dead_next_hop;
+    const bool needs_peer = !path.verdict.accepted() && !path.verdict.has_dead_next_hop();
     in_.require(path.source != SourceId{} && record.received != nullptr &&
                 path.verdict.kind <= Verdict::Kind::no_term_accepts &&
+                path.verdict.validity <= config::Validity::invalid &&
                 (!needs_peer || paths()[path.source].peer != kNoPeer));
   }
   void resolve(PathRecord& record) {

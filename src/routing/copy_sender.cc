@@ -379,7 +379,7 @@ class TableSender::Stream final : FreeListener {
   void send_definition(uint32_t reused, const Path& path) {
     charge(kPathCost);
     put_numbers({head_of(Record::path), reused, refer_to(path.source), refer_to(path.received),
-                 refer_to(path.edit), raw(path.verdict.kind), path.verdict.term});
+                 refer_to(path.edit), raw(path.verdict.kind), raw(path.verdict.validity), path.verdict.term});
   }
   void send_definition(uint32_t reused, const PathList& list) {
     longest_list_ = std::max(longest_list_, list.paths.size());

@@ -15,8 +15,9 @@ std::vector<std::string> names_of(const Policy& policy, const Policy::Terms& mat
   return names;
 }
 
-Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes) {
-  return policy.decide(policy.narrow(prefix.family(), attributes), prefix);
+Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes,
+                    config::Validity validity = {}) {
+  return policy.decide(policy.narrow(prefix.family(), attributes, validity), prefix);
 }
 
 ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protocol learned_by,
@@ -41,11 +42,9 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 }  // namespace
 
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
-  const auto peer = std::ranges::find_if(state_->peers, [&](const Peer& each) {
-    return each.configured && each.address == path.peer && each.protocol == path.protocol;
-  });
-  if (peer == state_->peers.end()) return {};
-  return names_of(peer->rules->policy, match(peer->rules->policy, prefix, path.received));
+  if (!has_peer(path.peer_id)) return {};
+  const Policy& policy = state_->peer(path.peer_id).rules->policy;
+  return names_of(policy, match(policy, prefix, path.received, path.validity.value_or(config::Validity{})));
 }
 
 // In the order of Exporter::attributes().

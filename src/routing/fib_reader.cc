@@ -30,10 +30,14 @@ FibEntry FibReader::entry_of(uint64_t value) const {
   const bool is_remote = paths.leads_to_backbone(entry);
   const HopsRef own = is_remote ? paths.own_hops(entry) : HopsRef();
   const bool allows_transit = is_remote && !paths.offers_own(entry) && paths.carries_all(entry, targets_);
+  const bool is_floating =
+      !is_remote && !entry.hops().empty() &&
+      paths.source_of(entry.is_list() ? paths[entry.list()].best : entry.path()).is_floating();
   return {paths.hops(entry.hops()),
           paths.hops(own),
           allows_transit,
-          {id_of(paths, entry.hops()), id_of(paths, own), allows_transit}};
+          {id_of(paths, entry.hops()), id_of(paths, own), allows_transit},
+          is_floating};
 }
 
 }  // namespace perch::routing

@@ -15,6 +15,7 @@ struct FibEntry {
   std::span<const NextHop> own_next_hops;  // the customer's own, if those lead to the backbone
   bool allows_transit = false;             // a packet from the backbone may take `next_hops` back to it
   Id id;
+  bool is_floating = false;  // its best path is a static route that gives way to BGP
 };
 
 class FibReader {

@@ -23,7 +23,12 @@ struct ImportRules {
   // In order. If there are any, the Internet's routes by other PEs are a last resort.
   std::vector<Ipv4Address> preferred_gateways;
   std::optional<Prefix> reachable_pes;  // with no gateway, routes by PEs outside it are filtered
+  std::optional<Asn> first_as;          // that every AS path must begin with (RFC 4271, 6.3)
+  config::OriginValidation origin_validation{};
+  std::vector<Prefix> validated_prefixes;  // if there are any, routes outside them are not validated
+  std::optional<Asn> public_origin;        // what the Internet sees in place of a path of private AS numbers
 
+  [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {
     const auto imports_by = [&](ExtendedCommunity target) {
       return attributes.has(target) && tenancy->admits(*via.tenant_mark, target);

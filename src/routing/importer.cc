@@ -3,21 +3,23 @@
 namespace perch::routing {
 
 Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
-                   SourceId source, AttributesId received, const Attributes& attributes, Cost& spent)
+                   SourceId source, AttributesId received, const Attributes& attributes,
+                   config::Validity validity, Cost& spent)
     : paths_(paths),
       next_hops_(next_hops),
       rules_(rules),
       source_(source),
       received_(received),
       attributes_(attributes),
+      validity_(validity),
       spent_(spent),
       route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
   spent_ += route_cost_;
   if (const auto kind = verdict_before_policy()) {
-    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject({*kind})}).path;
+    fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(*kind)}).path;
     return;
   }
-  narrowed_ = rules.policy.narrow(family, attributes);
+  narrowed_ = rules.policy.narrow(family, attributes, validity);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
 
@@ -27,6 +29,11 @@ std::optional<Verdict::Kind> Importer::verdict_before_policy() const {
   if (rules_.reachable_pes && !rules_.reachable_pes->contains(via.next_hop.address))
     return Verdict::Kind::unreachable_next_hop;  // RFC 4271, 9.1.2.1
   if (has_as_loop()) return Verdict::Kind::as_loop;
+  if (rules_.first_as && attributes_.as_path.neighbour() != rules_.first_as)
+    return Verdict::Kind::wrong_first_as;
+  if (validity_ == config::Validity::invalid &&
+      rules_.origin_validation == config::OriginValidation::reject_invalid)
+    return Verdict::Kind::invalid_origin;
   if (has_next_hop_in(rules_.lost_next_hops)) return Verdict::Kind::lost_next_hop;
   return std::nullopt;
 }
@@ -51,13 +58,13 @@ PathId Importer::decide(const Prefix& prefix) {
   if (!outcomes_.empty()) spent_ += route_cost_;
   const auto term = policy.rejecting_term(matched);
   Held<PathId> path = policy.accepts(matched) ? accept(policy.edit(matched))
-                      : term                  ? reject({Verdict::Kind::rejected_by_term, *term})
-                                              : reject({Verdict::Kind::no_term_accepts});
+                      : term                  ? reject(Verdict::Kind::rejected_by_term, *term)
+                                              : reject(Verdict::Kind::no_term_accepts);
   return *outcomes_.emplace_back(Outcome{std::move(matched), std::move(path)}).path;
 }
 
 Held<PathId> Importer::accept(config::Set edit) {
-  Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down)};
+  Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down), validity_};
   const bool is_drained = paths_[source_].via.next_hop.is_internet && !rules_.preferred_gateways.empty() &&
                           !has_next_hop_in(rules_.preferred_gateways);
   if (is_drained || has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
@@ -75,12 +82,12 @@ Held<PathId> Importer::accept(config::Set edit) {
 }
 
 PathId Importer::path_inside_vpn() {
-  if (*inside_vpn_ == kNoPath) inside_vpn_ = reject({Verdict::Kind::inside_vpn});
+  if (*inside_vpn_ == kNoPath) inside_vpn_ = reject(Verdict::Kind::inside_vpn);
   return *inside_vpn_;
 }
 
-Held<PathId> Importer::reject(Verdict verdict) {
-  return paths_.intern(Path{source_, received_, EditId{}, verdict}, attributes_);
+Held<PathId> Importer::reject(Verdict::Kind kind, uint16_t term) {
+  return paths_.intern(Path{source_, received_, EditId{}, {kind, validity_, term}}, attributes_);
 }
 
 }  // namespace perch::routing

@@ -5,11 +5,12 @@
 
 namespace perch::routing {
 
-// Takes one set of attributes through a peer's import rules, for any number of prefixes.
+// Takes one set of attributes through a peer's import rules, for any number of prefixes of one validity.
 class Importer {
  public:
   Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
-           SourceId source, AttributesId received, const Attributes& attributes, Cost& spent);
+           SourceId source, AttributesId received, const Attributes& attributes, config::Validity validity,
+           Cost& spent);
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
@@ -27,7 +28,7 @@ class Importer {
   [[nodiscard]] bool has_next_hop_in(const std::vector<Ipv4Address>& pes) const;
   PathId decide(const Prefix& prefix);
   Held<PathId> accept(config::Set edit);
-  Held<PathId> reject(Verdict verdict);
+  Held<PathId> reject(Verdict::Kind kind, uint16_t term = 0);
 
   Paths& paths_;
   const NextHopTracker& next_hops_;
@@ -35,6 +36,7 @@ class Importer {
   SourceId source_;
   AttributesId received_;
   const Attributes& attributes_;
+  config::Validity validity_;
   Cost& spent_;
   Cost route_cost_;
   Policy::Terms narrowed_;

@@ -37,6 +37,13 @@ struct Rechecks {
   [[nodiscard]] bool has_work() const { return position || !due.empty(); }
 };
 
+// The walk that follows a change of the RPKI data. It is apart from Upkeep, as it is no part of any revision.
+struct Revalidation {
+  uint64_t digest = 0;  // of the data that the table was last given
+  std::optional<Prefix> position;
+  bool is_outdated = false;  // the data has changed during the walk, so another must follow
+};
+
 using Policies = std::map<uint64_t, Policy>;  // by digest
 
 // The connected and static paths of each prefix, in the order of their names.
@@ -65,6 +72,7 @@ struct Ledger {
   bool has_old_policies = false;  // when they were last counted
   KnownPes known_pes;
   Rechecks rechecks;
+  Revalidation revalidation;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -79,7 +87,7 @@ struct Ledger {
   template <class Archive>
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
-            has_old_policies, known_pes, next_hops, rechecks);
+            has_old_policies, known_pes, next_hops, rechecks, revalidation);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

@@ -2,6 +2,8 @@
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "config/subnets.h"
+#include "routing/best_path.h"
 #include "routing/route_writer.h"
 #include "routing/upkeep.h"
 
@@ -88,37 +90,37 @@ void add_connected(Listed& routes, const config::Customer& customer) {
   }
 }
 
-constexpr uint64_t kIsCircuit = uint64_t{1} << 56;  // above any CircuitKey, as zero is no entry
-
-PrefixMap circuits_by_subnet(const config::Customer& customer) {
-  PrefixMap circuits;
-  for (const config::Circuit& circuit : customer.circuits) {
-    for (const Prefix& subnet : circuit.addresses) circuits.insert(subnet) = kIsCircuit | raw(circuit.vni);
-  }
-  return circuits;
-}
-
 void add_static(Listed& routes, const config::Customer& customer) {
-  const PrefixMap circuits = circuits_by_subnet(customer);
+  if (customer.static_routes.empty()) return;
+  const config::Subnets subnets(customer.circuits);
   for (const config::StaticRoute& route : customer.static_routes) {
-    if (route.via.empty()) add(routes, route.prefix, {.protocol = Protocol::static_route});
+    Source source{.protocol = Protocol::static_route,
+                  .distance = route.distance.value_or(config::kStaticDistance),
+                  .needs_bfd = route.bfd.has_value()};
+    if (route.via.empty()) add(routes, route.prefix, source);
     for (const IpAddress& via : route.via) {
-      const uint64_t circuit = circuits.longest_match(via);
-      if (circuit == 0) continue;
-      const NextHop hop{NextHop::Kind::neighbour, via, CircuitKey{circuit - kIsCircuit}};
-      add(routes, route.prefix, {.protocol = Protocol::static_route, .via = {.next_hop = hop}});
+      const auto subnet = subnets.find(via, route.circuit);
+      if (!subnet) continue;
+      source.via.next_hop = {NextHop::Kind::neighbour, via, subnet->circuit->vni};
+      add(routes, route.prefix, source);
     }
   }
 }
 
+Attributes attributes_of(const Source& source) {
+  Attributes attributes;
+  if (source.distance > config::kIbgpDistance) attributes.local_pref = kLastResortDistance - source.distance;
+  return attributes;
+}
+
 // In one step, so a prefix that goes from connected to static is never withdrawn.
 void write(TableState& table, RouteWriter& writer, const Prefix& prefix, std::span<const Source> sources) {
-  const Attributes attributes;
-  const Held<AttributesId> received = table.paths.intern(PackedAttributes(attributes));
   PathIds paths = table.paths.paths_of(Entry(table.entries.get(prefix)));
   while (!paths.empty() && table.paths.source_of(paths.back()).peer == kNoPeer) paths.pop_back();
   absl::InlinedVector<Held<PathId>, 4> held;
   for (const Source& source : sources) {
+    const Attributes attributes = attributes_of(source);
+    const Held<AttributesId> received = table.paths.intern(PackedAttributes(attributes));
     const Verdict verdict{table.next_hops.verdict_for(source, /*peer_bfd_down=*/false)};
     held.push_back(
         table.paths.intern(Path{*table.paths.intern(source), *received, EditId{}, verdict}, attributes));
@@ -142,6 +144,33 @@ void set_local_routes(TableState& table, const config::Customer& customer) {
   }
   table.local_prefixes.shrink_to_fit();
   write_local_routes(table);
+}
+
+// It asks the tracker and not the paths' verdicts, which a walk of the table may have yet to bring up to
+// date.
+std::optional<NextHop> resolve(const TableState& table, const IpAddress& address) {
+  const Source* best = nullptr;
+  table.entries.visit_matches(address, [&](uint8_t /*length*/, uint64_t value) {
+    table.paths.for_each_path(Entry(value), [&](PathId path) {
+      const Source& source = table.paths.source_of(path);
+      if (source.peer == kNoPeer && (best == nullptr || source.distance < best->distance) &&
+          table.next_hops.verdict_for(source, /*peer_bfd_down=*/false) == Verdict::Kind::accepted)
+        best = &source;
+    });
+    return best == nullptr;
+  });
+  if (best == nullptr) return std::nullopt;
+  const NextHop& hop = best->via.next_hop;
+  return hop.kind == NextHop::Kind::connected ? NextHop{NextHop::Kind::neighbour, address, hop.circuit} : hop;
+}
+
+bool resolve_indirect(const TableState& table, Via& via) {
+  if (!via.indirect) return false;
+  const std::optional<NextHop> hop = resolve(table, *via.indirect);
+  const std::pair before(via.next_hop, via.unusable);
+  via.next_hop = hop.value_or(NextHop{});
+  via.unusable = hop ? Unusable::no : Unusable::unresolved;
+  return before != std::pair(via.next_hop, via.unusable);
 }
 
 void write_local_routes(TableState& table) {

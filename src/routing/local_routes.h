@@ -9,4 +9,10 @@ namespace perch::routing {
 void set_local_routes(TableState& table, const config::Customer& customer);
 void write_local_routes(TableState& table);
 
+// The way to an address by those routes alone, so that no BGP route can come to depend on itself.
+std::optional<NextHop> resolve(const TableState& table, const IpAddress& address);
+
+// Brings the next hop of a multihop peer's route up to date. Returns whether it has changed.
+bool resolve_indirect(const TableState& table, Via& via);
+
 }  // namespace perch::routing

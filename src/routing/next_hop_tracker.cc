@@ -14,11 +14,18 @@ bool NextHopTracker::set_dead(std::vector<DeadNextHop> dead) {
   return true;
 }
 
+bool NextHopTracker::set_bfd_down(std::vector<Adjacency> down) {
+  if (down == bfd_down_) return false;
+  bfd_down_ = std::move(down);
+  return true;
+}
+
 Verdict::Kind NextHopTracker::verdict_for(const Source& source, bool peer_bfd_down) const {
   using Kind = Verdict::Kind;
   const NextHop& hop = source.via.next_hop;
   if (hop.kind != NextHop::Kind::neighbour) return Kind::accepted;
   const Adjacency adjacency{hop.circuit, hop.address};
+  if (source.needs_bfd && std::ranges::binary_search(bfd_down_, adjacency)) return Kind::bfd_down;
   const auto dead = std::ranges::lower_bound(dead_, adjacency, {}, &DeadNextHop::adjacency);
   if (dead == dead_.end() || dead->adjacency != adjacency)
     return peer_bfd_down ? Kind::silent_next_hop : Kind::accepted;
@@ -30,15 +37,15 @@ Verdict::Kind NextHopTracker::verdict_for(const Source& source, bool peer_bfd_do
 
 bool NextHopTracker::is_outdated(Verdict verdict, const Source& source, bool peer_bfd_down) const {
   using Kind = Verdict::Kind;
-  const bool follows_next_hop = verdict.kind == Kind::accepted || verdict.kind == Kind::silent_next_hop ||
-                                verdict.kind == Kind::dead_next_hop;
+  const bool follows_next_hop =
+      verdict.kind == Kind::accepted || verdict.kind == Kind::silent_next_hop || verdict.has_dead_next_hop();
   return follows_next_hop && source.via.next_hop.kind == NextHop::Kind::neighbour &&
          verdict.kind != verdict_for(source, peer_bfd_down);
 }
 
 size_t NextHopTracker::allocated_bytes() const {
   constexpr size_t kMapNodeBytes = 80;
-  return kMapNodeBytes * third_party_paths_.size() + allocated_size_of(dead_);
+  return kMapNodeBytes * third_party_paths_.size() + allocated_size_of(dead_) + allocated_size_of(bfd_down_);
 }
 
 bool NextHopTracker::dismantle() {

@@ -21,8 +21,9 @@ class NextHopTracker {
     return third_party_paths_.contains(adjacency);
   }
 
-  // Returns whether they differ from those that it had.
+  // Each returns whether they differ from those that it had.
   bool set_dead(std::vector<DeadNextHop> dead);
+  bool set_bfd_down(std::vector<Adjacency> down);
 
   // The verdict on a path that its import policy, if any, accepts. `peer_bfd_down` is that of ImportRules.
   [[nodiscard]] Verdict::Kind verdict_for(const Source& source, bool peer_bfd_down) const;
@@ -35,14 +36,15 @@ class NextHopTracker {
   // The counts are rebuilt from the routes.
   template <class Archive>
   void fields(Archive& a) {
-    a(dead_);
+    a(dead_, bfd_down_);
   }
 
  private:
   void count_third_party(const Adjacency& adjacency, int64_t change);
 
   std::map<Adjacency, uint32_t> third_party_paths_;
-  std::vector<DeadNextHop> dead_;  // by adjacency
+  std::vector<DeadNextHop> dead_;    // by adjacency
+  std::vector<Adjacency> bfd_down_;  // in order; next hops of static routes
 };
 
 }  // namespace perch::routing

@@ -13,6 +13,7 @@
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "config/customer.h"
 #include "routing/packed_attributes.h"
 #include "routing/pool.h"
 #include "routing/route.h"
@@ -35,7 +36,11 @@ struct Source {
   IpAddress peer_address;
   uint32_t generation = 0;  // the peer's, when it sent the route
   Via via;
+  uint8_t distance = 0;    // of a static route
+  bool needs_bfd = false;  // likewise
 
+  // A static route that gives way to BGP.
+  [[nodiscard]] bool is_floating() const { return distance > config::kEbgpDistance; }
   [[nodiscard]] PathName name() const { return {peer, via.rd}; }
 
   bool operator==(const Source&) const = default;
@@ -71,14 +76,21 @@ struct Verdict {
     unusable,
     as_loop,
     inside_vpn,
+    wrong_first_as,
+    invalid_origin,
     dead_next_hop,
+    bfd_down,
     rejected_by_term,
     no_term_accepts
   };
 
   Kind kind = Kind::accepted;
+  config::Validity validity{};
   uint16_t term = 0;
 
+  [[nodiscard]] bool has_dead_next_hop() const {
+    return kind == Kind::dead_next_hop || kind == Kind::bfd_down;
+  }
   [[nodiscard]] bool accepted() const { return kind <= Kind::silent_next_hop; }
   bool operator==(const Verdict&) const = default;
 };

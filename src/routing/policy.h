@@ -35,7 +35,8 @@ class Policy {
   explicit Policy(Definition definition);
 
   // The terms that may match a route with these attributes.
-  [[nodiscard]] Terms narrow(Family family, const Attributes& attributes) const;
+  [[nodiscard]] Terms narrow(Family family, const Attributes& attributes,
+                             config::Validity validity = {}) const;
   [[nodiscard]] bool depends_on_prefix(const Terms& narrowed) const;
 
   // The terms that match, up to the one that decides.

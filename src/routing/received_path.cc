@@ -26,7 +26,10 @@ std::optional<PathPosition> Table::visit_received(const PathPosition& from, Cost
           source.generation < state_->peer(source.peer).in[prefix.family()].generation)
         continue;
       spent += 2 * Policy().route_cost(paths[paths[path].received].bytes().size()) + 2 * state_->peers.size();
-      wants_more = visitor(prefix, {source.peer_address, source.protocol, source.via, paths.received(path)});
+      Via as_received = source.via;
+      as_received.next_hop.address = source.via.indirect.value_or(source.via.next_hop.address);
+      wants_more = visitor(
+          prefix, {source.peer_address, source.protocol, as_received, paths.received(path), source.peer});
     }
     return true;
   });

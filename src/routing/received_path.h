@@ -11,6 +11,7 @@ struct ReceivedPath {
   Protocol protocol = Protocol::ebgp;
   Via via;
   Attributes attributes;
+  PeerId peer_id = kNoPeer;
 };
 
 }  // namespace perch::routing

@@ -15,6 +15,7 @@ constexpr size_t kBytesPerCandidate = 16;
 std::string_view name_of(Step step) {
   constexpr std::array<std::string_view, raw(Step::won)> kNames{"import",
                                                                 "protocol",
+                                                                "distance",
                                                                 "VPN over Internet",
                                                                 "liveness of the next hop",
                                                                 "long-lived staleness",
@@ -38,6 +39,9 @@ std::string why_unusable(const Via& via) {
       return fmt::format("its label, {}, is reserved and names no VPN", raw(via.next_hop.label));
     case Unusable::unsupported_tunnel:
       return "none of the tunnels that it names is MPLS in UDP to its next hop";
+    case Unusable::unresolved:
+      return fmt::format("no static route in use leads to its next hop, {}",
+                         via.indirect.value_or(IpAddress{}));
     default:
       return "its next hop is not the IPv4 address of another PE";
   }
@@ -50,6 +54,10 @@ std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
       return "our own AS is in the path";
     case Verdict::Kind::inside_vpn:
       return "it is from the Internet, and for private addresses or those of a route of the VPN";
+    case Verdict::Kind::wrong_first_as:
+      return "its AS path does not begin with the neighbour's AS";
+    case Verdict::Kind::invalid_origin:
+      return "RPKI invalid: no ROA allows this origin and length";
     case Verdict::Kind::lost_next_hop:
       return "its next hop has long been silent, and so has the reflector";
     case Verdict::Kind::unreachable_next_hop:
@@ -84,8 +92,12 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
                     .attributes = table.paths.imported(path)};
   if (source.peer == kNoPeer) {
     report.via.rd = {};
+    if (source.protocol == Protocol::static_route) report.distance = source.distance;
   } else {
     report.peer = source.peer_address;
+    report.peer_id = source.peer;
+    if (table.peer(source.peer).rules->validates_origins())
+      report.validity = table.paths[path].verdict.validity;
     report.stale = source.generation < table.peer(source.peer).in[family].generation;
   }
 
@@ -93,6 +105,8 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
   if (table.paths[path].verdict.kind == Verdict::Kind::dead_next_hop) {
     report.reason = family == Family::ipv4 ? "its next hop does not answer ARP"
                                            : "its next hop does not answer neighbour discovery";
+  } else if (table.paths[path].verdict.kind == Verdict::Kind::bfd_down) {
+    report.reason = "BFD to its next hop is down";
   } else if (source.protocol == Protocol::static_route && choice.forwards[index] && choice.hops.size() > 1) {
     report.reason = fmt::format("one of {} equal next hops of the static route", choice.hops.size());
   } else if (step == Step::filtered) {

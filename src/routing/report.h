@@ -18,6 +18,9 @@ struct PathReport {
   bool stale = false;
   Attributes received;
   Attributes attributes;  // after import
+  PeerId peer_id = kNoPeer;
+  std::optional<config::Validity> validity;  // if its peer's routes are validated
+  std::optional<uint8_t> distance;           // of a static route
 
   bool operator==(const PathReport&) const = default;
 };

@@ -15,7 +15,7 @@ namespace perch::routing {
 enum class PeerId : uint16_t {};
 inline constexpr PeerId kNoPeer{0xffff};
 
-// For one prefix, a connected route beats a static one, which beats any from BGP.
+// For one prefix, a connected route beats all others. Static routes and BGP compete by distance.
 enum class Protocol : uint8_t { connected, static_route, ebgp, ibgp };
 
 struct NextHop {
@@ -46,8 +46,15 @@ inline bool is_on_circuit(std::span<const Prefix> addresses, const IpAddress& ne
          (next_hop.family == Family::ipv6 && next_hop.is_link_local());
 }
 
-// Why no packet can be sent by a VPN route, whatever the config says. The route is kept as filtered.
-enum class Unusable : uint8_t { no, label_stack, reserved_label, unsupported_tunnel, invalid_next_hop };
+// Why no packet can be sent by a route, whatever the policy says. The route is kept as filtered.
+enum class Unusable : uint8_t {
+  no,
+  label_stack,
+  reserved_label,
+  unsupported_tunnel,
+  invalid_next_hop,
+  unresolved
+};
 
 // What the prefixes of one UPDATE have in common, beside their attributes.
 struct Via {
@@ -58,6 +65,8 @@ struct Via {
   bool is_sandbox = false;  // the next hop says that it is one
   Unusable unusable = Unusable::no;
   Shared<TenantMark> tenant_mark;
+  // The next hop as a multihop peer gave it. The table keeps `next_hop` at the adjacency that leads there.
+  std::optional<IpAddress> indirect;
 
   bool operator==(const Via&) const = default;
 };

@@ -22,7 +22,8 @@ struct TableState : Ledger {
   uint64_t pinned_by_backlogs = 0;  // the most that their paths can take
   RemotePes remote_pes;
 
-  Cost spent = 0;  // by this copy, so only differences may affect behaviour
+  Cost spent = 0;                        // by this copy, so only differences may affect behaviour
+  OriginValidator* validator = nullptr;  // while it is lent
 
   // These do not affect behaviour.
   size_t backlog_bytes = 0;  // allocated for backlogs and early prefixes

@@ -6,6 +6,7 @@
 #include "routing/exporter.h"
 #include "routing/importer.h"
 #include "routing/local_routes.h"
+#include "routing/origin_validation.h"
 #include "routing/route_writer.h"
 #include "routing/stretches.h"
 #include "routing/upkeep.h"
@@ -82,6 +83,9 @@ void Table::configure(const config::Customer& customer) {
   if (std::exchange(state_->max_paths, max_paths) != max_paths && !state_->entries.empty()) {
     request_revisit(*state_);
   }
+  // Their next hops follow the static routes.
+  if (std::ranges::any_of(customer.neighbours, &config::Neighbour::multihop) && state_->routes > 0)
+    request_revisit(*state_);
   state_->laps_owed = kLapsToBeSure;  // for the flushes that this config will ask for
   set_local_routes(*state_, customer);
 }
@@ -138,24 +142,30 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
   const Family family = prefixes.front().family();
   const Peer& peer = state_->peer(id);
   Paths& paths = state_->paths;
-  const Held<SourceId> source = paths.intern(Source{.peer = id,
-                                                    .protocol = peer.protocol,
-                                                    .peer_address = peer.address,
-                                                    .generation = peer.in[family].generation,
-                                                    .via = via});
+  Source from{.peer = id,
+              .protocol = peer.protocol,
+              .peer_address = peer.address,
+              .generation = peer.in[family].generation,
+              .via = via};
+  resolve_indirect(*state_, from.via);
+  const Held<SourceId> source = paths.intern(from);
   const Held<AttributesId> received = paths.intern(PackedAttributes(attributes));
 
   for (CopyProgress* copy : state_->copies) copy->note_attributes(paths[*received].bytes().size());
 
-  Importer importer(paths, state_->next_hops, *peer.rules, family, *source, *received, attributes,
-                    state_->spent);
-
+  OriginCheck origin(*state_, id, attributes);
+  std::array<std::optional<Importer>, raw(config::Validity::invalid) + 1> importers;  // by validity
   RouteWriter writer(*state_);
   return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
+    const config::Validity validity = origin.validity_of(prefix);
+    std::optional<Importer>& importer = importers[raw(validity)];
+    if (!importer)
+      importer.emplace(paths, state_->next_hops, *peer.rules, family, *source, *received, attributes,
+                       validity, state_->spent);
     const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
     state_->rechecks.is_enabled |= is_specific;
     const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
-    writer.put(prefix, {id, via.rd}, is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
+    writer.put(prefix, {id, via.rd}, is_filtered ? importer->path_inside_vpn() : importer->path_for(prefix));
   });
 }
 
@@ -233,6 +243,27 @@ void Table::set_dead_next_hops(std::vector<DeadNextHop> dead) {
   if (state_->next_hops.set_dead(std::move(dead))) request_revisit(*state_);
 }
 
+void Table::set_bfd_down(std::vector<Adjacency> down) {
+  if (state_->next_hops.set_bfd_down(std::move(down))) request_revisit(*state_);
+}
+
+std::optional<Adjacency> Table::first_hop_to(const IpAddress& address) const {
+  const std::optional<NextHop> hop = resolve(*state_, address);
+  if (!hop || hop->kind != NextHop::Kind::neighbour) return std::nullopt;
+  return Adjacency{hop->circuit, hop->address};
+}
+
+void Table::set_validator(OriginValidator* validator) { state_->validator = validator; }
+
+void Table::set_rpki_digest(uint64_t digest) {
+  Revalidation& walk = state_->revalidation;
+  if (digest == walk.digest) return;
+  walk = digest == 0 ? Revalidation{}
+                     : Revalidation{digest, walk.position.value_or(Prefix{}), walk.position.has_value()};
+}
+
+uint64_t Table::rpki_digest() const { return state_->revalidation.digest; }
+
 void Table::set_export_view(PeerId peer, ExportView view) {
   Outbound& out = state_->peer(peer).out;
   if (out.active() && *latest_view(out) == view) return;
@@ -303,7 +334,8 @@ uint64_t Table::queued_bytes() const {
 Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const {
-  return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() || state_->rechecks.has_work();
+  return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() ||
+         state_->rechecks.has_work() || state_->revalidation.position;
 }
 
 bool Table::is_revising() const {
@@ -329,6 +361,7 @@ void Table::work() {
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
   if (state_->rechecks.has_work()) run_rechecks(*state_);
   if (state_->upkeep) run_upkeep(*state_);
+  if (!is_congested()) run_revalidation(*state_);
 }
 
 void Table::tidy() {

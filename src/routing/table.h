@@ -12,6 +12,7 @@
 #include "routing/fib_log.h"
 #include "routing/import_rules.h"
 #include "routing/known_pes.h"
+#include "routing/origin_validator.h"
 #include "routing/received_path.h"
 #include "routing/report.h"
 
@@ -98,12 +99,24 @@ class Table {
   // flushed, and no peer may have an export view. It spoils the copies that are under way.
   void withhold_received();
 
+  // --- Origin validation
+
+  // Who is asked by the calls that follow; null if there is no data. This is not copied.
+  void set_validator(OriginValidator* validator);
+  // Names that data, or is zero. If it differs from the last, work() validates every route again.
+  void set_rpki_digest(uint64_t digest);
+  [[nodiscard]] uint64_t rpki_digest() const;
+
   // --- Next hops on the customer's circuits
 
   // Whether some peer has given it as the next hop of a route, in place of its own address.
   [[nodiscard]] bool is_third_party_next_hop(const Adjacency& adjacency) const;
   // All of them, by adjacency. work() takes their paths out of use, and restores those of the others.
   void set_dead_next_hops(std::vector<DeadNextHop> dead);
+  // Likewise, in order, for the static routes that need BFD.
+  void set_bfd_down(std::vector<Adjacency> down);
+  // The first hop toward a multihop peer, by the connected and static routes.
+  [[nodiscard]] std::optional<Adjacency> first_hop_to(const IpAddress& address) const;
 
   // --- Routes out
 

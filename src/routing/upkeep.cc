@@ -1,6 +1,8 @@
 #include "routing/upkeep.h"
 
 #include "routing/importer.h"
+#include "routing/local_routes.h"
+#include "routing/origin_validation.h"
 #include "routing/route_writer.h"
 #include "routing/vpn_space.h"
 
@@ -15,6 +17,8 @@ constexpr Cost kSliceCost = 400 * kMicrosecond;
 
 enum class Care : uint8_t { none, flush, revisit };
 
+bool has_new_first_hop(const TableState& table, Via via) { return resolve_indirect(table, via); }
+
 Care care_for(TableState& table, PathId path, Family family) {
   const Source& source = table.paths.source_of(path);
   const auto care_for_next_hop = [&](bool peer_bfd_down) {
@@ -25,6 +29,8 @@ Care care_for(TableState& table, PathId path, Family family) {
   if (source.peer == kNoPeer) return care_for_next_hop(false);
   const Peer& peer = table.peer(source.peer);
   if (source.generation < peer.in[family].flush_below) return Care::flush;
+  if (source.via.indirect && table.upkeep->thorough && has_new_first_hop(table, source.via))
+    return Care::revisit;
   return peer.revisit ? Care::revisit : care_for_next_hop(peer.rules->bfd_down);
 }
 
@@ -35,18 +41,20 @@ bool needs_care(TableState& table, Entry entry, Family family) {
   return needed;
 }
 
-Held<PathId> revisit_static(TableState& table, Path path) {
+Held<PathId> revisit_static(TableState& table, PathId id) {
+  Path path = table.paths[id];
   path.verdict = {table.next_hops.verdict_for(table.paths[path.source], /*peer_bfd_down=*/false)};
-  return table.paths.intern(path, Attributes());
+  return table.paths.intern(path, table.paths.received(id));
 }
 
 // The path as it would be if it came in now; none if it is not to be kept.
 Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
   Paths& paths = table.paths;
   const Path path = paths[id];
-  if (paths[path.source].peer == kNoPeer) return revisit_static(table, path);
+  if (paths[path.source].peer == kNoPeer) return revisit_static(table, id);
   const Peer& peer = table.peer(paths[path.source].peer);
-  if (!peer.addresses.empty() && !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
+  if (!peer.addresses.empty() && !paths[path.source].via.indirect &&
+      !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
     return {};
   Attributes attributes = paths.received(id);
   if (peer.rules->discards(paths[path.source].via, attributes)) return {};
@@ -57,9 +65,13 @@ Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
     attributes.add(kLlgrStale);
     received = paths.intern(PackedAttributes(attributes));
   }
-  Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), path.source, *received, attributes,
-                    table.spent);
-  const bool is_filtered = paths[path.source].via.next_hop.is_internet && is_inside_vpn(table, prefix);
+  Source from = paths[path.source];
+  const Held<SourceId> source =
+      resolve_indirect(table, from.via) ? paths.intern(from) : paths.hold(path.source);
+  const config::Validity validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
+  Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), *source, *received, attributes,
+                    validity, table.spent);
+  const bool is_filtered = from.via.next_hop.is_internet && is_inside_vpn(table, prefix);
   return paths.hold(is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
 }
 

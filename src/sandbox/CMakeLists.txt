@@ -1,1 +1,1 @@
-perch_library(sandbox USES base config wire routing forwarding bgp border nlohmann_json::nlohmann_json PkgConfig::xxhash)
+perch_library(sandbox USES base config wire routing rpki forwarding bgp border nlohmann_json::nlohmann_json PkgConfig::xxhash)

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include "sandbox/verdicts.h"
+
 namespace perch::sandbox {
 namespace {
 
@@ -14,8 +16,13 @@ constexpr size_t kRecentClears = 64;
 // next frame or at the end, while the sink still has it.
 class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::LinkListener {
  public:
-  Step(ControlPlane& plane, Time now, Output out)
-      : plane_(plane), links_(plane.links_), speaker_(plane.speaker_), now_(now), out_(out) {}
+  Step(ControlPlane& plane, Time now, Output out, routing::OriginValidator* validator)
+      : plane_(plane),
+        links_(plane.links_),
+        speaker_(plane.speaker_),
+        now_(now),
+        out_(out),
+        validator_(validator) {}
 
   uint32_t run(const Input& input) {
     std::visit([this](const auto& held) { on(held); }, input);
@@ -30,12 +37,17 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const wire::Frame& frame) { links_.on_frame(now_, frame, *this, *this); }
   void on(input::Poll /*unused*/) { poll(); }
 
-  void on(input::Work work) {
+  void on(const input::Work& work) {
     if (plane_.border_) return plane_.border_->work(now_, *this);
     plane_.table_.set_feeds_by_attributes(work.feeds_by_attributes);
     speaker_.set_memory_in_use(uint64_t{work.memory_kb} << 10);
     speaker_.drop_old_connections();
+    VerdictPlayer player(work.verdicts);
+    plane_.table_.set_rpki_digest(work.rpki_digest);
+    plane_.table_.set_validator(validator_);
+    if (validator_ == nullptr && work.rpki_digest != 0) plane_.table_.set_validator(&player);
     backbone_prefixes_ = speaker_.work(now_, work.backbone_allowance, *this);
+    plane_.table_.set_validator(nullptr);
   }
 
   void on(const input::Resolve& wanted) {
@@ -120,6 +132,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void poll_links() {
     links_.poll(now_, *this, *this);
     if (auto dead = links_.take_dead_next_hops()) speaker_.set_dead_next_hops(now_, *std::move(dead));
+    if (auto down = links_.take_bfd_down()) plane_.table_.set_bfd_down(*std::move(down));
   }
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {
@@ -131,10 +144,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on_resolved(Vni circuit, const IpAddress& neighbour) override {
     with_bgp([&](auto& bgp) { bgp.on_resolved({circuit, neighbour}); });
   }
-  void on_bfd(const IpAddress& neighbour, bool up, bool by_packet) override {
-    if (plane_.border_) return plane_.border_->on_bfd(now_, {{}, neighbour}, up, by_packet);
-    if (const forwarding::Interface* on = links_.interfaces()->facing(neighbour))
-      speaker_.on_bfd(now_, {on->vni, neighbour}, up, by_packet);
+  void on_bfd(const routing::Adjacency& neighbour, bool up, bool by_packet) override {
+    with_bgp([&](auto& bgp) { bgp.on_bfd(now_, {neighbour.circuit, neighbour.address}, up, by_packet); });
+  }
+
+  [[nodiscard]] std::optional<routing::Adjacency> first_hop_to(
+      const IpAddress& multihop_peer) const override {
+    return plane_.table_.first_hop_to(multihop_peer);
   }
 
   void on_bfd_event(const IpAddress& neighbour, forwarding::BfdEvent event) override {
@@ -162,10 +178,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return plane_.table_.is_third_party_next_hop(adjacency);
   }
 
-  [[nodiscard]] bool is_closing_bgp(const IpAddress& neighbour) const override {
-    if (plane_.border_) return plane_.border_->is_closing(neighbour.v4());
-    const forwarding::Interface* on = links_.interfaces()->facing(neighbour);
-    return on != nullptr && speaker_.is_closing({on->vni, neighbour});
+  [[nodiscard]] bool is_closing_bgp(const routing::Adjacency& neighbour) const override {
+    if (plane_.border_) return plane_.border_->is_closing(neighbour.address.v4());
+    return speaker_.is_closing({neighbour.circuit, neighbour.address});
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
@@ -173,16 +188,18 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
   MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
     const forwarding::Interface* on = links_.interfaces()->find(envelope.circuit);
-    const auto hop = on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote);
+    const auto hop = on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote, *this);
     const Family family = envelope.local.family;
     const size_t frame_size = wire::kEthernetHeaderBytes + wire::ip_header_bytes(family) + size;
     Discard nowhere;
     if (!hop) return add_to(nowhere, {envelope.circuit}, size);
+    const forwarding::MultihopPeer* multihop =
+        on->core ? nullptr : links_.interfaces()->multihop_peer(envelope.remote);
+    const uint8_t ttl = multihop != nullptr ? multihop->ttl : envelope.ttl;
     Writer frame(add_to(out_.segments, hop->port, frame_size));
     wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
-    wire::write_ip(
-        frame, {envelope.local, envelope.remote, wire::Protocol::tcp, envelope.ttl, wire::kNetworkControl},
-        size);
+    wire::write_ip(frame, {envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl},
+                   size);
     return frame.extend(size);
   }
 
@@ -205,6 +222,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   bgp::Speaker& speaker_;
   Time now_;
   Output out_;
+  routing::OriginValidator* validator_;
   MutableBytes last_frame_;
   uint32_t backbone_prefixes_ = 0;
 };
@@ -218,10 +236,10 @@ ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing
   if (config_->outline().border()) border_ = std::make_unique<border::Border>(config_, seed);
 }
 
-uint32_t ControlPlane::apply(Time time, const Input& input, Output out) {
+uint32_t ControlPlane::apply(Time time, const Input& input, Output out, routing::OriginValidator* validator) {
   progress_ = {progress_.inputs + 1, time};
   table_.set_time(time);
-  return Step(*this, time, out).run(input);
+  return Step(*this, time, out, validator).run(input);
 }
 
 const bgp::ClearResult* ControlPlane::result_of(const bgp::Clear& clear) const {

@@ -18,7 +18,8 @@ class ControlPlane {
   ControlPlane(std::shared_ptr<const config::Packed> config, routing::Table table, uint64_t seed);
 
   // `time` is the sandbox's, and never goes back. Returns what Sandbox::work() does.
-  uint32_t apply(Time time, const Input& input, Output out);
+  // The owner gives a `validator` for input::Work, whose verdicts are known only afterwards.
+  uint32_t apply(Time time, const Input& input, Output out, routing::OriginValidator* validator = nullptr);
 
   // Calls `action` with what speaks BGP here. In a border the speaker never starts, and the table stays
   // empty.

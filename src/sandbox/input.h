@@ -25,6 +25,8 @@ struct Work {
   uint32_t backbone_allowance = 0;
   uint32_t memory_kb = 0;  // allocated, which differs from copy to copy, so the owner's figure counts for all
   bool feeds_by_attributes = false;
+  uint64_t rpki_digest = 0;  // of the data by which the owner has validated origins; zero if it had none
+  Buffer verdicts;           // see sandbox/verdicts.h
 };
 
 // A data packet needs a neighbour that nobody has asked for.

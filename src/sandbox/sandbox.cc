@@ -3,6 +3,7 @@
 #include "forwarding/publisher.h"
 #include "sandbox/copy.h"
 #include "sandbox/state.h"
+#include "sandbox/verdicts.h"
 #include "tcp/mss_clamp.h"
 
 namespace perch::sandbox {
@@ -30,9 +31,17 @@ routing::Table table_for(const config::Customer& customer) {
   return table;
 }
 
+// A forwarding::Publisher leaves them out of an overlay.
+void log_floating_routes(const config::Packed& config, routing::FibLog& log) {
+  for (const config::StaticRoute& route : config.static_routes()) {
+    if (route.distance > config::kEbgpDistance) log.add_route(route.prefix);
+  }
+}
+
 }  // namespace
 
-uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
+uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
+                               routing::OriginValidator* validator) {
   forwarder.close_shortcuts();
   // The targets decide which routes allow transit between PEs.
   const auto* change = std::get_if<input::Configure>(&input);
@@ -41,7 +50,9 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out) {
     fib_log.add_route(forwarding::kEveryRoute);
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
-  const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments});
+  const bool was_relearning = control.speaker().is_relearning();
+  const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments}, validator);
+  if (was_relearning && !control.speaker().is_relearning()) log_floating_routes(*control.config(), fib_log);
   if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
     forwarder.set_waiting(time, passed->packets);
@@ -54,6 +65,18 @@ uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output 
   const Time time = clock(now);
   journal.add(control.progress(), time, input);
   const uint32_t backbone_prefixes = apply(time, input, out);
+  forwarder.release_waiting(time, out.frames);
+  return backbone_prefixes;
+}
+
+uint32_t Sandbox::State::work_and_validate(Time now, input::Work work, Output out) {
+  const Time time = clock(now);
+  const Progress before = control.progress();
+  VerdictRecorder recorder(*vrps());
+  work.rpki_digest = vrps()->digest();
+  const uint32_t backbone_prefixes = apply(time, work, out, &recorder);
+  work.verdicts = std::move(recorder).finish();
+  journal.add(before, time, std::move(work));
   forwarder.release_waiting(time, out.frames);
   return backbone_prefixes;
 }
@@ -115,12 +138,18 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool r
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
                          .feeds_by_attributes = room_for_feeds};
-  return state_->journal_and_apply(now, work, out);
+  return state_->vrps() != nullptr ? state_->work_and_validate(now, work, out)
+                                   : state_->journal_and_apply(now, work, out);
 }
 
 bool Sandbox::has_work(bool with_backbone_allowance) const {
+  if (state_->needs_vrps() && state_->rpki->is_loading) return false;
+  const rpki::VrpTable* vrps = state_->vrps();
+  if (state_->control.table().rpki_digest() != (vrps != nullptr ? vrps->digest() : 0)) return true;
   return state_->control.with_bgp([&](const auto& bgp) { return bgp.has_work(with_backbone_allowance); });
 }
+
+void Sandbox::use_rpki(const rpki::Snapshot& snapshot) { state_->rpki = &snapshot; }
 
 void Sandbox::resume(Time now, Duration outage, Output out) {
   state_->forget_packets_passed_on();

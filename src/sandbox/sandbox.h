@@ -29,6 +29,10 @@ namespace perch::bgp {
 class SessionHistory;
 }
 
+namespace perch::rpki {
+struct Snapshot;
+}  // namespace perch::rpki
+
 namespace perch::sandbox {
 
 // Where an owner's frames go.
@@ -82,6 +86,10 @@ class Sandbox {
   // how many it sent them. Without `room_for_feeds` it builds no index for a feed.
   uint32_t work(Time now, uint32_t backbone_allowance, Output out, bool room_for_feeds = true);
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const;
+
+  // The host's RPKI data, which must outlive the sandbox and may change between calls. While its first load
+  // is under way, a sandbox that validates origins has no work. This is no input, and is not copied.
+  void use_rpki(const rpki::Snapshot& snapshot);
 
   // Takes over from an owner that failed, with TCP intact: retransmits at once, puts off the hold timers,
   // and gives a whole BFD detection time from now, as it was we who were deaf. `outage` is at least as long

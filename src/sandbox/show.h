@@ -61,6 +61,6 @@ Result<nlohmann::json> show_trace(Time now, const routing::Table& table,
 nlohmann::json next_hop_json(const forwarding::Interfaces& interfaces, const routing::NextHop& next);
 nlohmann::json change_json(Time now, const bgp::SessionChange& change);
 // The likeliest cause, for the row of a peer that is not established.
-std::string why_down(const nlohmann::json& peer, const forwarding::Links& links);
+std::string why_down(const nlohmann::json& peer, Vni circuit, const forwarding::Links& links);
 
 }  // namespace perch::sandbox

@@ -20,13 +20,13 @@ json change_json(Time now, const bgp::SessionChange& change) {
 }
 
 // From the lowest layer up.
-std::string why_down(const json& peer, const forwarding::Links& links) {
+std::string why_down(const json& peer, Vni circuit, const forwarding::Links& links) {
   const json options = peer.value("options", json::object());
   const auto last_error = peer["last_error"].get<std::string>();
   if (options.contains("shutdown")) return "it is disabled";
   if (peer.contains("held_down")) return "held down: " + last_error;
   const IpAddress address = IpAddress::parse(peer["peer"].get<std::string>()).value();
-  if (const auto* on = peer["role"] == "customer" ? links.interfaces()->facing(address) : nullptr) {
+  if (const auto* on = peer["role"] == "customer" ? links.interfaces()->find(circuit) : nullptr) {
     const forwarding::Neighbour* neighbour = links.neighbours().find(*on, address);
     if (neighbour != nullptr && (!neighbour->resolved || neighbour->is_silent())) {
       return fmt::format("it does not answer {} on circuit {}",

@@ -54,9 +54,21 @@ json circuit_json(const Interface& interface) {
            {"acl_out", circuit.acl_out},     {"urpf", kUrpfModes[raw(interface.urpf) % kUrpfModes.size()]},
            {"rate_kbps", circuit.rate_kbps}, {"rate_out_kbps", circuit.rate_out_kbps}};
   config::add_circuit_key(row, circuit.vni);
+  for (const IpAddress& server : circuit.dhcp_relay) row["dhcp_relay"].push_back(to_string(server));
+  if (circuit.router_advertisements) row["router_advertisements"] = true;
   if (circuit.priority)
     row["priority"] = {{"dscp", circuit.priority->dscp}, {"rate_kbps", circuit.priority->rate_kbps}};
   return row;
+}
+
+Vni circuit_of_peer(const forwarding::Interfaces& interfaces, const IpAddress& peer,
+                    const std::string& named) {
+  if (const forwarding::MultihopPeer* multihop = interfaces.multihop_peer(peer)) return multihop->circuit;
+  for (const Interface& interface : interfaces.all()) {
+    if (!named.empty() && !interface.core && interface.name() == named) return interface.vni;
+  }
+  const Interface* facing = interfaces.facing(peer);
+  return facing != nullptr ? facing->vni : interfaces.core_vni();
 }
 
 json bfd_json(const forwarding::BfdSession& session) {
@@ -77,7 +89,8 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
     row["mac"] = to_string(neighbour.mac);
     row["switch"] = to_string(neighbour.via);
   }
-  if (const auto* session = on.core ? nullptr : links.bfd(neighbour.address)) row["bfd"] = bfd_json(*session);
+  if (const auto* session = on.core ? nullptr : links.bfd({on.vni, neighbour.address}))
+    row["bfd"] = bfd_json(*session);
   return row;
 }
 
@@ -93,13 +106,16 @@ Result<json> show_peers(Time now, const ControlPlane& control, const Question& q
   for (json& row : page["peers"]) {
     row["discontinuity_id"] = control.discontinuity_id();
     const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
-    if (!row.contains("session")) row["why_down"] = why_down(row, control.links());
+    const Vni circuit =
+        circuit_of_peer(*control.links().interfaces(), peer, row.value("/options/circuit"_json_pointer, ""));
+    if (!row.contains("session")) row["why_down"] = why_down(row, circuit, control.links());
     const auto changes = control.history().of(peer);
     const auto fall = std::ranges::find(changes.rbegin(), changes.rend(), bgp::ChangeKind::bgp_down,
                                         &bgp::SessionChange::kind);
     if (fall != changes.rend()) row["last_reset"] = change_json(now, *fall);
     if (row["role"] != "customer" && !control.config()->outline().border()) continue;
-    if (const forwarding::BfdSession* session = control.links().bfd(peer)) row["bfd"] = bfd_json(*session);
+    if (const forwarding::BfdSession* session = control.links().bfd({circuit, peer}))
+      row["bfd"] = bfd_json(*session);
   }
   return page;
 }

@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "border/route_listing.h"
+#include "config/forms.h"
 #include "config/text.h"
 #include "sandbox/show.h"
 
@@ -60,6 +61,9 @@ json path_json(const forwarding::Interfaces& interfaces, const routing::PathRepo
   row["next_hop"] = next_hop_json(interfaces, path.via.next_hop);
   row["stale"] = path.stale;
   if (path.peer) row["peer"] = to_string(*path.peer);
+  if (path.validity) row["rpki"] = name_of(config::kWords<config::Validity>, *path.validity);
+  if (path.distance) row["distance"] = *path.distance;
+  if (path.via.indirect) row["bgp_next_hop"] = to_string(*path.via.indirect);
   if (path.protocol == routing::Protocol::ibgp) row["rd"] = config::to_string(path.via.rd);
   return row;
 }

@@ -1,11 +1,13 @@
 // `perch trace`: makes the frame that was described, and puts the forwarder's account of it into words.
 
 #include "config/circuit_key_text.h"
+#include "config/forms.h"
 #include "config/text.h"
 #include "forwarding/exit.h"
 #include "forwarding/flow.h"
 #include "sandbox/arguments.h"
 #include "sandbox/show.h"
+#include "wire/dhcp.h"
 #include "wire/mpls.h"
 
 namespace perch::sandbox {
@@ -19,6 +21,7 @@ using nlohmann::json;
 using wire::Protocol;
 
 constexpr size_t kTcpHeaderBytes = 20;
+constexpr uint16_t kDhcpPacketBytes = 328;
 
 struct Specimen {
   const Interface* in = nullptr;
@@ -26,6 +29,10 @@ struct Specimen {
   uint16_t source_port = 0;
   uint16_t destination_port = 0;
   uint16_t size = 0;  // with the IP header
+
+  [[nodiscard]] bool is_dhcp_request() const {
+    return header.protocol == Protocol::udp && destination_port == wire::dhcp_server_port(header.family());
+  }
 };
 
 Protocol read_protocol(Arguments& arguments, Family family) {
@@ -71,7 +78,8 @@ Result<Specimen> read_specimen(const routing::Table& table, const Interfaces& in
   if (arguments.text("may_fragment") == "true") specimen.header.fragmentation = 0;
   specimen.source_port = arguments.number<uint16_t>("source_port", 49152, 0, UINT16_MAX);
   specimen.destination_port = arguments.number<uint16_t>("port", 443, 0, UINT16_MAX);
-  specimen.size = arguments.number<uint16_t>("size", 100, 60, 9000);
+  specimen.size =
+      arguments.number<uint16_t>("size", specimen.is_dhcp_request() ? kDhcpPacketBytes : 100, 60, 9000);
   const std::string circuit = arguments.text("circuit");
   specimen.in = find_circuit(table, interfaces, circuit, specimen.header.source);
   arguments.require(specimen.in != nullptr,
@@ -90,6 +98,7 @@ void write_transport(MutableBytes room, const Specimen& specimen) {
   }
   Writer out(room);
   wire::write_udp(out, specimen.source_port, specimen.destination_port, room.size() - wire::kUdpHeaderBytes);
+  if (specimen.is_dhcp_request()) out.u8(1);  // BOOTREQUEST, or Solicit
   if (header.protocol == Protocol::udp) wire::seal_udp(header, room);
   if (header.protocol != Protocol::tcp) return;
   constexpr uint16_t kSyn = 0x02;
@@ -110,7 +119,9 @@ Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, con
   Writer out(frame);
   MacAddress sender = interfaces.mac();
   sender.octets.back() ^= 1;  // any but ours
-  wire::write_ethernet(out, {interfaces.mac(), sender, wire::ether_type(labelled ? Family::ipv4 : family)});
+  const bool is_broadcast = !labelled && specimen.header.destination == wire::kLimitedBroadcast;
+  wire::write_ethernet(out, {is_broadcast ? MacAddress::broadcast() : interfaces.mac(), sender,
+                             wire::ether_type(labelled ? Family::ipv4 : family)});
   if (labelled) {
     wire::write_mpls_in_udp(out,
                             {.source = sending_pe(table, specimen.header.source),
@@ -175,6 +186,10 @@ class Narrator {
                                : "");
       case Stage::local:
         return fmt::format("{} is the sandbox's own", packet_.destination);
+      case Stage::dhcp_relay:
+        if (!in_.relays_dhcp) return fmt::format("{} relays no DHCP", in_.name());
+        return fmt::format("{} relays DHCP to {}", in_.name(),
+                           fmt::join(in_.circuit->unpack().dhcp_relay, ", "));
       case Stage::martian:
         return "neither address may be a martian";
       case Stage::urpf:
@@ -191,7 +206,8 @@ class Narrator {
       case Stage::ttl:
         return fmt::format("it arrives with {}", packet_.ttl);
       case Stage::route:
-        return describe_match(packet_.destination, route().prefix) + describe_next_hop();
+        return describe_match(packet_.destination, route().prefix) + describe_best_path() +
+               describe_next_hop();
       case Stage::tunnel_port:
         return fmt::format("{} is on the backbone, where UDP port {} ends tunnels", packet_.destination,
                            wire::kMplsInUdpPort);
@@ -240,6 +256,21 @@ class Narrator {
   static std::string describe_match(const IpAddress& address, const std::optional<Prefix>& match) {
     return match ? fmt::format("{} matches {}", address, *match)
                  : fmt::format("{} matches no route", address);
+  }
+
+  // Only what is out of the ordinary.
+  [[nodiscard]] std::string describe_best_path() const {
+    const std::optional<Prefix> prefix = route().prefix;
+    const auto part = prefix ? table_.read_part(*prefix, {.bytes = 1}) : std::nullopt;
+    if (!part || !trace_.next_hop) return {};
+    const routing::PathReport& best = part->route.paths.front();
+    std::string text;
+    if (best.distance > config::kStaticDistance)
+      text += fmt::format(", static at distance {}", *best.distance);
+    if (best.validity)
+      text += fmt::format(", RPKI {}", config::Form<config::Validity>::print(*best.validity));
+    if (best.via.indirect) text += fmt::format(", BGP next hop {}", *best.via.indirect);
+    return text;
   }
 
   [[nodiscard]] std::string describe_next_hop() const {

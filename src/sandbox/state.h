@@ -1,6 +1,7 @@
 #pragma once
 
 #include "forwarding/forwarder.h"
+#include "rpki/source.h"
 #include "sandbox/control_plane.h"
 
 namespace perch::sandbox {
@@ -19,7 +20,12 @@ struct Sandbox::State {
   void set_clock(Time now, Time clock) { clock_offset = clock - now; }
 
   uint32_t journal_and_apply(Time now, const Input& input, Output out);
-  uint32_t apply(Time time, const Input& input, Output out);
+  uint32_t apply(Time time, const Input& input, Output out, routing::OriginValidator* validator = nullptr);
+  uint32_t work_and_validate(Time now, input::Work work, Output out);
+
+  // The host's, if this sandbox needs them.
+  [[nodiscard]] const rpki::VrpTable* vrps() const { return needs_vrps() ? rpki->vrps.get() : nullptr; }
+  [[nodiscard]] bool needs_vrps() const { return rpki != nullptr && control.config()->validates_origins(); }
 
   // Outside a handover that has ended here, another copy may have sent them.
   void forget_packets_passed_on() {
@@ -31,6 +37,7 @@ struct Sandbox::State {
   ControlPlane control;
   forwarding::Forwarder forwarder;
   JournalWriter journal;
+  const rpki::Snapshot* rpki = nullptr;
   bool diverged = false;
   bool has_packets_passed_on = false;  // the forwarder's waiting packets are at other copies too
 };

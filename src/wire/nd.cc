@@ -5,21 +5,9 @@
 namespace perch::wire {
 namespace {
 
-constexpr uint8_t kHopLimit = 255;  // proves that the message crossed no router
 constexpr size_t kOptionUnitBytes = 8;
 
 uint8_t mac_option(NdType type) { return type == NdType::solicitation ? 1 : 2; }
-
-bool read_options(Reader& in, NdMessage& message) {
-  while (!in.empty()) {
-    const uint8_t type = in.u8();
-    const size_t size = in.u8() * kOptionUnitBytes;
-    if (size == 0) return false;
-    Reader option(in.take(size - 2));
-    if (type == mac_option(message.type)) message.mac = read_mac(option);
-  }
-  return in.ok();
-}
 
 bool addressed_rightly(const IpPacket& packet, const NdMessage& message) {
   if (message.target.is_multicast() || packet.source.is_multicast()) return false;
@@ -32,6 +20,17 @@ bool addressed_rightly(const IpPacket& packet, const NdMessage& message) {
 
 }  // namespace
 
+bool read_nd_options(Reader& in, NdMessage& message) {
+  while (!in.empty()) {
+    const uint8_t type = in.u8();
+    const size_t size = in.u8() * kOptionUnitBytes;
+    if (size == 0) return false;
+    Reader option(in.take(size - 2));
+    if (type == mac_option(message.type)) message.mac = read_mac(option);
+  }
+  return in.ok();
+}
+
 bool is_nd(const IpPacket& packet) {
   if (packet.family() != Family::ipv6 || packet.protocol != Protocol::icmpv6 || packet.payload.empty())
     return false;
@@ -40,13 +39,13 @@ bool is_nd(const IpPacket& packet) {
 }
 
 std::optional<NdMessage> parse_nd(const IpPacket& packet) {
-  if (!is_nd(packet) || packet.ttl != kHopLimit) return std::nullopt;
+  if (!is_nd(packet) || packet.ttl != kNdHopLimit) return std::nullopt;
   const auto icmp = parse_icmp(packet);
   if (!icmp || icmp->kind.code != 0) return std::nullopt;
   Reader in(icmp->body);
   NdMessage message{NdType{icmp->kind.type}, icmp->parameter};
   read_ipv6_address(in, message.target);
-  if (!read_options(in, message) || !addressed_rightly(packet, message)) return std::nullopt;
+  if (!read_nd_options(in, message) || !addressed_rightly(packet, message)) return std::nullopt;
   return message;
 }
 
@@ -60,7 +59,7 @@ void add_nd_frame(FrameSink& sink, const Hop& hop, const IpAddress& source, cons
     body.u8(1);
     body.bytes(message.mac->octets);
   }
-  const IpHeader header{source, destination, Protocol::icmpv6, kHopLimit, kNetworkControl};
+  const IpHeader header{source, destination, Protocol::icmpv6, kNdHopLimit, kNetworkControl};
   const IcmpMessage icmp{{static_cast<uint8_t>(message.type)}, message.flags, body.written()};
   write_icmp(add_ip_frame(sink, hop, header, icmp.size()), header, icmp);
 }

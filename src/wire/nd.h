@@ -8,6 +8,8 @@ namespace perch::wire {
 
 inline constexpr IpAddress kAllNodes{Family::ipv6, {0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1}};
 
+inline constexpr uint8_t kNdHopLimit = 255;  // proves that the message crossed no router
+
 enum class NdType : uint8_t { solicitation = 135, advertisement = 136 };
 
 enum NdFlag : uint32_t { kNdRouter = 1u << 31, kNdSolicited = 1u << 30, kNdOverride = 1u << 29 };
@@ -21,6 +23,9 @@ struct NdMessage {
 
 // Whether the packet claims to be one of the two, valid or not.
 bool is_nd(const IpPacket& packet);
+
+// Takes the MAC that a message of its type carries. False if the options are malformed.
+bool read_nd_options(Reader& in, NdMessage& message);
 
 // Makes every check of sections 7.1.1 and 7.1.2.
 std::optional<NdMessage> parse_nd(const IpPacket& packet);

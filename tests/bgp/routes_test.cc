@@ -386,8 +386,8 @@ TEST(Families, OneWhoseOnlyAddressIsLinkLocalIsOffered) {
     const PeerConfig peer = PeerConfig::all_of(packed).back().second;
     EXPECT_EQ(peer.session_settings(ip(router)).families, (AfiSafiSet{AfiSafi::ipv4, AfiSafi::ipv6}))
         << router;
-    EXPECT_EQ(peer.own_next_hop(ip(router), Family::ipv4), prefix(ipv4).address);
-    EXPECT_EQ(peer.own_next_hop(ip(router), Family::ipv6), prefix(ipv6).address);
+    EXPECT_EQ(peer.own_next_hop(Family::ipv4), prefix(ipv4).address);
+    EXPECT_EQ(peer.own_next_hop(Family::ipv6), prefix(ipv6).address);
   }
 }
 

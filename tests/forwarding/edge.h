@@ -59,7 +59,7 @@ class Edge : forwarding::LinkListener {
  private:
   void on_segment(Vni circuit, const wire::IpPacket& packet) override;
   void on_resolved(Vni /*circuit*/, const IpAddress& /*neighbour*/) override {}
-  void on_bfd(const IpAddress& /*neighbour*/, bool up, bool /*by_packet*/) override {
+  void on_bfd(const routing::Adjacency& /*neighbour*/, bool up, bool /*by_packet*/) override {
     bfd_changes.push_back(up);
   }
 

@@ -36,6 +36,9 @@ void print_path(const Json& path) {
   };
   line("why", text_at(path, "reason"));
   line("next hop", describe_hop(path.at("next_hop")));
+  if (path.contains("bgp_next_hop")) line("BGP next hop", text_at(path, "bgp_next_hop"));
+  if (path.value("distance", 1) != 1) line("distance", text_at(path, "distance"));
+  if (path.contains("rpki")) line("RPKI", text_at(path, "rpki"));
   if (!path.contains("peer")) return;
   line("received", attributes_of(path.at("received")));
   line("import terms", text_at(path, "terms"));

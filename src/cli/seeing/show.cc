@@ -138,7 +138,8 @@ void show_routes(const Arguments& arguments) {
     return;
   }
   const auto status = [](const Json& path) {
-    return text_at(path, "status") + (path.value("stale", false) ? ",stale" : "");
+    return text_at(path, "status") + (path.value("stale", false) ? ",stale" : "") +
+           (path.contains("rpki") ? ",rpki:" + text_at(path, "rpki") : "");
   };
   const auto from = [](const Json& path) {
     return text_at(path, path.contains("peer") ? "peer" : "protocol");

@@ -6,6 +6,7 @@
 
 #include "controller/api/border_views.h"
 #include "controller/api/path_problems.h"
+#include "controller/api/rpki_problems.h"
 #include "controller/api/session_problems.h"
 #include "controller/api/table_problems.h"
 #include "controller/api/views.h"
@@ -393,6 +394,7 @@ void add_nodes(const LeaderState& leader, Json& status) {
       problems.back()["command"] = "perch undrain " + name;
     }
   }
+  add_rpki_problems(leader.cell, problems);
   status["controllers"] = controllers.view();
   status["hosts"] = counts[Role::host].view();
   status["io_nodes"] = counts[Role::io].view();

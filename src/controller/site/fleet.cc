@@ -1,5 +1,7 @@
 #include "controller/site/fleet.h"
 
+#include <absl/strings/escaping.h>
+
 #include "controller/site/groups.h"
 #include "controller/site/memory_shares.h"
 #include "ownership/solo.h"
@@ -385,6 +387,8 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   }
   node.full = report.full();
   node.short_of_cpu = report.short_of_cpu();
+  node.rpki_problem = absl::CHexEscape(report.rpki().problem());
+  node.has_rpki_data = report.rpki().has_data();
   node.overloaded = report.overloaded();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }

@@ -107,6 +107,8 @@ struct Node {
   std::set<CustomerId> strays;     // deleted, but it still holds them
   uint64_t table_bytes = 0;        // of an I/O node's forwarding tables
   uint64_t table_capacity_bytes = 0;
+  std::string rpki_problem;  // why no cache serves a host
+  bool has_rpki_data = false;
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
   absl::flat_hash_map<uint32_t, uint32_t>

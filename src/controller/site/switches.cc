@@ -7,22 +7,31 @@
 namespace perch::controller {
 namespace {
 
-// The neighbours and the next hops of static routes.
-std::set<IpAddress> routers_of(const config::Customer& config) {
-  std::set<IpAddress> routers;
-  for (const config::Neighbour& neighbour : config.neighbours) routers.insert(neighbour.address);
-  for (const config::StaticRoute& route : config.static_routes)
-    routers.insert(route.via.begin(), route.via.end());
+// The neighbours and the next hops of static routes, each after the name of its circuit if the config gives
+// one.
+using Routers = std::set<std::pair<std::string_view, IpAddress>>;
+
+Routers routers_of(const config::Customer& config) {
+  Routers routers;
+  for (const config::Neighbour& neighbour : config.neighbours)
+    routers.emplace(neighbour.circuit, neighbour.address);
+  for (const config::StaticRoute& route : config.static_routes) {
+    for (const IpAddress& via : route.via) routers.emplace(route.circuit, via);
+  }
   return routers;
 }
 
 // Each with the length of its subnet.
-std::vector<Prefix> routers_on(const config::Circuit& circuit, const std::set<IpAddress>& routers) {
+std::vector<Prefix> routers_on(const config::Circuit& circuit, const Routers& routers) {
   std::vector<Prefix> found;
   for (const Prefix& subnet : circuit.addresses) {
-    auto router = routers.lower_bound(subnet.network().address);
-    for (; router != routers.end() && subnet.contains(*router); ++router)
-      found.push_back({*router, subnet.length});
+    for (const std::string_view name : {std::string_view(), std::string_view(circuit.name)}) {
+      auto router = routers.lower_bound({name, subnet.network().address});
+      for (; router != routers.end() && router->first == name && subnet.contains(router->second); ++router) {
+        if (name.empty() || !routers.contains({{}, router->second}))
+          found.push_back({router->second, subnet.length});
+      }
+    }
   }
   return found;
 }
@@ -59,7 +68,7 @@ void Switches::set_site(const config::Site* site) {
 
 void Switches::set_customer(CustomerId id, const config::Customer& config) {
   const std::vector<Ipv4Address> before = remove_routers(id);
-  const std::set<IpAddress> routers = routers_of(config);
+  const Routers routers = routers_of(config);
   std::map<Ipv4Address, uint32_t> counts;
   for (const config::Circuit& circuit : config.circuits) {
     const std::vector<Prefix> on_circuit = routers_on(circuit, routers);
@@ -83,7 +92,7 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
 }
 
 size_t Switches::count_routers(const config::Customer& config) {
-  const std::set<IpAddress> routers = routers_of(config);
+  const Routers routers = routers_of(config);
   size_t count = 0;
   for (const config::Circuit& circuit : config.circuits)
     count += circuit.switches.size() * routers_on(circuit, routers).size();

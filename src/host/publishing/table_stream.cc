@@ -78,7 +78,7 @@ void TableStream::open(const TableSource& source, const fib::Answer& gates_table
     const bool has_last_routes =
         gates_table.is_in_use && (is_to_gate_ || answer_.version.complete >= gates_table.version.newest);
     start_ = source.is_recovering && has_last_routes && !has_opened_ ? Start::overlay : Start::replace;
-    publisher_.emplace(source.entries);
+    publisher_.emplace(source.entries, start_ == Start::overlay);
   }
   state_ = State::open;
   has_opened_ = true;

@@ -1,7 +1,10 @@
 #include "io/datapath/attachment.h"
 
+#include <set>
+
 #include <absl/container/flat_hash_map.h>
 
+#include "config/subnets.h"
 #include "wire/arp.h"
 #include "wire/ip.h"
 
@@ -10,7 +13,7 @@ namespace {
 
 // Tells the planes apart from a few bytes. The sandbox does the real parsing; a mistake here costs no more
 // than the wrong rate limit.
-Plane plane_of(const Circuit& circuit, const wire::EthernetFrame& frame) {
+Plane plane_of(const Attachment& attachment, const Circuit& circuit, const wire::EthernetFrame& frame) {
   const bool v4 = frame.type == wire::EtherType::ipv4;
   if (!v4 && frame.type != wire::EtherType::ipv6) return Plane::control;
   Reader in(frame.payload);
@@ -23,7 +26,8 @@ Plane plane_of(const Circuit& circuit, const wire::EthernetFrame& frame) {
   v4 ? to.set({in.u32()}) : wire::read_ipv6_address(in, to);
   // By the word: a wide read of what was just written in halves stalls.
   const auto is_it = [&](const IpAddress& own) { return own.v4() == to.v4() && own == to; };
-  const bool local = to.is_multicast() || to.is_link_local() || std::ranges::any_of(circuit.addresses, is_it);
+  const bool local = to.is_multicast() || to.is_link_local() ||
+                     std::ranges::any_of(circuit.addresses, is_it) || attachment.is_multihop_address(to);
   return local || !in.ok() ? Plane::control : Plane::data;
 }
 
@@ -50,6 +54,17 @@ Cost acl_cost_of(const config::Customer& customer) {
     most_out = std::max(most_out, rules[circuit.acl_out]);
   }
   return kRuleCost * (most_in + most_out);
+}
+
+std::vector<IpAddress> multihop_addresses_of(const config::Customer& customer) {
+  if (std::ranges::none_of(customer.neighbours, &config::Neighbour::multihop)) return {};
+  const config::Subnets subnets(customer.circuits);
+  std::set<IpAddress> addresses;
+  for (const config::Neighbour& neighbour : customer.neighbours) {
+    const auto subnet = subnets.of_session(neighbour);
+    if (subnet && neighbour.multihop != 0) addresses.insert(subnet->ours.address);
+  }
+  return {addresses.begin(), addresses.end()};
 }
 
 }  // namespace
@@ -83,11 +98,16 @@ Attachment::Attachment(const config::Router& config)
     circuit.index = static_cast<uint16_t>(vnis_.size());
   }
   for (const config::Neighbour& peer : config.customer.neighbours) peers_.push_back(peer.address);
+  for (const config::StaticRoute& route : config.customer.static_routes) {
+    if (route.bfd) peers_.insert(peers_.end(), route.via.begin(), route.via.end());
+  }
   if (is_border_) {
     for (const config::BorderPeer& peer : config.site.borders.value_or(config::Borders{}).peers)
       peers_.push_back(IpAddress::from(peer.address));
   }
+  multihop_addresses_ = multihop_addresses_of(config.customer);
   std::ranges::sort(peers_);
+  peers_.erase(std::unique(peers_.begin(), peers_.end()), peers_.end());
 }
 
 void Attachment::link_to(const fib::Vrf& vrf) {
@@ -102,7 +122,7 @@ void Attachment::link_to(const fib::Vrf& vrf) {
   if (!ethernet || frame.bytes.size() > wire::kMaxFrameBytes) return Drop::malformed;
   if (ethernet->destination.is_multicast()) return Plane::control;
   if (ethernet->destination != mac_) return Drop::wrong_destination;
-  return circuit.is_core && is_border_ ? Plane::control : plane_of(circuit, *ethernet);
+  return circuit.is_core && is_border_ ? Plane::control : plane_of(*this, circuit, *ethernet);
 }
 
 std::optional<Drop> Attachment::check_outbound(const Circuit& circuit, Bytes frame) const {

@@ -81,6 +81,11 @@ class Attachment {
   // The most that its ACLs can make one packet cost a host.
   [[nodiscard]] Cost acl_cost() const { return acl_cost_; }
 
+  // Our end of a multihop session, whose packets may come by any circuit.
+  [[nodiscard]] bool is_multihop_address(const IpAddress& address) const {
+    return !multihop_addresses_.empty() && std::ranges::binary_search(multihop_addresses_, address);
+  }
+
  private:
   MacAddress mac_;
   config::Limits limits_;
@@ -91,7 +96,8 @@ class Attachment {
   Revision revision_{};
   bool is_border_ = false;
   std::vector<Ipv4Address> core_neighbours_;
-  std::vector<IpAddress> peers_;  // sorted
+  std::vector<IpAddress> peers_;               // sorted
+  std::vector<IpAddress> multihop_addresses_;  // sorted
 };
 
 }  // namespace perch::io

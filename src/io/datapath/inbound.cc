@@ -53,7 +53,8 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
   if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
   if (packet.protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet.payload);
-    if (udp && udp->destination_port == wire::kMultihopBfdPort) return attachment.is_border();
+    if (udp && udp->destination_port == wire::kMultihopBfdPort)
+      return circuit.is_core ? attachment.is_border() : attachment.is_peer(packet.source);
     return udp && udp->destination_port == wire::kBfdPort &&
            (circuit.is_core || attachment.is_peer(packet.source));
   }
@@ -68,7 +69,7 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessi
                                                       const std::optional<wire::IpPacket>& packet) {
   using enum ControlPolicer::Unproven;
   if (!packet || wire::is_nd(*packet)) return arp_or_nd;
-  if (packet->protocol == wire::Protocol::udp && !sessions.has_bfd_packet(*packet)) return bfd;
+  if (packet->protocol == wire::Protocol::udp && !sessions.has_bfd_packet(circuit, *packet)) return bfd;
   if (is_bgp(*packet) && !sessions.has_segment(circuit, *packet)) return bgp;
   return std::nullopt;
 }

@@ -14,11 +14,16 @@ constexpr size_t kMostRequests = 1 << 16;
 
 constexpr size_t kMostClients = 1 << 16;  // more than a site can have; it bounds what a host can make us keep
 
-// No forwarded packet has the TTL of single-hop BFD. It may look like multihop BFD, which only a border
-// speaks.
+// No forwarded packet has the TTL of single-hop BFD. It may look like multihop BFD, so that must come from
+// the sandbox's own address.
 std::optional<wire::BfdPacket> bfd_in(const wire::IpPacket& packet, bool may_be_multihop) {
   const auto single_hop = wire::parse_bfd(packet);
   return single_hop || !may_be_multihop ? single_hop : wire::parse_bfd(packet, wire::kMultihopBfdPort);
+}
+
+// Only a link-local address can be on several circuits, and only a multihop session can use several.
+std::pair<Vni, IpAddress> bfd_key(Vni circuit, const IpAddress& neighbour) {
+  return {neighbour.is_link_local() ? circuit : Vni{}, neighbour};
 }
 
 }  // namespace
@@ -37,9 +42,11 @@ void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& f
     requests_.insert(wire::session_digest(frame.port.vni, *target, 0, 0));
   }
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
-  const auto bfd = packet ? bfd_in(*packet, attachment.is_border()) : std::nullopt;
+  const auto bfd =
+      packet ? bfd_in(*packet, attachment.is_border() || attachment.is_multihop_address(packet->source))
+             : std::nullopt;
   if (bfd && attachment.is_peer(packet->destination))
-    discriminators_[packet->destination] = bfd->my_discriminator;
+    discriminators_[bfd_key(frame.port.vni, packet->destination)] = bfd->my_discriminator;
 }
 
 void KnownSessions::note_border_segment(const wire::Frame& frame) {
@@ -73,9 +80,9 @@ bool KnownSessions::has_segment(Vni circuit, const wire::IpPacket& packet) const
   return client != clients_.end() && client->second == digest;
 }
 
-bool KnownSessions::has_bfd_packet(const wire::IpPacket& packet) const {
+bool KnownSessions::has_bfd_packet(Vni circuit, const wire::IpPacket& packet) const {
   const auto bfd = bfd_in(packet, /*may_be_multihop=*/true);
-  const auto known = discriminators_.find(packet.source);
+  const auto known = discriminators_.find(bfd_key(circuit, packet.source));
   return bfd && known != discriminators_.end() && known->second == bfd->your_discriminator;
 }
 

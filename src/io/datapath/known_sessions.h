@@ -31,15 +31,15 @@ class KnownSessions {
   void note_border_segment(const wire::Frame& frame);
 
   [[nodiscard]] bool has_segment(Vni circuit, const wire::IpPacket& packet) const;
-  [[nodiscard]] bool has_bfd_packet(const wire::IpPacket& packet) const;
+  [[nodiscard]] bool has_bfd_packet(Vni circuit, const wire::IpPacket& packet) const;
 
   // Whether the frame is the first reply to a request of the sandbox's.
   [[nodiscard]] bool take_reply(Vni circuit, const wire::EthernetFrame& frame);
 
  private:
-  absl::flat_hash_set<uint32_t> requests_;                   // the digests of those that await a reply
-  std::vector<uint32_t> bgp_;                                // sorted
-  absl::flat_hash_map<IpAddress, uint32_t> discriminators_;  // by neighbour
+  absl::flat_hash_set<uint32_t> requests_;  // the digests of those that await a reply
+  std::vector<uint32_t> bgp_;               // sorted
+  absl::flat_hash_map<std::pair<Vni, IpAddress>, uint32_t> discriminators_;  // by bfd_key()
   absl::flat_hash_map<IpAddress, uint32_t> clients_;  // of a border, each with the digest of its session
 };
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/archive.h"
+#include "config/edge_checks.h"
 #include "config/internet.h"
 
 namespace perch::io {
@@ -42,10 +43,12 @@ std::vector<size_t> route_sources(const config::Router& config) {
     if (peer.shutdown) continue;
     sources.push_back(digest(Source::neighbour, peer.address, peer.asn, peer.families,
                              policies[peer.import_policy], peer.blackhole, peer.allowas_in, peer.local_as,
-                             peer.max_prefix));
+                             peer.max_prefix, peer.circuit, config::enforces_first_as(config, peer),
+                             config::origin_validation_of(config, peer)));
   }
   for (const config::StaticRoute& route : customer.static_routes) {
-    for (const IpAddress& via : route.via) sources.push_back(digest(Source::static_route, route.prefix, via));
+    for (const IpAddress& via : route.via)
+      sources.push_back(digest(Source::static_route, route.prefix, via, route.circuit));
   }
   for (const config::ExtendedCommunity target : customer.vpn.import_targets)
     sources.push_back(digest(Source::import_target, target));

@@ -1,0 +1,107 @@
+// The DHCP relay agent. A reply names the circuit and the client, so the agent keeps no state, nothing is
+// journalled, and any copy of the sandbox can relay. See journal/hosts-on-circuits.md.
+
+#include "forwarding/flow.h"
+#include "forwarding/passage.h"
+#include "wire/dhcp.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr Rate kRequestRate{1000, 1s};
+
+bool is_dhcp(const wire::IpPacket& packet) {
+  const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
+  return udp && udp->destination_port == wire::dhcp_server_port(packet.family());
+}
+
+std::optional<IpAddress> relay_address_on(const Interface& interface, Family family) {
+  for (const Prefix& own : interface.circuit->addresses) {
+    if (own.family() == family && !own.address.is_link_local()) return own.address;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+// For a packet to one of our addresses, or to everybody.
+bool Passage::is_for_dhcp_relay(const wire::IpPacket& packet) const {
+  if (!interfaces_.relays_dhcp() || (in_->core && !tunnelled_) || !is_dhcp(packet)) return false;
+  const IpAddress& to = packet.destination;
+  return to == wire::kLimitedBroadcast || to == wire::kAllDhcpAgents ? in_->relays_dhcp
+                                                                     : interfaces_.is_local(to);
+}
+
+Passage::Outcome Passage::relay_dhcp(const wire::IpPacket& packet) {
+  enter(Stage::dhcp_relay);
+  const wire::UdpDatagram udp = wire::parse_udp(packet.payload).value();
+  if (!wire::udp_checksum_ok(packet, udp)) return Drop::bad_checksum;
+  return wire::is_dhcp_reply(packet.family(), udp.payload) ? relay_to_client(packet.source, udp.payload)
+                                                           : relay_to_servers(packet.source, udp.payload);
+}
+
+Passage::Outcome Passage::relay_to_servers(const IpAddress& client, Bytes request) {
+  const auto own = in_->relays_dhcp ? relay_address_on(*in_, client.family) : std::nullopt;
+  if (!own) return Drop::closed_port;
+  if (mode_ != Mode::second_try &&
+      !forwarder_
+           .guarantee_of(*in_, &Forwarder::Guarantees::dhcp_requests, kRequestRate, &meters_.dhcp_requests)
+           .take(now_))
+    return Drop::control_limit;
+  const config::Circuit circuit = in_->circuit->unpack();
+  const auto message = wire::relay_dhcp_request(request, {*own, client, circuit.name});
+  if (!message) return Drop::malformed;
+
+  Outcome outcome = Drop::closed_port;  // none once any server has been sent it
+  std::optional<Exit> unresolved;
+  for (const IpAddress& server : circuit.dhcp_relay) {
+    if (server.family != client.family) continue;
+    const wire::IpHeader header{*own, server, wire::Protocol::udp};
+    Exit exit;
+    Outcome drop = route({header}, exit);
+    if (!drop) {
+      const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
+      drop = hop ? send_dhcp(exit, *hop, header, wire::dhcp_server_port(server.family), *message)
+                 : Drop::unresolved;
+    }
+    if (drop == Drop::unresolved) unresolved = exit;
+    if (outcome) outcome = drop;
+  }
+  return outcome && unresolved && mode_ != Mode::second_try ? wait_for(*unresolved) : outcome;
+}
+
+// Only the circuit's own servers are heard, or anybody in the VPN could hand out addresses on it.
+Passage::Outcome Passage::relay_to_client(const IpAddress& server, Bytes reply) {
+  const auto own = wire::relay_address_in(server.family, reply);
+  if (!own) return Drop::malformed;
+  const Interface* on = interfaces_.facing(*own);
+  if (on == nullptr || relay_address_on(*on, server.family) != own) return Drop::not_for_us;
+  const config::Circuit circuit = on->circuit->unpack();
+  if (std::ranges::count(circuit.dhcp_relay, server) == 0) return Drop::closed_port;
+  const auto relayed = wire::relay_dhcp_reply(server.family, reply, circuit.name);
+  if (!relayed || (!relayed->mac && !on->on_link(relayed->to))) return Drop::malformed;
+
+  const Exit exit{on, relayed->to};
+  const auto hop = relayed->mac ? wire::Hop{{on->vni}, interfaces_.mac(), *relayed->mac}
+                                : forwarder_.links_.neighbours().hop_to(*on, relayed->to);
+  if (!hop) return mode_ == Mode::second_try ? Drop::unresolved : wait_for(exit);
+  // Hosts' firewalls let DHCPv6 in only from a link-local address.
+  const IpAddress source = server.family == Family::ipv4 ? *own : wire::link_local_of(interfaces_.mac());
+  return send_dhcp(exit, *hop, {source, relayed->to, wire::Protocol::udp}, relayed->port, relayed->message);
+}
+
+Passage::Outcome Passage::send_dhcp(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
+                                    uint16_t port, Bytes message) {
+  const size_t datagram_size = wire::kUdpHeaderBytes + message.size();
+  const size_t size = wire::ip_header_bytes(header.family()) + datagram_size;
+  if (size > exit.mtu()) return Drop::too_big;
+  Writer room(add_packet(exit, hop, header, size));
+  wire::write_ip(room, header, datagram_size);
+  Writer datagram(room.extend(datagram_size));
+  wire::write_udp(datagram, wire::dhcp_server_port(header.family()), port, message.size());
+  datagram.bytes(message);
+  wire::seal_udp(header, datagram.written());
+  return std::nullopt;
+}
+
+}  // namespace perch::forwarding

@@ -1,0 +1,143 @@
+#include "forwarding/router_advertiser.h"
+
+namespace perch::forwarding {
+namespace {
+
+// RFC 4861, 10 and 6.2.1.
+constexpr uint8_t kInitialAdvertisements = 3;
+constexpr Duration kMinDelayBetweenMulticasts = 3s;
+constexpr uint32_t kValidLifetimeS = 30 * 86400;
+constexpr uint32_t kPreferredLifetimeS = 7 * 86400;
+
+constexpr uint8_t kAutonomousLength = 64;
+constexpr size_t kMostFormerPrefixes = 16;  // so that an advertisement fits the least MTU
+constexpr size_t kMostSentPerPoll = 128;
+
+std::vector<Prefix> prefixes_of(const Interface& interface) {
+  std::vector<Prefix> prefixes;
+  for (const Prefix& own : interface.circuit->addresses) {
+    if (own.family() == Family::ipv6 && !own.address.is_link_local() &&
+        own.length < address_bits(Family::ipv6))
+      prefixes.push_back(own.network());
+  }
+  return prefixes;
+}
+
+// Hosts know a router by its link-local address.
+std::optional<IpAddress> source_on(const Interface& interface, const MacAddress& mac) {
+  if (!interface.advertises_router) return std::nullopt;
+  for (const Prefix& own : interface.circuit->addresses) {
+    if (own.family() == Family::ipv6 && own.address.is_link_local()) return own.address;
+  }
+  return wire::link_local_of(mac);
+}
+
+config::RouterAdvertisements config_of(const Interface& interface) {
+  return interface.circuit->unpack().router_advertisements.value_or(config::RouterAdvertisements{});
+}
+
+wire::RouterAdvertisement advertisement_on(const Interface& interface,
+                                           std::span<const Prefix> former_prefixes) {
+  const config::RouterAdvertisements config = config_of(interface);
+  const auto lifetime_s = static_cast<uint16_t>(3 * config.interval_s);
+  wire::RouterAdvertisement advertisement{.managed = config.managed,
+                                          .other_config = config.other_config,
+                                          .lifetime_s = config.default_router ? lifetime_s : uint16_t{0},
+                                          .mtu = interface.mtu,
+                                          .dns_servers = config.dns_servers,
+                                          .dns_lifetime_s = lifetime_s};
+  for (const Prefix& prefix : prefixes_of(interface)) {
+    advertisement.prefixes.push_back({prefix, !config.managed && prefix.length == kAutonomousLength,
+                                      kValidLifetimeS, kPreferredLifetimeS});
+  }
+  for (const Prefix& prefix : former_prefixes)  // RFC 9096, 3.5
+    advertisement.prefixes.push_back({prefix, prefix.length == kAutonomousLength});
+  return advertisement;
+}
+
+// RFC 4861, 6.2.4.
+Duration random_interval(const Interface& interface, Random& random) {
+  const Duration longest = config_of(interface).interval_s * 1s;
+  const Duration shortest = std::max(longest / 3, kMinDelayBetweenMulticasts);
+  return shortest + Duration(random.below((longest - shortest).count()));
+}
+
+}  // namespace
+
+void RouterAdvertiser::configure(Time now, const Interfaces& before, const Interfaces& after) {
+  std::vector<Link> links;
+  for (const Interface& interface : after.all()) {
+    const Link* known = find(interface.vni);
+    if (known == nullptr && !interface.advertises_router) continue;
+    Link& link = links.emplace_back(known != nullptr ? *known : Link{interface.vni});
+    const Interface* old = known != nullptr ? before.find(interface.vni) : nullptr;
+    if (old != nullptr && std::ranges::equal(old->circuit->archived, interface.circuit->archived)) continue;
+    note_change(now, link, source_on(interface, after.mac()));
+    if (old == nullptr) continue;
+    std::vector<Prefix> former = prefixes_of(*old);
+    former.insert(former.end(), link.former_prefixes.begin(), link.former_prefixes.end());
+    for (const Prefix& present : prefixes_of(interface)) std::erase(former, present);
+    former.resize(std::min(former.size(), kMostFormerPrefixes));
+    link.former_prefixes = std::move(former);
+  }
+  links_ = std::move(links);
+}
+
+void RouterAdvertiser::shut_down(Time now) {
+  for (Link& link : links_) note_change(now, link, std::nullopt);
+}
+
+void RouterAdvertiser::note_change(Time now, Link& link, const std::optional<IpAddress>& source) {
+  if (link.source != source) link.former_source = link.source;
+  link.source = source;
+  link.quick_ones = kInitialAdvertisements;
+  link.due_at = now;
+  due_at_ = now;
+}
+
+// A unicast answer wakes no other host (RFC 7772, 5.1), and so needs no pause.
+void RouterAdvertiser::on_solicitation(Time now, const Interface& in, const wire::Hop& back,
+                                       const IpAddress& host, wire::FrameSink& out) {
+  Link* link = find(in.vni);
+  if (link == nullptr || !link->source) return;
+  if (!host.is_unspecified())
+    return wire::add_router_advertisement(out, back, *link->source, host,
+                                          advertisement_on(in, link->former_prefixes));
+  link->due_at = std::min(link->due_at, std::max(now, link->sent_at + kMinDelayBetweenMulticasts));
+  due_at_ = std::min(due_at_, link->due_at);
+}
+
+void RouterAdvertiser::poll(Time now, const Interfaces& interfaces, wire::FrameSink& out, Random& random) {
+  if (now < due_at_) return;
+  due_at_ = kNever;
+  size_t sent = 0;
+  for (Link& link : links_) {
+    const Interface* on = interfaces.find(link.circuit);
+    if (on == nullptr) continue;
+    if (link.due_at <= now && sent++ < kMostSentPerPoll) {
+      multicast(link, *on, interfaces.mac(), out);
+      if (link.quick_ones > 0 && --link.quick_ones == 0) link = {link.circuit, link.source};
+      link.sent_at = now;
+      link.due_at = now + (link.quick_ones > 0 ? kMinDelayBetweenMulticasts : random_interval(*on, random));
+    }
+    due_at_ = std::min(due_at_, link.due_at);
+  }
+  std::erase_if(links_, [](const Link& link) { return !link.source && link.quick_ones == 0; });
+}
+
+void RouterAdvertiser::multicast(const Link& link, const Interface& on, const MacAddress& mac,
+                                 wire::FrameSink& out) {
+  const wire::Hop everywhere{{on.vni}, mac, wire::multicast_mac(wire::kAllNodes)};
+  if (link.former_source)  // RFC 4861, 6.2.5 and 6.2.8
+    wire::add_router_advertisement(out, everywhere, *link.former_source, wire::kAllNodes, {.mtu = on.mtu});
+  if (link.source)
+    wire::add_router_advertisement(out, everywhere, *link.source, wire::kAllNodes,
+                                   advertisement_on(on, link.former_prefixes));
+}
+
+RouterAdvertiser::Link* RouterAdvertiser::find(Vni circuit) {
+  const auto found = std::ranges::lower_bound(links_, circuit, {}, &Link::circuit);
+  return found != links_.end() && found->circuit == circuit ? &*found : nullptr;
+}
+
+}  // namespace perch::forwarding

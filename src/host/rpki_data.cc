@@ -1,0 +1,33 @@
+#include "host/rpki_data.h"
+
+namespace perch::host {
+
+void RpkiData::follow_lead(const proto::Lead& lead) {
+  if (!source_) return;
+  std::vector<Endpoint> caches;
+  for (const std::string& text : lead.rpki_caches()) {
+    if (const auto cache = Endpoint::parse(text)) caches.push_back(*cache);
+  }
+  has_caches_ = !caches.empty();
+  source_->set_caches(caches);
+}
+
+bool RpkiData::refresh() {
+  if (!source_ || source_->version() == version_) return false;
+  version_ = source_->version();
+  snapshot_ = source_->snapshot();
+  return true;
+}
+
+void RpkiData::report(proto::Report& report) const {
+  if (!has_caches_ || snapshot_.is_loading) return;
+  report.mutable_rpki()->set_has_data(snapshot_.vrps != nullptr);
+  report.mutable_rpki()->set_problem(snapshot_.problem);
+}
+
+void RpkiData::measure(Metrics& metrics) const {
+  metrics.add({"rpki_vrps", "The entries of the host's RPKI data."},
+              snapshot_.vrps ? snapshot_.vrps->size() : 0);
+}
+
+}  // namespace perch::host

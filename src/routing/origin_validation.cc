@@ -1,0 +1,119 @@
+#include "routing/origin_validation.h"
+
+#include <ranges>
+
+#include "config/edge_checks.h"
+#include "routing/importer.h"
+#include "routing/route_writer.h"
+
+namespace perch::routing {
+namespace {
+
+using config::Validity;
+
+constexpr Cost kLookupCost = 200;
+constexpr Cost kVisitCost = 20;  // for a path
+constexpr Cost kSliceCost = 200 * kMicrosecond;
+
+// RFC 6811, 2. Zero, which no ROA allows, if a set comes first from the end.
+Asn last_asn(const AsPath& path, auto counts, Asn if_none) {
+  for (const AsSegment& segment : path.segments | std::views::reverse) {
+    if (segment.type != AsSegment::Type::sequence) return 0;
+    const auto found = std::find_if(segment.asns.rbegin(), segment.asns.rend(), counts);
+    if (found != segment.asns.rend()) return *found;
+  }
+  return if_none;
+}
+
+OriginQuery query_for(const ImportRules& rules, const Attributes& attributes) {
+  OriginQuery query;
+  query.origin = last_asn(
+      attributes.as_path, [](Asn /*asn*/) { return true; }, 0);
+  if (rules.public_origin && config::is_private(query.origin))
+    query.public_origin = last_asn(attributes.as_path, std::not_fn(config::is_private), *rules.public_origin);
+  // No ROA allows the length of a host route, which is what a victim blackholes (RFC 7999, 3.3).
+  query.ignores_max_length = rules.blackhole && attributes.has(kBlackhole);
+  return query;
+}
+
+Cost unpack_cost(const Paths& paths, PathId path) { return 2 * paths[paths[path].received].bytes().size(); }
+
+struct Outdated {
+  Prefix prefix;
+  PathId path;
+  Validity validity;
+};
+
+// Returns where the next slice starts, if anywhere.
+std::optional<Prefix> find_outdated(TableState& table, const Prefix& from, std::vector<Outdated>& outdated) {
+  Cost until = table.spent + kSliceCost;
+  return table.entries.visit(from, [&](const Prefix& prefix, uint64_t value) {
+    if (table.spent >= until) return false;
+    const Paths& paths = table.paths;
+    paths.for_each_path(Entry(value), [&](PathId path) {
+      table.spent += kVisitCost;
+      const PeerId peer = paths.source_of(path).peer;
+      if (peer == kNoPeer || !table.peer(peer).rules->validates_origins()) return;
+      table.spent += unpack_cost(paths, path);
+      const Validity validity = OriginCheck(table, peer, paths.received(path)).validity_of(prefix);
+      if (validity == paths[path].verdict.validity) return;
+      outdated.push_back({prefix, path, validity});
+      // The import that follows is part of the slice.
+      until -= std::min(until, table.peer(peer).rules->policy.route_cost(paths.imported_weight(path)));
+    });
+    return true;
+  });
+}
+
+void import_again(TableState& table, const std::vector<Outdated>& outdated) {
+  RouteWriter writer(table);
+  for (const auto& [prefix, id, validity] : outdated) {
+    const Path path = table.paths[id];
+    const PathName name = table.paths[path.source].name();
+    const Attributes attributes = table.paths.received(id);
+    Importer importer(table.paths, table.next_hops, *table.peer(name.peer).rules, prefix.family(),
+                      path.source, path.received, attributes, validity, table.spent);
+    writer.put(prefix, name, importer.path_for(prefix));
+  }
+}
+
+}  // namespace
+
+OriginCheck::OriginCheck(TableState& table, PeerId peer, const Attributes& attributes)
+    : table_(table), peer_(peer), rules_(*table.peer(peer).rules), is_on_(rules_.validates_origins()) {
+  if (is_on_) query_ = query_for(rules_, attributes);
+}
+
+Validity OriginCheck::validate(const Prefix& prefix) {
+  const auto holds_it = [&](const Prefix& validated) { return validated.contains(prefix); };
+  if (!rules_.validated_prefixes.empty() && std::ranges::none_of(rules_.validated_prefixes, holds_it))
+    return Validity::unverified;
+  table_.spent += kLookupCost;
+  if (table_.validator == nullptr) return last_validity_of(prefix);
+  query_.prefix = prefix;
+  return table_.validator->validate(query_);
+}
+
+Validity OriginCheck::last_validity_of(const Prefix& prefix) const {
+  const Paths& paths = table_.paths;
+  for (const PathId path : paths.paths_of(Entry(table_.entries.get(prefix)))) {
+    if (paths.source_of(path).peer != peer_) continue;
+    table_.spent += unpack_cost(paths, path);
+    const OriginQuery last = query_for(rules_, paths.received(path));
+    if (last.origin == query_.origin && last.public_origin == query_.public_origin &&
+        last.ignores_max_length == query_.ignores_max_length)
+      return paths[path].verdict.validity;
+  }
+  return Validity::unverified;
+}
+
+void run_revalidation(TableState& table) {
+  Revalidation& walk = table.revalidation;
+  if (!walk.position) return;
+  std::vector<Outdated> outdated;
+  walk.position = find_outdated(table, *walk.position, outdated);
+  import_again(table, outdated);
+  if (!walk.position && walk.is_outdated) walk = {.digest = walk.digest, .position = Prefix{}};
+}
+
+}  // namespace perch::routing

@@ -1,0 +1,34 @@
+#pragma once
+
+// Each path keeps the validity that it was last given. While there is no RPKI data it keeps that too, also if
+// its peer sends it again with the same origin. When the data changes, a walk asks again for every path and
+// imports those anew whose answer differs. See journal/origin-validation.md.
+
+#include "routing/state.h"
+
+namespace perch::routing {
+
+// For the prefixes that a peer has sent with one set of attributes.
+class OriginCheck {
+ public:
+  OriginCheck(TableState& table, PeerId peer, const Attributes& attributes);
+
+  config::Validity validity_of(const Prefix& prefix) {
+    return is_on_ ? validate(prefix) : config::Validity{};
+  }
+
+ private:
+  config::Validity validate(const Prefix& prefix);
+  [[nodiscard]] config::Validity last_validity_of(const Prefix& prefix) const;
+
+  TableState& table_;
+  PeerId peer_;
+  const ImportRules& rules_;
+  bool is_on_;
+  OriginQuery query_;
+};
+
+// One slice of the walk.
+void run_revalidation(TableState& table);
+
+}  // namespace perch::routing

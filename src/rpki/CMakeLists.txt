@@ -1,0 +1,1 @@
+perch_library(rpki USES base config)

@@ -1,0 +1,1 @@
+perch_tests(rpki USES rpki)
