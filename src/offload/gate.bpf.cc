@@ -191,9 +191,13 @@ PERCH_INLINED bool rewrite(const Hook& hook, const Uplink& own, const Decision& 
 template <class Hook>
 PERCH_INLINED Verdict forward(Hook hook) {
   const Uplink* own = element_of<Uplink>(&uplink);
-  Decision decision{};
+  if (own == nullptr) return Verdict::punt;
+  auto* words = element_of<DecisionWords>(&decisions);
+  if (words == nullptr) return Verdict::punt;
+  *words = {};
+  auto& decision = reinterpret_cast<Decision&>(*words);
   Packet& p = decision.packet;
-  if (own == nullptr || !read_outer_headers(hook, *own, p)) return Verdict::punt;
+  if (!read_outer_headers(hook, *own, p)) return Verdict::punt;
   const Tables memory;
   if (!memory) return Verdict::punt;
   p.stage = fib::Stage::kernel;

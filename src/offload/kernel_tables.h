@@ -3,7 +3,8 @@
 // For gate.bpf.cc: how fib/fast_path.h reaches the tables in the kernel.
 //
 // The verifier walks every path through a program, but checks a global function once, by itself. So the
-// steps that loop are global functions here. Such a function cannot be handed a pointer into a map.
+// steps that loop are global functions here. Inlined, all that follows a loop would be checked again for each
+// of its ends. Run scripts/other-kernels after any change.
 
 #include "ebpf/udp_headers.h"
 #include "fib/fast_path.h"
@@ -65,29 +66,23 @@ struct Decision {
 struct DecisionWords {
   uint64_t words[sizeof(Decision) / sizeof(uint64_t)];
 };
+
+// One for each CPU. On the stack it would leave too little of the 512 bytes that all calls share.
+extern "C" {
+struct decisions_array {
+  int (*type)[BPF_MAP_TYPE_PERCPU_ARRAY];
+  int (*max_entries)[1];
+  int (*key_size)[sizeof(uint32_t)];
+  int (*value_size)[sizeof(DecisionWords)];
+} decisions PERCH_SECTION(".maps");
+}
+
 PERCH_INLINED DecisionWords* words_of(const Packet& p) {
   return reinterpret_cast<DecisionWords*>(const_cast<Packet*>(&p));
 }
 PERCH_INLINED Packet& packet_in(DecisionWords* words) { return *reinterpret_cast<Packet*>(words); }
 
-// A global function returns one number.
-PERCH_INLINED uint64_t pack(fib::Match match) { return uint64_t{match.length} << 32 | match.value; }
-PERCH_INLINED fib::Match unpack(uint64_t match) {
-  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
-}
-
-// Inlined, its loop would be checked again for each way in which the walk's loop can end.
-PERCH_GLOBAL_FUNCTION uint64_t perch_match_in(uint32_t branch, uint64_t byte, uint32_t bits) {
-  const Tables memory;
-  return memory ? pack(fib::match_in(memory, branch, {byte << 56, 0}, 0, bits)) : 0;
-}
-
-PERCH_INLINED fib::Match match_in(const Tables& /*memory*/, Ref branch, fib::Key key, uint32_t depth,
-                                  uint32_t bits) {
-  const fib::Match match = unpack(perch_match_in(branch, fib::byte_of(key, depth), bits));
-  return {match.value, match.value != 0 ? 8 * depth + match.length : 0};
-}
-
+// The value, and the length << 32.
 PERCH_GLOBAL_FUNCTION uint64_t perch_longest_match(uint32_t root, uint64_t high, uint64_t low,
                                                    uint32_t max_length) {
   const Tables memory;
@@ -97,13 +92,15 @@ PERCH_GLOBAL_FUNCTION uint64_t perch_longest_match(uint32_t root, uint64_t high,
     walk.depth += memory.zero();
     walk.step(memory);
   }
-  return pack(walk.finish(memory));
+  const fib::Match match = walk.finish(memory);
+  return uint64_t{match.length} << 32 | match.value;
 }
 
 PERCH_INLINED fib::Match longest_match(const Tables& /*memory*/, Ref root, fib::Key key,
                                        uint32_t max_length) {
   if (root == 0) return {};
-  return unpack(perch_longest_match(root, key.high, key.low, max_length));
+  const uint64_t match = perch_longest_match(root, key.high, key.low, max_length);
+  return {static_cast<uint32_t>(match), static_cast<uint32_t>(match >> 32)};
 }
 
 // Linux 6.1 refuses a function that may take over 8,192 branches.
@@ -115,14 +112,30 @@ PERCH_GLOBAL_FUNCTION int perch_try_rules(uint32_t acl, uint32_t first, Decision
   return memory ? static_cast<int>(fib::try_rules<kRulesInACall>(memory, acl, first, packet_in(words))) : 0;
 }
 
-PERCH_INLINED bool permits(const Tables& memory, Ref acl, const Packet& p) {
+PERCH_GLOBAL_FUNCTION int perch_permits(uint32_t acl, DecisionWords* words) {
+  if (words == nullptr) return 0;
+  const Tables memory;
+  if (!memory) return 0;
 #pragma nounroll
   for (uint32_t first = 0; first < fib::kMaxAclRules && first < memory.at<fib::List>(acl).size;
        first += kRulesInACall) {
-    const auto verdict = static_cast<fib::AclVerdict>(perch_try_rules(acl, first, words_of(p)));
+    const auto verdict = static_cast<fib::AclVerdict>(perch_try_rules(acl, first, words));
     if (verdict != fib::AclVerdict::no_match) return verdict == fib::AclVerdict::permit;
   }
-  return false;
+  return 0;
+}
+
+PERCH_INLINED bool permits(const Tables& /*memory*/, Ref acl, const Packet& p) {
+  return perch_permits(acl, words_of(p)) != 0;
+}
+
+PERCH_GLOBAL_FUNCTION int perch_passes_urpf(uint32_t way_back, int is_strict, uint32_t circuit) {
+  const Tables memory;
+  return memory && fib::passes_urpf(memory, way_back, is_strict != 0, circuit);
+}
+
+PERCH_INLINED bool passes_urpf(const Tables& /*memory*/, Ref way_back, bool is_strict, Ref circuit) {
+  return perch_passes_urpf(way_back, is_strict, circuit) != 0;
 }
 
 // How much longer the headers before the IP packet are on the way out.
@@ -130,7 +143,6 @@ PERCH_INLINED int growth_of(const Packet& p) {
   return tag_bytes_of(CircuitKey{p.out_vni}) + fib::link_header_bytes(p) - p.packet_at;
 }
 
-// Inlined, all that follows it would be checked again for each of its 256 ends.
 PERCH_GLOBAL_FUNCTION uint32_t perch_other_gateway(uint32_t gateways, uint32_t first) {
   const Tables memory;
   return memory ? fib::other_gateway(memory, gateways, first) : 0;
