@@ -68,8 +68,10 @@ void send_blanks(const runtime::Descriptor& socket, uint16_t& port) {
 
 void keep_loaded(Load& load, const std::vector<int>& cores) {
   constexpr int kLookEveryMs = 10;
+  constexpr int kLooksUntilLost = 10;
   const runtime::Descriptor socket(::socket(AF_INET, SOCK_DGRAM, 0));
   std::array<uint64_t, kQueues> sent_before{};
+  std::array<int, kQueues> stalled_looks{};
   uint16_t port = 0;
   for (pollfd input{STDIN_FILENO, POLLIN};;) {
     const bool is_asked = poll(&input, 1, kLookEveryMs) > 0;
@@ -82,7 +84,11 @@ void keep_loaded(Load& load, const std::vector<int>& cores) {
       total.blanks_taken += read(queue.blanks_taken);
       const bool has_stalled =
           std::exchange(sent_before[core % kQueues], read(queue.sent)) == read(queue.sent);
-      if ((has_stalled && read(queue.right) != 0) || read(queue.in_flight) + kAddedAtOnce > kWindow) continue;
+      // A router that is only late would be overfilled, but one that has lost the whole window needs more.
+      int& stalled = stalled_looks[core % kQueues];
+      stalled = has_stalled && read(queue.right) != 0 ? stalled + 1 : 0;
+      if (stalled != 0 ? stalled % kLooksUntilLost != 0 : read(queue.in_flight) + kAddedAtOnce > kWindow)
+        continue;
       std::atomic_ref(queue.blanks_wanted) = read(queue.blanks_taken) + kAddedAtOnce;
       wants_blanks = true;
     }
