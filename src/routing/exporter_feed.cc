@@ -112,16 +112,18 @@ void Exporter::send_announcements(std::span<const Change> changes) {
 size_t Exporter::take_bucket(Announcements& into, size_t limit) {
   Feed::Place& next = feed_->next;
   table_.spent += kBucketCost;
-  const FeedOrder::Bucket& bucket = table_.feeds.order[next.bucket];
   size_t taken = 0;
-  for (auto item = bucket.lower_bound(next.prefix); item != bucket.end(); ++item, ++taken) {
+  Feed::Place rest{next.bucket + 1};
+  table_.feeds.order[next.bucket].for_each_from(next.prefix, [&](const Prefix& prefix, PathId offer) {
     if (taken == limit) {
-      next.prefix = item->first;
-      return taken;
+      rest = {next.bucket, prefix};
+      return false;
     }
-    if (feed_->early.empty() || feed_->early.get(item->first) == 0) into.add(item->first, item->second);
-  }
-  next = {next.bucket + 1};
+    if (feed_->early.empty() || feed_->early.get(prefix) == 0) into.add(prefix, offer);
+    ++taken;
+    return true;
+  });
+  next = rest;
   return taken;
 }
 

@@ -7,6 +7,8 @@
 // follows from the routes alone, and a copy builds its own.
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
+#include <boost/endian/arithmetic.hpp>
 
 #include "routing/paths.h"
 #include "routing/prefix_map.h"
@@ -17,9 +19,23 @@ class FeedOrder {
  public:
   static constexpr uint32_t kBuckets = 4096;
   static constexpr size_t kSlice = 2048;
-  static constexpr size_t kPrefixBytes = 30;  // with its share of a B-tree's nodes
+  static constexpr size_t kPrefixBytes = 30;  // of IPv6, with its share of a B-tree's nodes
 
-  using Bucket = absl::btree_map<Prefix, PathId>;  // to its offer
+  // Prefixes in order, each with its offer. One of IPv4 takes 9 bytes, where a Prefix and a PathId take 24.
+  class Bucket {
+   public:
+    bool insert(const Prefix& prefix, PathId offer);  // quickest at the end
+    size_t erase(const Prefix& prefix);
+    void erase_last(size_t prefixes);
+    [[nodiscard]] size_t size() const { return ipv4_.size() + ipv6_.size(); }
+
+    // Calls `visit(prefix, offer)` until it returns false.
+    void for_each_from(const Prefix& first, absl::FunctionRef<bool(const Prefix&, PathId)> visit) const;
+
+   private:
+    absl::btree_map<boost::endian::little_uint40_t, boost::endian::little_uint32_t> ipv4_;
+    absl::btree_map<Prefix, PathId> ipv6_;
+  };
 
   static uint32_t bucket_of(const Paths& paths, PathId path);
 
