@@ -240,10 +240,12 @@ std::string Traffic::describe_routes(const SentPacket& packet) const {
     const AttributeSet set = routes.table().set_of(route);
     if (!routes.table().import_policy().accepts(set.tag)) return false;
     const Exit exit = exit_of(customer.plan(), set.origin);
+    const bool has_lapsed =
+        lapsed(packet, exit) && (!is_reflector(exit.peer) || lapsed(packet, {exit.customer, 1}));
     text += fmt::format(" {} via {} ({}{})", routes.table().prefix_of(route).widen(),
                         is_reflector(exit.peer) ? "the backbone" : peer_name(exit.peer),
                         describe_change(routes.last_change(route), packet.at),
-                        lapsed(packet, exit) ? "; session lost" : "");
+                        has_lapsed ? "; session lost" : "");
     return false;
   });
   return text;
