@@ -50,7 +50,7 @@ class Load:
             _, before, after = sample(0), sample(1), sample(2)
         right, wrong, replaced, seconds, softirq_s, threads_s = (end - start for start, end in zip(before, after))
         lost_share = replaced / right if right else 1
-        return Rate(right / seconds, right / (softirq_s + threads_s), right / softirq_s, wrong, lost_share)
+        return Rate(right / seconds, right / (softirq_s + threads_s), right / (softirq_s or 1), wrong, lost_share)
 
 
 class Hosts:
