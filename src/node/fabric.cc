@@ -61,6 +61,7 @@ Watch Fabric::watch(const ownership::Process& peer) {
     // Its silence until now means nothing, as it was not asked to speak.
     link->peer_ = peer;
     link->watched_ = true;
+    link->verdict_ = LinkVerdict::slow;
     link->worked_at_ = network_.now();
     link->heard_at_ = std::max(link->heard_at_, network_.now() - doubt_after());
     if (link->liveness_ != Liveness::gone) link->liveness_ = std::min(link->liveness_, Liveness::doubted);
@@ -291,6 +292,10 @@ void Fabric::judge(Link& link, Liveness liveness) {
   const Liveness before = std::exchange(link.liveness_, liveness);
   if (before == liveness || !link.watched_) return;
   note_change(link);
+  // A busy peer is doubted and heard again all the time, which is no news for the leader.
+  const LinkVerdict found = verdict(link.incarnation());
+  has_new_verdict_ |= found != link.verdict_ || found >= LinkVerdict::down;
+  link.verdict_ = found;
   if (liveness >= Liveness::refused) {
     spdlog::warn("event=peer_{} peer={}", liveness == Liveness::gone ? "gone" : "refused", link.peer_.node);
   } else if ((before >= Liveness::down) != (liveness >= Liveness::down)) {

@@ -9,7 +9,7 @@
 // A peer that someone holds a Watch on is sent heartbeats, and is judged by its silence: up, doubted, silent,
 // down, long down. Only proof makes it gone; see fabric_proof.cc. fabric_trust.cc decides whose datagrams
 // count, fabric_mtu.cc how long they may be, fabric_loss.cc counts those that are missing, and fabric_busy.cc
-// excuses a late peer.
+// excuses a late peer. fabric_report.cc sums all that up in one verdict for each link.
 
 #include <atomic>
 #include <map>
@@ -18,6 +18,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "node/link.h"
+#include "node/link_verdict.h"
 #include "node/seals.h"
 #include "node/socket_watch.h"
 #include "ownership/signal_port.h"
@@ -83,10 +84,10 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   // Adds the peers to which the path carries less than `bundle_bytes`.
   void report_mtus(proto::PeerMtus& report) const;
 
-  // Adds the peers whose datagrams go missing.
-  void report_losses(proto::Report& report) const;
-  [[nodiscard]] bool has_measured(Incarnation peer) const;  // for long enough that its grade means something
-  bool take_new_grade() { return std::exchange(has_new_grade_, false); }
+  // fabric_report.cc
+  [[nodiscard]] LinkVerdict verdict(Incarnation peer) const;
+  void report_links(proto::Report& report) const;
+  bool take_new_verdict() { return std::exchange(has_new_verdict_, false); }
 
   // Sends heartbeats and judges silences.
   Time poll(Time now);
@@ -200,7 +201,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   SocketWatch socket_{network_, runtime::Socket::fabric};
   std::vector<std::tuple<Incarnation, CustomerId, Buffer>> repeats_;  // this round's signals on lossy links
   Time sampled_at_{};
-  bool has_new_grade_ = false;
+  bool has_new_verdict_ = false;
   wire::Batcher batcher_;
   std::optional<Seals> seals_;
   std::vector<Datagram> sealed_;

@@ -14,9 +14,6 @@ namespace {
 
 constexpr Duration kSampleInterval = 50ms;
 
-// A link that loses a fifth of its heartbeats is still called clean after this time once in 200.
-constexpr Duration kMeasuredAfter = 350ms;
-
 }  // namespace
 
 void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& header) {
@@ -38,12 +35,6 @@ void Fabric::count_arrival(Time now, Link& link, const wire::FabricHeader& heade
   ++loss.arrived;
 }
 
-bool Fabric::has_measured(Incarnation peer) const {
-  const Link* link = find(peer);
-  return link != nullptr && network_.now() - link->loss_.arrived_at < ownership::kDownAfter &&
-         link->loss_.arrived_at - link->loss_.arriving_since >= kMeasuredAfter;
-}
-
 void Fabric::sample_losses(Time now) {
   if (now < sampled_at_ + kSampleInterval) return;
   const Time previous = std::exchange(sampled_at_, now);
@@ -62,7 +53,7 @@ void Fabric::sample_losses(Time now) {
 
     const Grade grade = std::max(loss.meter.grade(), loss.flaps.grade(now));
     const Grade before = std::exchange(loss.grade, grade);
-    has_new_grade_ |= grade != before;
+    has_new_verdict_ |= grade != before;
     if ((grade >= Grade::flapping) != (before >= Grade::flapping))
       spdlog::warn("event=peer_{} peer={}", grade >= Grade::flapping ? "lossy" : "sound",
                    link->peer_.endpoint.address);
@@ -101,15 +92,6 @@ void Fabric::repeat_signals() {
     batcher_.flush();
   }
   repeats_.clear();
-}
-
-void Fabric::report_losses(proto::Report& report) const {
-  for (const auto& [incarnation, link] : links_) {
-    if (link->loss_.grade == Grade::clean || link->liveness_ >= ownership::Liveness::long_down) continue;
-    proto::PeerGrade& entry = *report.add_peer_grades();
-    entry.set_incarnation(raw(incarnation));
-    entry.set_grade(static_cast<proto::Grade>(link->loss_.grade));
-  }
 }
 
 }  // namespace perch::node

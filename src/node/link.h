@@ -4,6 +4,7 @@
 
 #include "base/cost.h"
 #include "base/token_bucket.h"
+#include "node/link_verdict.h"
 #include "node/loss_meter.h"
 #include "node/mtu_search.h"
 #include "ownership/link_lease.h"
@@ -71,6 +72,7 @@ class Link {
 
   ownership::Process peer_;
   ownership::Liveness liveness_ = ownership::Liveness::doubted;
+  LinkVerdict verdict_ = LinkVerdict::slow;  // when `liveness_` last changed
   std::array<uint8_t, wire::FabricHeader::kBytes> header_{};
   uint64_t header_round_ = 0;
   bool watched_ = false;

@@ -12,6 +12,7 @@
 
 namespace perch::node {
 
+// In the order of proto::Verdict.
 enum class LinkVerdict : uint8_t {
   up,
   slow,   // answers are overdue, or none has come yet
@@ -27,6 +28,20 @@ constexpr LinkVerdict verdict_of(ownership::Liveness liveness, Grade grade) {
   if (liveness >= Liveness::down) return LinkVerdict::down;
   if (grade >= Grade::flapping) return LinkVerdict::lossy;
   return liveness == Liveness::up ? LinkVerdict::up : LinkVerdict::slow;
+}
+
+// Of the path to a switch, in the order of proto::SwitchPath::State.
+enum class PathState : uint8_t {
+  unknown,  // not yet tested, or replies are overdue
+  up,
+  down,
+  recovering,  // answers again, but has not done so for long
+};
+
+constexpr LinkVerdict verdict_of(PathState state, Grade grade) {
+  using ownership::Liveness;
+  if (state == PathState::down) return LinkVerdict::down;
+  return verdict_of(state == PathState::up ? Liveness::up : Liveness::doubted, grade);
 }
 
 struct ProbeCount {

@@ -55,27 +55,6 @@ void vouch_for_all_in(const proto::Assign& order, Fabric& fabric) {
   std::ranges::for_each(order.learners(), vouch);
 }
 
-uint32_t whole_millis(Duration span) { return static_cast<uint32_t>(std::min(to_millis(span), 1e9)); }
-
-void add_silences(Time now, const Fabric& fabric, proto::Report& report) {
-  fabric.for_each_watched([&](Incarnation peer) {
-    const ownership::Liveness liveness = fabric.liveness(peer);
-    if (liveness < ownership::Liveness::down) {
-      if (liveness != ownership::Liveness::up && !fabric.has_answered(peer, now - ownership::kDownAfter))
-        report.add_unmet(raw(peer));
-      if (!fabric.has_measured(peer)) report.add_unmeasured(raw(peer));
-      return report.add_heard(raw(peer));
-    }
-    if (!fabric.has_answered(peer, Time{})) report.add_unmet(raw(peer));
-    proto::Silence& silence = *report.add_silences();
-    silence.set_incarnation(raw(peer));
-    silence.set_for_ms(whole_millis(fabric.observed_silence(peer)));
-    silence.set_last_heard_ms_ago(whole_millis(fabric.silence(peer)));
-    silence.set_gone(liveness == ownership::Liveness::gone);
-    silence.set_refused(liveness == ownership::Liveness::refused);
-  });
-}
-
 }  // namespace
 
 Member::Member(const Settings& settings, proto::Role role, runtime::Network& network)
@@ -162,8 +141,7 @@ Time Member::poll() {
   if (controllers_.has_leader()) led_at_ = now;
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
-  report_wanted_ |= liveness_changed;
-  report_wanted_ |= fabric_.take_new_grade();
+  report_wanted_ |= fabric_.take_new_verdict();
   const Time work_at = work(now, liveness_changed);
   const Time fabric_at = fabric_.poll(now);  // work() may have begun to watch someone
   fabric_.flush();
@@ -195,8 +173,7 @@ Time Member::send_report(Time now) {
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
-  fabric_.report_losses(body);
-  add_silences(now, fabric_, body);
+  fabric_.report_links(body);
   filter_.apply(body);
   window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));
@@ -206,12 +183,13 @@ Time Member::send_report(Time now) {
 }
 
 void Member::measure(Metrics& metrics) {
-  size_t unheard = 0;
-  fabric_.for_each_watched(
-      [&](Incarnation peer) { unheard += fabric_.liveness(peer) >= ownership::Liveness::down ? 1 : 0; });
+  std::array<size_t, kLinkVerdictNames.size()> links{};
+  fabric_.for_each_watched([&](Incarnation peer) { ++links.at(raw(fabric_.verdict(peer))); });
+  metrics.add_each({"peer_links", "This node's links to other nodes, by state."}, links, "state",
+                   kLinkVerdictNames);
   metrics.add({"peers_unheard",
                "Processes that share a customer with this one or are on trial, and are silent or gone."},
-              unheard);
+              links[raw(LinkVerdict::down)] + links[raw(LinkVerdict::gone)]);
   metrics.add({"hears_leader", "Whether this node is in touch with a leading controller."},
               controllers_.has_leader());
   metrics.add_each({"bundles_rejected_total", "Datagrams and streams of other nodes that were turned away."},

@@ -384,14 +384,15 @@ void ScriptedNode::report(bool complete) {
       proto::Silence& silence = *report.add_silences();
       silence.set_incarnation(raw(incarnation));
       silence.set_for_ms(static_cast<uint32_t>((stage_.timeline.now() - stranger->second) / 1ms));
-      report.add_unmet(raw(incarnation));
+      silence.set_has_never_answered(true);
       continue;
     }
     if (silence_of(other) < kDown && !is_gone) {
-      if (other != self_ && !is_partner) report.add_heard(raw(incarnation));
       if (is_partner && reach(other)) report.add_hosts_reached(raw(incarnation));
-      if (!is_partner && !reach(other) && std::ranges::count(trials_, other) != 0)
-        report.add_unmet(raw(incarnation));
+      if (other == self_ || is_partner) continue;
+      proto::PeerLink& link = *report.add_links();
+      link.set_incarnation(raw(incarnation));
+      if (!reach(other) && std::ranges::count(trials_, other) != 0) link.set_verdict(proto::VERDICT_SLOW);
       continue;
     }
     proto::Silence& silence = *report.add_silences();
@@ -400,7 +401,7 @@ void ScriptedNode::report(bool complete) {
     silence.set_last_heard_ms_ago(silence.for_ms());
     silence.set_gone(is_gone);
   }
-  const int answering = report.heard_size() + report.hosts_reached_size();
+  const int answering = report.links_size() + report.hosts_reached_size();
   const bool has_news = std::exchange(answering_, answering) != answering || !report.replicas().empty() ||
                         !report.gates().empty();
   if (!all && now < report_at_ && !has_news) return;

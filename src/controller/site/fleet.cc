@@ -1,5 +1,7 @@
 #include "controller/site/fleet.h"
 
+#include <ranges>
+
 #include <absl/strings/escaping.h>
 
 #include "controller/site/groups.h"
@@ -9,6 +11,8 @@
 
 namespace perch::controller {
 namespace {
+
+using node::LinkVerdict;
 
 constexpr Duration kWarmUp = 400ms;
 constexpr Duration kShortWarmUp = 100ms;
@@ -31,6 +35,22 @@ bool assign(std::vector<Incarnation>& list, const google::protobuf::RepeatedFiel
 
 bool lists(const std::vector<Incarnation>& list, const Process& process) {
   return std::ranges::find(list, process.incarnation) != list.end();
+}
+
+void take_links(Node& node, const proto::Report& report) {
+  std::map<Incarnation, PeerLink> links;
+  for (const proto::PeerLink& link : report.links()) {
+    const auto verdict = static_cast<LinkVerdict>(std::min<uint32_t>(link.verdict(), proto::VERDICT_LOSSY));
+    links[Incarnation{link.incarnation()}] = {verdict, link.has_lost_lately(), link.is_unmeasured()};
+  }
+  if (links == node.paths.links) return;
+  const auto losing = std::views::filter([](const auto& entry) {
+    return entry.second.has_lost_lately || entry.second.verdict == LinkVerdict::lossy;
+  });
+  node.has_link_news = true;
+  node.paths.has_new_grades |= !std::ranges::equal(links | losing, node.paths.links | losing);
+  node.paths.links = std::move(links);
+  node.paths.lossy_links = node.paths.count_links(LinkVerdict::lossy);
 }
 
 // An I/O node is trusted with the frames of every customer, but one host must not be able to restart others.
@@ -117,7 +137,7 @@ Duration Fleet::unheard_for(const Process& process, Time now) const {
 bool Fleet::is_heard(const Process& process) const {
   if (proven_gone(process)) return false;
   return up(process) || std::ranges::any_of(nodes_, [&](const auto& entry) {
-           return entry.second.up && std::ranges::count(entry.second.hears, process.incarnation) > 0;
+           return entry.second.up && entry.second.paths.links.contains(process.incarnation);
          });
 }
 
@@ -138,12 +158,12 @@ Duration Fleet::silence(const Process& witness, const Process& subject) const {
   // A busy node can send no notice to one that it has yet to meet. If the two are cut off, it says so too,
   // once it has got to the order that paired them.
   const Node* other = running(subject);
-  if (found->second >= kLongestMeeting || !other || !other->up || !lists(node->unmet, subject))
+  if (found->second >= kLongestMeeting || !other || !other->up || !lists(node->strangers, subject))
     return found->second;
   const bool is_behind =
       other->reported_after < node->last_heard.at(subject.incarnation) + ownership::kCutAfter / 2;
   const bool agrees = other->silences.contains(witness.incarnation);
-  return lists(other->hears, witness) || (is_behind && !agrees) ? 0s : found->second;
+  return other->paths.links.contains(witness.incarnation) || (is_behind && !agrees) ? 0s : found->second;
 }
 
 Duration Fleet::silence_between(const Process& a, const Process& b) const {
@@ -158,28 +178,36 @@ bool Fleet::is_severed(const Process& a, const Process& b) const {
   return silence_between(a, b) >= ownership::kGateCutOff && up(a) && up(b);
 }
 
-proto::Grade Fleet::grade(const Process& witness, const Process& subject) const {
+const PeerLink* Fleet::link(const Process& witness, const Process& subject) const {
   const Node* node = running(witness);
-  if (!node || !node->up) return proto::GRADE_DOUBTFUL;
-  const auto found = node->paths.peer_grades.find(subject.incarnation);
-  return found == node->paths.peer_grades.end() ? proto::GRADE_CLEAN : found->second;
+  if (!node || !node->up) return nullptr;
+  const auto found = node->paths.links.find(subject.incarnation);
+  return found == node->paths.links.end() ? nullptr : &found->second;
+}
+
+LinkVerdict Fleet::verdict(const Process& a, const Process& b) const {
+  LinkVerdict worst = cut(a, b) ? LinkVerdict::down : LinkVerdict::up;
+  for (const PeerLink* said : {link(a, b), link(b, a)}) {
+    if (said != nullptr) worst = std::max(worst, said->verdict);
+  }
+  return worst;
 }
 
 bool Fleet::is_lossy(const Process& a, const Process& b) const {
-  return std::max(grade(a, b), grade(b, a)) >= proto::GRADE_FLAPPING;
+  const auto is_so = [](const PeerLink* said) { return said && said->verdict == LinkVerdict::lossy; };
+  return is_so(link(a, b)) || is_so(link(b, a));
 }
 
 bool Fleet::is_clean(const Process& a, const Process& b) const {
-  return std::max(grade(a, b), grade(b, a)) == proto::GRADE_CLEAN &&
-         std::ranges::count(running(a)->hears, b.incarnation) != 0;
+  const auto loses = [](const PeerLink* said) {
+    return said != nullptr && (said->has_lost_lately || said->verdict == LinkVerdict::lossy);
+  };
+  return link(a, b) != nullptr && up(b) && !loses(link(a, b)) && !loses(link(b, a));
 }
 
 bool Fleet::are_in_touch(const Process& a, const Process& b) const {
-  const auto awaits = [this](const Process& witness, const Process& subject) {
-    const Node* node = running(witness);
-    return node && std::ranges::count(node->unmet, subject.incarnation) != 0;
-  };
-  return !cut(a, b) && !awaits(a, b) && !awaits(b, a);
+  const LinkVerdict found = verdict(a, b);
+  return found == LinkVerdict::up || found == LinkVerdict::lossy;
 }
 
 uint32_t Fleet::count_io_nodes() const {
@@ -190,16 +218,16 @@ uint32_t Fleet::count_io_nodes() const {
 bool Fleet::have_met(const Process& a, const Process& b) const {
   const auto has_met = [this](const Process& witness, const Process& subject) {
     const Node* node = up(witness) ? running(witness) : nullptr;
-    return node && (lists(node->hosts_reached, subject) ||
-                    (lists(node->hears, subject) && !lists(node->unmet, subject)));
+    const PeerLink* said = link(witness, subject);
+    return node && (lists(node->hosts_reached, subject) || (said && said->verdict != LinkVerdict::slow));
   };
   return !cut(a, b) && (has_met(a, b) || has_met(b, a));
 }
 
 bool Fleet::is_measured(const Process& a, const Process& b) const {
   const auto has_measured = [this](const Process& witness, const Process& subject) {
-    const Node* node = up(witness) ? running(witness) : nullptr;
-    return node && lists(node->hears, subject) && !lists(node->unmeasured, subject);
+    const PeerLink* said = link(witness, subject);
+    return said && !said->is_unmeasured;
   };
   return has_measured(a, b) || has_measured(b, a);
 }
@@ -346,13 +374,13 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.reported_after = std::clamp(Time{report.lead_sent_at_ns() * 1ns}, now - kLongestOutage, now);
   if (!report.lacks_figures()) node.figures_after = node.reported_after;
   node.report_sent_at_ns = report.sent_at_ns();
-  node.has_link_news |= assign(node.hears, report.heard());
-  node.has_link_news |= assign(node.unmet, report.unmet());
-  node.has_link_news |= assign(node.unmeasured, report.unmeasured());
+  take_links(node, report);
   node.has_link_news |= assign(node.hosts_reached, report.hosts_reached());
   node.silences.clear();
   node.last_heard.clear();
+  node.strangers.clear();
   for (const auto& silence : report.silences()) {
+    if (silence.has_never_answered()) node.strangers.push_back(Incarnation{silence.incarnation()});
     node.silences[Incarnation{silence.incarnation()}] = std::chrono::milliseconds(silence.for_ms());
     node.last_heard[Incarnation{silence.incarnation()}] =
         node.reported_after - silence.last_heard_ms_ago() * 1ms;
@@ -374,10 +402,6 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     for (const auto& path : report.switch_paths().paths()) node.paths.reported[{path.address()}] = path;
     node.paths.has_news = true;
   }
-  std::map<Incarnation, proto::Grade> grades;
-  for (const auto& entry : report.peer_grades()) grades[Incarnation{entry.incarnation()}] = entry.grade();
-  node.paths.has_new_grades |= grades != node.paths.peer_grades;
-  node.paths.peer_grades = std::move(grades);
   if (report.has_peer_mtus()) {
     std::map<Incarnation, size_t> narrow;
     for (const auto& entry : report.peer_mtus().entries())

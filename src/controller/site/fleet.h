@@ -86,15 +86,13 @@ struct Node {
   bool is_written_off = false;             // on evidence that no one stolen host key can make up
   Time lagged_at = Time::min();            // a shadow on it; see shadow_lag.h
   std::map<std::string, Time> outran;  // the hosts on which the shadows of its owners have lagged, and when
-  std::vector<Incarnation> hears;
-  std::vector<Incarnation> unmet;       // of those, the ones that have yet to answer it
-  std::vector<Incarnation> unmeasured;  // and the ones whose links have no grade yet
   std::vector<Incarnation> hosts_reached;
-  bool has_link_news = false;  // in those four
+  bool has_link_news = false;  // in that, or in `paths.links`
   std::map<Incarnation, LinkTrial> trials;
   bool has_its_trials = false;  // `stream` has carried them
   std::map<Incarnation, Duration> silences;
   std::map<Incarnation, Time> last_heard;  // of the same processes; no later than the truth
+  std::vector<Incarnation> strangers;      // those of them that have never answered it
   std::map<std::string, uint64_t> counters;
   NodePaths paths;
   NodeLease lease;
@@ -201,6 +199,9 @@ class Fleet {
   // That has lasted, and we hear both: so it is the link that has failed, and neither node.
   [[nodiscard]] bool is_severed(const Process& a, const Process& b) const;
 
+  // The worse of what the two say of their link. It is `up` if they say nothing.
+  [[nodiscard]] node::LinkVerdict verdict(const Process& a, const Process& b) const;
+
   // Either says that the other's datagrams go missing; or the two are in touch, and both say that none do.
   [[nodiscard]] bool is_lossy(const Process& a, const Process& b) const;
   [[nodiscard]] bool is_clean(const Process& a, const Process& b) const;
@@ -272,7 +273,7 @@ class Fleet {
   Node& add(const std::string& name);
 
   [[nodiscard]] std::set<Incarnation> accused(Duration for_at_most = Duration::max()) const;
-  [[nodiscard]] proto::Grade grade(const Process& witness, const Process& subject) const;
+  [[nodiscard]] const PeerLink* link(const Process& witness, const Process& subject) const;
   void note_arrival(Node& node, Time now);
 
   Nodes nodes_;

@@ -4,7 +4,7 @@ namespace perch::controller {
 
 void SwitchSet::insert(Ipv4Address address, bool is_core) {
   addresses_.insert(address);
-  if (is_core && !of_core_) of_core_ = address;
+  if (is_core) of_core_.insert(address);
 }
 
 void SwitchSet::insert_for(Ipv4Address address, Vni vni) {
@@ -13,17 +13,30 @@ void SwitchSet::insert_for(Ipv4Address address, Vni vni) {
 }
 
 std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer) const {
-  if (of_core_ || addresses_.empty()) return of_core_;
+  return used_by(customer, [](Ipv4Address /*address*/) { return true; });
+}
+
+std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer,
+                                              absl::FunctionRef<bool(Ipv4Address)> counts) const {
+  if (addresses_.empty()) return std::nullopt;
+  if (const auto found = std::ranges::find_if(of_core_, counts); found != of_core_.end()) return *found;
   for (const config::Circuit& circuit : customer.circuits) {
     for (const Endpoint its_switch : circuit.switches) {
       const auto only_for = only_for_.find(its_switch.address);
       if (only_for != only_for_.end() && only_for->second != circuit.vni &&
           only_for->second != circuit_key(vni_of(circuit.vni)))
         continue;
-      if (addresses_.contains(its_switch.address)) return its_switch.address;
+      if (addresses_.contains(its_switch.address) && counts(its_switch.address)) return its_switch.address;
     }
   }
   return std::nullopt;
+}
+
+node::LinkVerdict NodePaths::verdict(Ipv4Address its_switch) const {
+  const auto found = reported.find(its_switch);
+  if (found == reported.end()) return node::LinkVerdict::slow;
+  return node::verdict_of(static_cast<node::PathState>(found->second.state()),
+                          static_cast<node::Grade>(found->second.grade()));
 }
 
 std::set<Ipv4Address> NodePaths::lossy_switches() const {

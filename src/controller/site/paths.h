@@ -7,8 +7,11 @@
 #include <map>
 #include <set>
 
+#include <absl/functional/function_ref.h>
+
 #include "base/ids.h"
 #include "config/customer.h"
+#include "node/link_verdict.h"
 #include "proto/control.pb.h"
 
 namespace perch::controller {
@@ -22,6 +25,8 @@ class SwitchSet {
 
   // One of these that the customer uses. Every customer uses the core's.
   [[nodiscard]] std::optional<Ipv4Address> used_by(const config::Customer& customer) const;
+  [[nodiscard]] std::optional<Ipv4Address> used_by(const config::Customer& customer,
+                                                   absl::FunctionRef<bool(Ipv4Address)> counts) const;
 
   [[nodiscard]] const std::set<Ipv4Address>& addresses() const { return addresses_; }
   [[nodiscard]] bool empty() const { return addresses_.empty(); }
@@ -32,13 +37,22 @@ class SwitchSet {
  private:
   std::set<Ipv4Address> addresses_;
   std::map<Ipv4Address, Vni> only_for_;
-  std::optional<Ipv4Address> of_core_;
+  std::set<Ipv4Address> of_core_;
+};
+
+// See proto::PeerLink.
+struct PeerLink {
+  node::LinkVerdict verdict{};
+  bool has_lost_lately = false;
+  bool is_unmeasured = false;
+
+  bool operator==(const PeerLink&) const = default;
 };
 
 struct NodePaths {
   std::map<Ipv4Address, proto::SwitchPath> reported;
-  std::map<Incarnation, size_t> narrow_peers;       // the longest datagram, where that is less than a bundle
-  std::map<Incarnation, proto::Grade> peer_grades;  // all but the clean ones
+  std::map<Incarnation, size_t> narrow_peers;  // the longest datagram, where that is less than a bundle
+  std::map<Incarnation, PeerLink> links;       // to the peers that it hears
   proto::Vtep vtep;
   bool has_new_grades = false;
   bool has_news = false;  // for PathReview, which keeps the rest
@@ -56,10 +70,13 @@ struct NodePaths {
   };
   std::map<Ipv4Address, Narrow> narrow;
 
-  [[nodiscard]] size_t count_lossy_peers() const {
-    return std::ranges::count_if(peer_grades,
-                                 [](const auto& entry) { return entry.second >= proto::GRADE_FLAPPING; });
+  [[nodiscard]] size_t count_links(node::LinkVerdict verdict) const {
+    return std::ranges::count(links, verdict, [](const auto& entry) { return entry.second.verdict; });
   }
+  [[nodiscard]] size_t count_lossy_peers() const { return lossy_links; }
+  size_t lossy_links = 0;  // asked of every customer that is planned
+
+  [[nodiscard]] node::LinkVerdict verdict(Ipv4Address its_switch) const;
 
   // Whether or not another node's are better. One customer's routers that drop the probes of every node are
   // that customer's own affair.

@@ -9,8 +9,8 @@ WellCustomers::WellCustomers(const Cell& cell)
   for (const auto& [name, node] : cell.fleet.nodes()) {
     const NodePaths& paths = node.paths;
     const bool is_sound = cell.fleet.has_fresh_report(node.process(), now) && node.silences.empty() &&
-                          node.unmet.empty() && paths.unproven.empty() && paths.poor.empty() &&
-                          paths.narrow.empty();
+                          paths.count_links(node::LinkVerdict::slow) == 0 && paths.unproven.empty() &&
+                          paths.poor.empty() && paths.narrow.empty();
     if (!is_sound) others_.insert(node.customers.begin(), node.customers.end());
   }
 }
