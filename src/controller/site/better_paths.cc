@@ -46,6 +46,18 @@ bool has_lossy_shadow(const Customer& customer, const Fleet& fleet) {
          !better_linked(customer, Seat::gate, fleet);
 }
 
+bool has_paths_of_gate(const Customer& customer, const Node& node, const Node* gate) {
+  return !node.paths.unproven.used_by(customer.config(), [&](Ipv4Address address) {
+    const auto is_sound = [&](const NodePaths& paths) {
+      return paths.verdict(address) == node::LinkVerdict::up && !paths.reported.at(address).is_measuring();
+    };
+    const auto own = node.paths.reported.find(address);
+    const bool has_answered = own != node.paths.reported.end() && own->second.has_answered();
+    return !has_answered || gate == nullptr || is_sound(gate->paths) ||
+           node.paths.lost.addresses().contains(address);
+  });
+}
+
 std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate) {
   // Part of its packets is better than none.
   if (gate == &node || (gate && gate->paths.lost_switch_of(customer.config()))) return std::nullopt;

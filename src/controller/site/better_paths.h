@@ -15,6 +15,10 @@ const Process* better_linked(const Customer& customer, Seat seat, const Fleet& f
 // Its link to the gate is lossy, and that is not the gate's doing.
 bool has_lossy_shadow(const Customer& customer, const Fleet& fleet);
 
+// Whether `node` has shown that it reaches the customer's switches, as far as `gate` has. Where the gate's
+// own path falters, a node is no worse for being in doubt, until it is known to have lost that switch.
+bool has_paths_of_gate(const Customer& customer, const Node& node, const Node* gate);
+
 // Why `node` would serve the customer worse than `gate` does, by its paths to the switches, if it would.
 std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate);
 

@@ -219,7 +219,7 @@ bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
   // With older config than the owner's it would wait before it took over.
   if (!report || !at_gate || report->assigned_revision() < at_gate->noted_revision()) return false;
   return Epoch{report->term_epoch()} >= running->epoch && is_standby_in_touch(*running, fleet) &&
-         fleet.running(standby)->paths.has_passed_for(customer.config()) &&
+         has_paths_of_gate(customer, *fleet.running(standby), fleet.running(running->gate)) &&
          !worse_paths(customer, *fleet.running(standby), fleet.running(running->gate));
 }
 

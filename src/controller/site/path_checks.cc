@@ -10,6 +10,8 @@ namespace {
 
 // A shorter lapse is the nodes' own affair. In ticks, so that a stall of the leader adds one at most.
 constexpr uint64_t kTicksToConfirm = 10;
+// Heavy loss that all nodes share silences each one's path now and then, but not for this long.
+constexpr uint64_t kTicksToConfirmAmidLoss = 200;
 constexpr uint64_t kTicksPerRepeat = 20;
 
 // The evidence that a verdict needs beyond evidence_by_chance(). More would be slow to find a light loss.
@@ -61,7 +63,8 @@ bool PathChecks::tick() {
   bool has_ripened = false;
   for (const Checks* checks : {&checks_, &measurements_}) {
     for (const auto& [address, check] : *checks) {
-      has_ripened |= ticks_ - check.began_in == kTicksToConfirm - 1;
+      const uint64_t next_age = ticks_ + 1 - check.began_in;
+      has_ripened |= next_age == kTicksToConfirm || next_age == kTicksToConfirmAmidLoss;
       if ((ticks_ - check.began_in) % kTicksPerRepeat != 0) continue;
       proto::PathChecks& order = *message.mutable_path_checks();
       proto::PathChecks::Entry& entry = checks == &checks_ ? *order.add_checks() : *order.add_measurements();
@@ -85,11 +88,17 @@ bool PathChecks::is_ripe(const Checks& checks, Ipv4Address address) const {
 bool PathChecks::has_lost(const Node& node, Ipv4Address address) const {
   if (!is_ripe(checks_, address)) return false;
   const uint64_t id = checks_.at(address).id;
+  const proto::SwitchPath& own = node.paths.reported.at(address);
   bool is_reached = false;
+  int clean = 0;
+  int lossy = 0;
   for_each_report(cell_, address, [&](const proto::SwitchPath& path) {
+    if (&path == &own) return;
     is_reached |= path.checked() == id && path.state() == proto::SwitchPath::STATE_UP;
+    ++(path.grade() == proto::GRADE_CLEAN ? clean : lossy);
   });
-  return is_reached && node.paths.reported.at(address).checked() == id;
+  const bool may_be_chance = lossy > clean && ticks_ - checks_.at(address).began_in < kTicksToConfirmAmidLoss;
+  return is_reached && own.checked() == id && !may_be_chance;
 }
 
 bool PathChecks::loses_more(const Node& node, Ipv4Address address) const {

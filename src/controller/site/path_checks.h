@@ -22,7 +22,7 @@ class PathChecks {
 
   [[nodiscard]] bool has_lasted(Ipv4Address address) const { return is_ripe(checks_, address); }
 
-  // The node has failed the check, and another has passed it.
+  // The node has failed the check, and another has passed it. It takes longer where most others are lossy.
   [[nodiscard]] bool has_lost(const Node& node, Ipv4Address address) const;
 
   // The node has lost more in the measurement than chance would take, beside the nodes that are not lossy.
