@@ -42,12 +42,11 @@ Where half of 27 nodes are truly lossy, the verdict needs an evidence of about 2
 
 ## Weighed, and not built
 
-- **Traffic as evidence.** A frame that arrives says nothing of the way out, and a BFD packet vouches only for three intervals ago. ARP replies to sandboxes still count for a switch that ignores probes.
-- **An echo through the core's gateway** (RFC 9747), from and to a sandbox's address, meets no ARP policer. A missed echo need only set off the ARP probes, so a gateway that returns none would do no harm. It is the remedy for the first cost below.
+- **Traffic as evidence,** and **an echo through the core's gateway.** Both [came later](echoes-through-the-gateway.md), as the remedy for the first cost below.
 - **Slower heartbeats.** Leases need them as they are. Placement groups bound the number of peers instead.
 
 ## What it costs
 
-- With 27 nodes and one core router, a fault of one node's core path alone, or a dead gateway, is found in up to 1.5 s. It was 0.2 to 0.5 s. A border's BFD on the core is not protected against that fault in so large a site.
-- A spare node that loses 5% to a switch with two routers is named after about 30 s, and on a large site's core after minutes. With no leader, a gate stays on a path that loses less than about a quarter.
+- With 27 nodes and one core router that returns no echoes, a fault of one node's core path alone, or a dead gateway, is found in up to 1.5 s. It was 0.2 to 0.5 s. A border's BFD on the core is not protected against that fault in so large a site.
+- A spare node that loses 5% to a switch with two routers is named within 30 s in 28 runs of 30, and on a large site's core after minutes. That took a second try: nodes that are no gates now get what the gates leave of a router's budget, for regular probes. Given as extra probes it made only 13 of 30, as the first loss was slow to come. With no leader, a gate stays on a path that loses less than about a quarter.
 - A standby's report of a switch can be seconds old, and so can `protected`. Planned moves test the path first.

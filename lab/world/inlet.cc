@@ -93,6 +93,12 @@ Customer* Inlet::any_customer_in(uint32_t site) const {
   return found == customers_.end() ? nullptr : *found;
 }
 
+Customer* Inlet::customer_at(uint32_t site, Ipv4Address address) const {
+  const auto plans = plan_.customers_in(site);
+  const uint32_t in_site = address.value - core_address(site, kFirstSandboxHost).value;
+  return in_site < plans.size() ? customers_[plans[in_site].index] : nullptr;
+}
+
 void Inlet::on_circuit_frame(const Delivery& delivery, Exit circuit, const wire::EthernetFrame& frame) {
   const Time now = delivery.now;
   Customer* customer = customers_[circuit.customer];
@@ -121,6 +127,9 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
   const PeerIndex reflector = raw(at.role);
   if (const auto probe = parse_path_probe(frame))
     return answer_path_probe(*probe, any_customer_in(at.site), reflector, from);
+  if (const auto echo = parse_echo(frame, reflector))
+    return return_echo(*echo, frame.source, customer_at(at.site, echo->destination.v4()),
+                       any_customer_in(at.site), reflector, from);
   Customer* customer = sender_of(frame);
   if (customer != nullptr && customer->plan().name.site != at.site) customer = nullptr;
   if (customer != nullptr) learn(*customer, reflector, delivery, frame);

@@ -40,6 +40,7 @@ class Inlet {
   void send_over_backbone(PeerIndex reflector, CustomerIndex to, const wire::IpPacket& packet);
   void on_backbone_frame(const Delivery& delivery, Bytes bytes);
   [[nodiscard]] Customer* any_customer_in(uint32_t site) const;
+  [[nodiscard]] Customer* customer_at(uint32_t site, Ipv4Address address) const;
   [[nodiscard]] Customer* sender_of(const wire::EthernetFrame& frame) const;
 
   const Plan& plan_;

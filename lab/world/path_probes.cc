@@ -54,4 +54,22 @@ void answer_path_probe(const PathProbe& probe, Customer* customer, PeerIndex pee
     send_reply(probe, customer->peer(peer).link(), to);
 }
 
+std::optional<wire::IpPacket> parse_echo(const wire::EthernetFrame& frame, PeerIndex gateway) {
+  if (customer_with_mac(frame.source) || frame.destination != peer_mac(gateway)) return std::nullopt;
+  const auto packet = wire::parse_ip(frame);
+  return packet && packet->source == packet->destination && packet->ttl > 1 ? packet : std::nullopt;
+}
+
+void return_echo(const wire::IpPacket& echo, MacAddress from, Customer* addressee, Customer* customer,
+                 PeerIndex gateway, Endpoint io_node) {
+  if (customer == nullptr) return;
+  Link link = (addressee != nullptr ? addressee : customer)->peer(gateway).link();
+  if (addressee == nullptr) link.learn(io_node, from);
+  if (!link.knows_gate()) return;
+  const MutableBytes room =
+      wire::add_ethernet_frame(link, link.hop(), wire::EtherType::ipv4, echo.bytes.size());
+  std::ranges::copy(echo.bytes, room.begin());
+  wire::set_ttl(room, echo.ttl - 1);
+}
+
 }  // namespace perch::lab

@@ -27,6 +27,7 @@
 #include "node/restarter.h"
 #include "ownership/solo.h"
 #include "ownership/timing.h"
+#include "wire/arp.h"
 
 namespace perch::io {
 namespace {
@@ -64,6 +65,7 @@ class IoNode final : public node::Member {
   void measure(Metrics& metrics) override;
 
   void let_out(Time now, const node::Bundle& bundle, std::span<Outbound::Leaver> group);
+  bool is_suppressed_arp(Time now, const Customer& customer, const wire::Record& record);
   void on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_signal(Time now, const node::Bundle& bundle, const wire::Record& record);
   void on_blame(Time now, const node::Link& host, const wire::RecordHeader& blame);
@@ -218,6 +220,8 @@ void IoNode::on_bundle(Time now, const node::Bundle& bundle) {
     } else if (const auto found = customers_.find(record.header.customer); found != customers_.end()) {
       customer = found->second.get();
       customer->prefetch();
+      if (record.payload.size() == wire::kArpFrameBytes && is_suppressed_arp(now, *customer, record))
+        continue;
       if (++size == leavers_.size()) send_group();
     } else {
       drops_.count(Drop::stale_epoch);
@@ -233,6 +237,17 @@ void IoNode::let_out(Time now, const node::Bundle& bundle, std::span<Outbound::L
     if (TableReceiver::on_segment(*customer, record.header.epoch) || customer->gate.needs_poll())
       agenda_.wake(customer->id);
   }
+}
+
+bool IoNode::is_suppressed_arp(Time now, const Customer& customer, const wire::Record& record) {
+  const wire::RecordHeader& header = record.header;
+  if (header.kind != wire::RecordKind::frame || header.port.vni != customer.attachment.core().vni)
+    return false;
+  // The whole site waits for a border's sessions.
+  if (customer.attachment.is_border()) return false;
+  const auto router = wire::target_of_request(wire::parse_ethernet(record.payload).value());
+  return router && customer.attachment.is_core_neighbour(router->v4()) &&
+         !reachability_.arp_pacer().admit_request(now, router->v4());
 }
 
 void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record) {
@@ -452,6 +467,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
 
 void IoNode::watch_gateways(Time now) {
   for (const Ipv4Address gateway : reachability_.gateways().poll(now)) {
+    reachability_.arp_pacer().note_silence(now, gateway);
     for (const CustomerId id : held_) {
       const Customer& customer = *customers_.at(id);
       if (customer.steering != Kind::open) continue;
@@ -546,7 +562,11 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   if (steering.kind == Kind::open) customer.left_at = {};
   if (customer.merge) customer.merge->await_announcements(customer.gate.awaits_owner());
   if (steering.kind == Kind::relay && customer.left_at == Time{}) customer.left_at = now;
+  const bool was_gate = customer.is_gate();
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;
+  if (was_gate && !customer.is_gate()) reachability_.set_echo_address(customer.id, std::nullopt);
+  if (!was_gate && customer.is_gate())
+    reachability_.set_echo_address(customer.id, customer.attachment.core().addresses.front().v4());
   if (!customer.is_gate()) outbound_.forget(customer);
 
   // The gate lists each of these among its peers, so the link outlives this Watch.

@@ -41,6 +41,7 @@ class Path final : public runtime::Network, wire::FrameSink {
       const bool is_late = now_.time_since_epoch() % 100ms < replies_wait || now_ < behind_until;
       for (const auto& [port, bytes] : is_late ? decltype(replies_){} : std::exchange(replies_, {}))
         EXPECT_TRUE(node.take_reply(now_, {port, bytes}, bundles_replies));
+      if (has_traffic) std::ignore = node.take_reply(now_, {{Vni{1}, kSwitch}, Buffer(60)});
       node.poll(now_);
       std::ignore = node.take_change_of_mtus();
       std::ignore = node.take_turns();
@@ -98,6 +99,7 @@ class Path final : public runtime::Network, wire::FrameSink {
   bool is_overflowing = false;
   bool is_flooded = false;  // with data, which overflows and waits for 500 ms
   bool bundles_replies = false;
+  bool has_traffic = false;
   std::set<Vni> dead_routers;
   size_t probes = 0;  // not counting padded ones
   size_t underlay_mtu = 9216;
@@ -190,9 +192,36 @@ TEST(Reachability, AFloodOfDataHidesNoLostPathUnlessTheRepliesWaitBehindIt) {
     path.is_flooded = true;
     path.run_for(3s);
     path.loss_out = 1;
-    path.run_for(225ms);
+    path.run_for(115ms);
+    EXPECT_EQ(path.is_clean_for(1), bundles_replies);
+    path.run_for(110ms);
     EXPECT_EQ(path.is_lost(), !bundles_replies);
   }
+}
+
+TEST(Reachability, ANodeThatIsFarBehindWithASwitchsTrafficHasNotLostThatSwitch) {
+  Path path(2);
+  path.has_traffic = true;
+  path.run_for(3s);
+  const uint64_t version = path.node.version();
+  path.fall_behind_for(750ms);
+  path.run_for(1s);
+  path.is_overflowing = true;
+  path.loss_back = 1;
+  path.run_for(3s);
+  EXPECT_EQ(path.node.version(), version);
+  path.has_traffic = false;
+  path.run_for(500ms);
+  EXPECT_TRUE(path.is_lost());
+}
+
+TEST(Reachability, TrafficFromASwitchHidesNoFaultOfTheWayThere) {
+  Path path(2);
+  path.has_traffic = true;
+  path.run_for(3s);
+  path.loss_out = 1;
+  path.run_for(225ms);
+  EXPECT_TRUE(path.is_lost());
 }
 
 TEST(Reachability, AStallAndThenABacklogLoseNoPath) {
@@ -329,24 +358,24 @@ TEST(Reachability, RoutersThatDieChangeNothingWhileOneAnswers) {
   path.run_for(1s);
   path.probes = 0;
   path.run_for(10s);
-  EXPECT_LE(path.probes, 250) << "200 to the one that answers, and a few to find whether the others are back";
+  EXPECT_EQ(path.probes, 200);
   path.dead_routers = {Vni{1}, Vni{2}, Vni{3}};
   path.run_for(1s);
   EXPECT_EQ(path.node.version(), version);
 }
 
-TEST(Reachability, OneCustomersAnswersCountForItAloneAsSoonAsANodeThatItIgnoresIsSureToSayDown) {
+TEST(Reachability, OneCustomersAnswersCountForItAloneBeforeANodeThatItIgnoresSaysDown) {
   for (Duration phase{}; phase < 200ms; phase += 1ms) {
     Path path(4);
     path.set_owners({{1, 1500}, {2, 1500}, {3, 1500}, {4, 1500}});
     path.run_for(3s + phase);
     EXPECT_TRUE(path.is_reached_for(5));
     path.dead_routers = {Vni{2}, Vni{3}, Vni{4}};
-    path.run_for(225ms);
+    path.run_for(170ms);
     EXPECT_TRUE(path.is_reached_for(1));
     EXPECT_FALSE(path.is_reached_for(5));
     path.dead_routers.erase(Vni{3});
-    path.run_for(200ms);
+    path.run_for(100ms);
     EXPECT_TRUE(path.is_reached_for(5));
   }
 }

@@ -1,5 +1,6 @@
 // The figures of `perch show circuits`, against the frames that the I/O nodes' ports have really carried.
 
+#include "io/underlay/echo.h"
 #include "seats_fixture.h"
 #include "wire/ip_frame.h"
 #include "wire/vxlan.h"
@@ -85,6 +86,7 @@ class CircuitCounters : public SeatsTest {
   void observe(const Machine& node, runtime::Socket socket, bool sent, const Datagram& datagram) {
     if (socket != runtime::Socket::outside) return;
     std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+      if (io::parse_echo(frame)) return;  // the gate's own probe
       const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
       // Every I/O node gets a copy of a router's broadcast.
       const bool is_first_copy =

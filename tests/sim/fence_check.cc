@@ -2,6 +2,7 @@
 
 #include "base/archive.h"
 #include "io/datapath/parking.h"
+#include "io/underlay/echo.h"
 #include "io/underlay/flood_probes.h"
 #include "io/underlay/gateway_watch.h"
 #include "io/underlay/path_probe.h"
@@ -21,7 +22,10 @@ size_t digest(Bytes frame) { return std::hash<std::string_view>{}(text_of(frame)
 // The only frames that an I/O node sends of its own accord.
 bool is_path_probe(const Machine& gate, Endpoint to, Bytes bytes) {
   const auto frame = wire::parse_ethernet(bytes);
-  return frame && lab::parse_path_probe(*frame) &&
+  const auto is_echo = [&] {
+    return io::parse_echo(bytes) && (lab::parse_echo(*frame, 0) || lab::parse_echo(*frame, 1));
+  };
+  return frame && (lab::parse_path_probe(*frame) || is_echo()) &&
          io::numbered_probe_mac(frame->source, 0) == io::probe_mac(gate.name(), to.address);
 }
 

@@ -45,10 +45,8 @@ TEST_F(SharedLoss, ThatIsBriefIsHeldAgainstNoNode) {
   EXPECT_THAT(get("events").dump(), testing::Not(HasSubstr("path_lossy")));
 }
 
-// Two routers' budget gives such a node under 8 probes a second, and it takes hundreds to show so little
-// loss.
 TEST_F(SharedLoss, DoesNotExcuseANodeThatAloneGoesOnLosingAFew) {
-  expect_that_a_spare_node_is_blamed_within(90s);
+  expect_that_a_spare_node_is_blamed_within(30s);
 }
 
 class SharedLossAmongManyRouters : public SharedLoss {

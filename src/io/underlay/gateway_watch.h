@@ -18,6 +18,8 @@ class GatewayWatch {
   // Customers' configs all have the site's, and the latest counts.
   void configure(Revision revision, const config::Core& core);
 
+  [[nodiscard]] std::span<const Ipv4Address> gateways() const { return gateways_; }
+
   // For each of the core's routers that has ever answered a probe, by how many switches it does now.
   void set_ways(const std::map<Ipv4Address, int>& ways);
 

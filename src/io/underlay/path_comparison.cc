@@ -7,6 +7,7 @@ namespace {
 constexpr double kConclusive = 13;
 constexpr double kCreditPerEvidence = 6;  // pays for the rounds of a path that loses a third
 constexpr int kMostCredit = 96;
+static_assert(kConclusive * kCreditPerEvidence == kCreditOfProof);
 
 constexpr size_t kMostRounds = 64;
 constexpr int64_t kRoundsPerLoss = 8;  // a gate that loses less is left to the leader

@@ -30,7 +30,7 @@ inline Duration own_switch_interval(int paths, Duration bfd_silence) {
   return std::min(affordable, std::max<Duration>(bfd_silence / 4, 50ms));
 }
 inline Duration other_switch_interval(int paths) {
-  return std::max<Duration>(250ms, paths * Duration(1s) / kToOtherSwitches);
+  return std::max<Duration>(100ms, paths * Duration(1s) / kToOtherSwitches);
 }
 
 // One node's part in the budget of the routers behind one switch.
@@ -39,23 +39,37 @@ struct ProbeShare {
   int gates = 1;  // as many as can have customers there
   int ways = 1;   // the switches behind which the same router answers
   bool is_gate = true;
+  bool can_echo = false;  // to the core's gateways, which takes nothing from their budget
   Duration wanted_interval = 50ms;
 
   // The probes take turns among that many routers.
   [[nodiscard]] Duration interval(int routers) const {
     return std::max(wanted_interval,
-                    (is_gate ? gap(gates, kFromGates) : gap(io_nodes, kFromOthers)) / routers);
+                    (is_gate ? gap(gates, kFromGates) : gap(io_nodes, from_others(routers))) / routers);
   }
   [[nodiscard]] Duration extra_gap(int routers, bool is_for_gate) const {
     return gap(is_for_gate ? gates : io_nodes, kExtraProbes) / routers;
   }
+  // Half the time between the probes of a node that is no gate, when it sends all that it may.
+  [[nodiscard]] Duration sample_gap(int routers) const {
+    return gap(io_nodes, from_others(routers) + kExtraProbes) / routers / 2;
+  }
+  [[nodiscard]] Duration extra_echo_gap() const { return wanted_interval / 2; }
   [[nodiscard]] Duration padded_gap() const { return kPaddedProbeGap * io_nodes * ways; }
 
   bool operator==(const ProbeShare&) const = default;
 
  private:
+  // One gate sends at most kFromGates in all. So fewer gates than routers leave some of it to the others.
+  [[nodiscard]] int from_others(int routers) const {
+    return kFromOthers + kFromGates * std::max(routers - gates, 0) / routers;
+  }
   [[nodiscard]] Duration gap(int nodes, int per_s) const { return Duration(1s) * nodes * ways / per_s; }
 };
+
+// The credit of a comparison that has proved a fault. That is rare and one node's own, so its debts are
+// forgiven, or the next fault could not be looked into.
+inline constexpr int kCreditOfProof = 78;
 
 // Pays for the probes beyond the regular ones. Evidence of a fault is `credit`, by which it may be overdrawn.
 // So loss that all nodes share, which is no evidence, leaves enough for a fault of one node's own.

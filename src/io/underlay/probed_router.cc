@@ -25,7 +25,7 @@ uint8_t ProbedRouter::note_probe(Time now, Duration slack, Random& random) {
   return address_;
 }
 
-ProbedRouter::Reply ProbedRouter::take_reply(Time now, uint8_t address, MacAddress from) {
+ProbedRouter::Reply ProbedRouter::take_reply(Time now, uint8_t address, std::optional<MacAddress> from) {
   if (address != address_ && address != previous_address_) {
     // The replies to a probe and its retries are late together. To repeat a wrong guess gains nothing.
     if (now > used_at_[address] + kOvertakenFor && std::exchange(wrong_guess_, address) != address)
@@ -44,7 +44,7 @@ ProbedRouter::Reply ProbedRouter::take_reply(Time now, uint8_t address, MacAddre
   *std::shift_left(round_trips_ms_.begin(), round_trips_ms_.end(), 1) =
       static_cast<uint16_t>(std::min(now - asked_at_, kLongestRoundTrip) / 1ms);
   misses_ = 0;
-  mac_ = from;
+  if (from) mac_ = from;
   overdue_at_ = kNever;
   proven_at_ = asked_at_;
   return {.was_awaited = true, .settled = std::exchange(previous_, {})};

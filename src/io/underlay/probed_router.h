@@ -29,13 +29,15 @@ class ProbedRouter {
 
   // Returns the number of the address to send it from. A probe that follows an overdue one makes that a miss.
   uint8_t note_probe(Time now, Duration slack, Random& random);
-  Reply take_reply(Time now, uint8_t address, MacAddress from);
+  // An echo has no `from`.
+  Reply take_reply(Time now, uint8_t address, std::optional<MacAddress> from);
 
   // A unicast probe spares the other stations. A broadcast finds a router whose MAC address has changed.
   [[nodiscard]] std::optional<MacAddress> probe_destination() const {
     return is_responsive() && misses_ % 3 != 2 ? mac_ : std::nullopt;
   }
 
+  [[nodiscard]] MacAddress mac() const { return mac_.value(); }
   [[nodiscard]] int misses() const { return misses_; }  // in a row
   [[nodiscard]] bool is_overdue(Time now) const { return now >= overdue_at_; }
   [[nodiscard]] bool has_answered() const { return mac_.has_value(); }
@@ -56,6 +58,9 @@ class ProbedRouter {
 
   ProbeTarget target;
   bool is_in_use = false;  // it was alive when the path last worked, so the regular probes go to it in turn
+  bool is_gateway = false;
+  bool is_echoed = false;  // it has returned an echo, and this node can send more; see echo.h
+  Time arp_sent_at{};
 
  private:
   uint8_t address_ = 0;

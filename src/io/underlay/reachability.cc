@@ -23,6 +23,7 @@ Reachability::Reachability(std::string node, runtime::Network& network, uint64_t
     : node_(std::move(node)),
       linger_(linger),
       probes_(network),
+      echoes_(network, mix(~seed)),
       flood_probes_(node_, network),
       socket_(network, runtime::Socket::outside),
       control_(node::SocketWatch::of_control(network)),
@@ -42,16 +43,19 @@ void Reachability::set_switches(Time now, const proto::Switches& switches) {
       targets.push_back(target_of(address, router));
     if (targets.empty()) continue;
     if (!paths_.insert(before.extract(address)).inserted)
-      paths_.emplace(address,
-                     Entry{{mac_toward(address), random_.next(), kReplySlack + 2 * linger_, probes_}});
+      paths_.emplace(
+          address, Entry{{mac_toward(address), random_.next(), kReplySlack + 2 * linger_, probes_, echoes_}});
     Entry& entry = paths_.at(address);
     entry.customers = its_switch.customers();
     entry.path.set_targets(targets);
-    if (entry.path.is_of_core()) of_core_.push_back(address);
+    if (!entry.path.is_of_core()) continue;
+    of_core_.push_back(address);
+    core_vni_ = targets.front().vni;
   }
   for (const auto& [address, entry] : before) {
     urgent_.erase({entry.due_at, address});
     paced_.erase({entry.due_at, address});
+    overdue_.erase(address);
   }
   std::erase_if(carries_traffic_until_, [now](const auto& entry) { return now >= entry.second; });
   mtus_have_changed_ |= !before.empty();
@@ -71,6 +75,12 @@ void Reachability::set_demand(Time now, Ipv4Address its_switch, std::optional<Du
   share_out(now, its_switch);
 }
 
+void Reachability::set_echo_address(CustomerId customer, std::optional<Ipv4Address> address) {
+  const bool had_address = echoes_.has_address();
+  echoes_.set_address(customer, address);
+  needs_new_shares_ |= echoes_.has_address() != had_address;
+}
+
 // Every node counts as a gate on the core, which is how it tests its own uplink.
 void Reachability::share_out(Time now, Ipv4Address its_switch) {
   update(its_switch, [&](SwitchPath& path) {
@@ -81,12 +91,14 @@ void Reachability::share_out(Time now, Ipv4Address its_switch) {
     const auto own = static_cast<int>(std::min(demands_.size() + of_core_.size(), paths_.size()));
     const bool is_for_any = path.is_of_core() || entry.customers == 0;
     entry.is_for_bfd = bfd_silence != Duration::max();
+    if (path.is_of_core()) path.set_gateways(gateways_.gateways());
     path.set_share(
         now,
         {.io_nodes = io_nodes_,
          .gates = is_for_any ? io_nodes_ : static_cast<int>(std::min<uint32_t>(io_nodes_, entry.customers)),
          .ways = path.is_of_core() ? core_ways_ : 1,
          .is_gate = is_gate,
+         .can_echo = path.is_of_core() && echoes_.has_address(),
          .wanted_interval = is_gate ? own_switch_interval(own, bfd_silence)
                                     : other_switch_interval(static_cast<int>(paths_.size()) - own)});
   });
@@ -115,6 +127,8 @@ void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchP
   if (path.findings() != before) note_changes(its_switch, before, path.findings());
   if (path.measurement().count.sent != measured) unreported_.insert(its_switch);
   has_core_news_ |= path.is_of_core();
+  overdue_.erase(its_switch);
+  if (path.is_overdue() && path.findings().state != PathState::down) overdue_.insert(its_switch);
 
   urgent_.erase({entry.due_at, its_switch});
   paced_.erase({entry.due_at, its_switch});
@@ -126,17 +140,44 @@ void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchP
 
 bool Reachability::on_reply(Time now, const wire::Frame& frame, bool is_bundled) {
   bool is_taken = false;
-  const Ipv4Address its_switch = frame.port.via;
+  on_answer(frame.port.via, is_bundled,
+            [&](SwitchPath& path) { is_taken = path.take_reply(now, frame, socket_for(frame.port.via)); });
+  if (is_taken) note_reply_on_core(frame);
+  return is_taken;
+}
+
+// Another node's echo comes here if the switch floods, or the sandbox has just moved.
+bool Reachability::on_echo(Time now, const wire::Frame& frame, bool is_bundled) {
+  const std::optional<Echo> echo = frame.port.vni == core_vni_ ? parse_echo(frame.bytes) : std::nullopt;
+  if (!echo || !echoes_.has_sent(*echo)) return echo.has_value();
+  on_answer(echo->its_switch, is_bundled,
+            [&](SwitchPath& path) { path.take_echo(now, *echo, socket_for(echo->its_switch)); });
+  arp_pacer_.note_answer(echo->gateway);
+  return true;
+}
+
+void Reachability::on_answer(Ipv4Address its_switch, bool is_bundled,
+                             absl::FunctionRef<void(SwitchPath&)> take) {
   update(its_switch, [&](SwitchPath& path) {
     const PathState before = path.findings().state;
     const Time answered_at = path.answered_at();
     paths_.at(its_switch).is_bundling |= is_bundled;
-    is_taken = path.take_reply(now, frame, socket_for(its_switch));
+    take(path);
     const bool was_tested = answered_at != Time{} || before == PathState::down;
     if (was_tested && is_silent(before) && !is_silent(path.findings().state))
       returns_.emplace_back(its_switch, answered_at);
   });
-  return is_taken;
+}
+
+void Reachability::note_traffic(Time now, Ipv4Address its_switch) {
+  if (overdue_.erase(its_switch) != 0) paths_.at(its_switch).path.note_traffic(now);
+}
+
+void Reachability::note_reply_on_core(const wire::Frame& frame) {
+  if (!arp_pacer_.awaits_answers() || frame.port.vni != core_vni_) return;
+  const auto ethernet = wire::parse_ethernet(frame.bytes);
+  if (!ethernet || ethernet->type != wire::EtherType::arp) return;
+  if (const auto router = wire::sender_of_reply(*ethernet)) arp_pacer_.note_answer(router->v4());
 }
 
 void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Frame& frame) {
@@ -158,6 +199,7 @@ void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Fra
 
 void Reachability::note_unicast(Time now, const wire::Frame& frame) {
   const Ipv4Address its_switch = frame.port.via;
+  note_reply_on_core(frame);
   // A new sandbox can have its reply before the leader has named the switch.
   if (const SwitchPath* path = find(its_switch); path != nullptr && path->has_ever_answered()) return;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
@@ -178,10 +220,12 @@ void Reachability::poll(Time now) {
     budget_.charge(now, kAllProbes, probes_.sent() - sent);
   }
   if (has_core_news_ || doubts_uplink_) review_core(now);
+  echoes_.flush();
   probes_.flush();
 }
 
 Time Reachability::next_deadline() const {
+  if (needs_new_shares_) return {};
   const Time paced_at =
       paced_.empty() ? kNever : std::max(paced_.begin()->first, budget_.ready_at(kAllProbes));
   return urgent_.empty() ? paced_at : std::min(paced_at, urgent_.begin()->first);
@@ -269,7 +313,9 @@ void Reachability::measure(Metrics& metrics) const {
   metrics.add_each({"switch_paths", "This node's paths to the switches, by state."}, counts, "state",
                    node::kLinkVerdictNames);
   metrics.add({"path_probes_total", "Probes that this node has sent to test its paths to the switches."},
-              probes_.sent() + flood_probes_.sent());
+              probes_.sent() + echoes_.sent() + flood_probes_.sent());
+  metrics.add({"arp_requests_suppressed_total", "Sandboxes' requests for a core router that answers none."},
+              arp_pacer_.suppressed());
 }
 
 void Reachability::note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from,

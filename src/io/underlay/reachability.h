@@ -10,6 +10,9 @@
 #include <map>
 #include <set>
 
+#include <absl/container/flat_hash_set.h>
+
+#include "io/underlay/arp_pacer.h"
 #include "io/underlay/flood_probes.h"
 #include "io/underlay/gateway_watch.h"
 #include "io/underlay/heard_neighbours.h"
@@ -39,15 +42,23 @@ class Reachability {
   // none there.
   void set_demand(Time now, Ipv4Address its_switch, std::optional<Duration> bfd_silence);
 
+  // See EchoSender::set_address().
+  void set_echo_address(CustomerId customer, std::optional<Ipv4Address> address);
+
   void on_order(Time now, const proto::PathChecks& order);
 
   // Consumes a frame from outside if it is addressed to one of this node's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, bool is_bundled = false) {
+    if (!overdue_.empty()) [[unlikely]]
+      note_traffic(now, frame.port.via);
+    if (may_be_echo(frame.bytes) && on_echo(now, frame, is_bundled)) [[unlikely]]
+      return true;
     if (!has_probe_destination(frame.bytes)) return flood_probes_.take_reply(frame);
     return on_reply(now, frame, is_bundled);
   }
 
   GatewayWatch& gateways() { return gateways_; }
+  ArpPacer& arp_pacer() { return arp_pacer_; }
   FloodProbes& flood_probes() { return flood_probes_; }
 
   // For a control frame to a sandbox's MAC address. An ARP or neighbour discovery reply shows that its switch
@@ -105,6 +116,10 @@ class Reachability {
   };
 
   bool on_reply(Time now, const wire::Frame& frame, bool is_bundled);
+  bool on_echo(Time now, const wire::Frame& frame, bool is_bundled);
+  void on_answer(Ipv4Address its_switch, bool is_bundled, absl::FunctionRef<void(SwitchPath&)> take);
+  void note_traffic(Time now, Ipv4Address its_switch);
+  void note_reply_on_core(const wire::Frame& frame);
   void take_turn(Time now, Ipv4Address its_switch);
   void share_out(Time now, Ipv4Address its_switch);
   void review_core(Time now);
@@ -114,7 +129,9 @@ class Reachability {
   std::string node_;
   Duration linger_;
   ProbeSender probes_;
+  EchoSender echoes_;
   GatewayWatch gateways_;
+  ArpPacer arp_pacer_;
   FloodProbes flood_probes_;
   node::SocketWatch socket_;
   node::SocketWatch control_;
@@ -122,6 +139,8 @@ class Reachability {
   HeardNeighbours neighbours_;
   std::map<Ipv4Address, Entry> paths_;
   std::vector<Ipv4Address> of_core_;
+  std::optional<Vni> core_vni_;
+  absl::flat_hash_set<Ipv4Address> overdue_;  // and not down, with no frame from there since the last probe
   std::map<Ipv4Address, Time> carries_traffic_until_;  // of the switches that have never answered
   wire::SwitchMtus mtus_;
 

@@ -16,7 +16,7 @@ void SwitchMtu::recheck(bool is_in_doubt) {
   due_at_ = {};
 }
 
-ProbedRouter* SwitchMtu::send(Time now, std::span<ProbedRouter> routers, MacAddress from, ProbeSender& out) {
+ProbedRouter* SwitchMtu::send(Time now, std::span<ProbedRouter> routers, SendPadded send_padded) {
   size_t wanted = 0;
   for (const ProbedRouter& router : routers) {
     if (router.is_responsive()) wanted = std::max(wanted, router.target.mtu);
@@ -26,10 +26,8 @@ ProbedRouter* SwitchMtu::send(Time now, std::span<ProbedRouter> routers, MacAddr
   due_at_ = now + kPaddedProbeGap;  // unless an answer comes
   ProbedRouter* router = choose_router(routers, phase_ == Phase::confirm ? fails_ : size);
   if (router == nullptr) return nullptr;
-  const std::optional<MacAddress> to = router->probe_destination();
-  if (phase_ == Phase::confirm)
-    out.send_padded(router->target, numbered_probe_mac(from, kLongerProbeAddress), to, fails_);
-  out.send_padded(router->target, numbered_probe_mac(from, kPaddedProbeAddress), to, size);
+  if (phase_ == Phase::confirm) send_padded(*router, kLongerProbeAddress, fails_);
+  send_padded(*router, kPaddedProbeAddress, size);
   sent_ = Sent{router->target, now, size};
   return router;
 }

@@ -11,6 +11,8 @@
 
 #include <set>
 
+#include <absl/functional/function_ref.h>
+
 #include "io/underlay/probed_router.h"
 
 namespace perch::io {
@@ -28,7 +30,8 @@ class SwitchMtu {
   void recheck(bool is_in_doubt);
 
   // Returns the router that the padded probes went to, if any. The caller sends it a plain one behind them.
-  ProbedRouter* send(Time now, std::span<ProbedRouter> routers, MacAddress from, ProbeSender& out);
+  using SendPadded = absl::FunctionRef<void(const ProbedRouter& to, uint8_t address, size_t mtu)>;
+  ProbedRouter* send(Time now, std::span<ProbedRouter> routers, SendPadded send_padded);
   void on_padded_reply(const ProbedRouter& router, uint8_t address);
 
   struct Conditions {

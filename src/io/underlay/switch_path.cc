@@ -15,6 +15,7 @@ constexpr Duration kHoldDown = 1s;
 constexpr Duration kLossyFor = 10s;
 constexpr Duration kOrderHolds = 2s;  // the leader repeats its wish for a measurement each second
 
+constexpr int kMissesUntilEchoIsDoubted = 2;
 constexpr int kRetriesUntilAllAreAsked = 4;
 constexpr int kRetriesUntilUnknown = 5;
 constexpr int kRetriesUntilDown = 9;
@@ -38,13 +39,11 @@ std::optional<ProbeTarget> sole_among(std::span<const ProbedRouter> routers, aut
   return first;
 }
 
-}  // namespace
-
-node::LinkVerdict SwitchPath::Findings::verdict() const {
-  using ownership::Liveness;
-  constexpr std::array kByState{Liveness::doubted, Liveness::up, Liveness::down, Liveness::doubted};
-  return node::verdict_of(kByState.at(raw(state)), grade);
+bool awaits_trial_echo(const ProbedRouter& router) {
+  return router.is_gateway && !router.is_echoed && router.has_answered();
 }
+
+}  // namespace
 
 void SwitchPath::set_targets(const std::vector<ProbeTarget>& targets) {
   PERCH_CHECK(!targets.empty());
@@ -67,7 +66,40 @@ void SwitchPath::set_share(Time now, const ProbeShare& share) {
     check(now);
   }
   share_ = share;
-  regular_at_ = std::min(regular_at_, now + share_.interval(routers_in_use_));
+  for (ProbedRouter& router : routers_) router.is_echoed &= share.can_echo;
+  regular_at_ = std::min(regular_at_, now + interval());
+}
+
+void SwitchPath::set_gateways(std::span<const Ipv4Address> gateways) {
+  for (ProbedRouter& router : routers_) {
+    router.is_gateway =
+        router.target.customer == CustomerId{} && std::ranges::count(gateways, router.target.router.v4()) > 0;
+  }
+}
+
+bool SwitchPath::is_echoed() const {
+  return share_.can_echo && std::ranges::any_of(routers_, [](const ProbedRouter& router) {
+           return router.is_echoed && router.is_in_use;
+         });
+}
+
+Duration SwitchPath::interval() const {
+  return is_echoed() ? share_.wanted_interval : share_.interval(routers_in_use_);
+}
+
+Time SwitchPath::extra_ready_at(bool by_echo, int credit) const {
+  return by_echo ? extra_echoes_.ready_at(share_.extra_echo_gap(), credit)
+                 : extra_.ready_at(extra_gap(), credit);
+}
+
+void SwitchPath::charge_extra(Time now, const ProbedRouter& router) {
+  if (router.is_echoed) return extra_echoes_.charge(now, share_.extra_echo_gap());
+  extra_.charge(now, extra_gap());
+}
+
+// By the router's budget for regular probes.
+bool SwitchPath::is_arp_due(Time now, const ProbedRouter& router) const {
+  return now >= router.arp_sent_at + share_.interval(1);
 }
 
 void SwitchPath::check(Time now) {
@@ -94,6 +126,7 @@ void SwitchPath::measure(Time now, uint64_t id) {
 }
 
 void SwitchPath::hurry(Time now, int credit) {
+  if (credit >= kCreditOfProof) extra_ = extra_echoes_ = {};
   evidence_credit_ = credit;
   quick_until_ = now + timeout_;
 }
@@ -110,35 +143,50 @@ bool SwitchPath::take_reply(Time now, const wire::Frame& frame, node::SocketWatc
   const uint8_t address = number_of_probe_mac(ethernet->destination);
   const std::optional<IpAddress> sender = wire::sender_of_reply(*ethernet);
   for (ProbedRouter& router : routers_) {
-    if (router.target.vni != frame.port.vni || router.target.router != sender) continue;
-    if (address >= kProbeAddresses) {
-      mtu_.on_padded_reply(router, address);
-      continue;
-    }
-    const bool has_missed = router.misses() > 0;
-    const bool spans_outage = router.proven_at() < returned_at_;
-    const auto [was_awaited, settled] = router.take_reply(now, address, ethernet->source);
-    if (was_awaited && router.is_in_use) --count_.lost;
-    if (was_awaited) heard_at_ = now;
-    if (!settled) continue;
-    router.is_in_use = true;
-    on_answer(now, router, socket);
-    if (settled->lost == 0 || !socket.has_overflowed(now)) count_losses(now, *settled, spans_outage);
-
-    // The retries are spread out, since other nodes' padded probes may be what has filled a policer.
-    const Duration gap = share_.padded_gap();
-    const Duration of_others = gap - kPaddedProbeGap;
-    mtu_.on_answer(
-        now, router, routers_,
-        {.recheck_gap = std::max(gap, 4 * share_.wanted_interval),
-         .retry_gap = std::max(kRetryGap, (of_others + Duration(random_.below(of_others.count()))) / 8),
-         .step_gap = std::clamp<Duration>(of_others / 200, 10ms, 50ms),
-         .is_lossy = loss_.grade() != Grade::clean,
-         .has_missed = has_missed});
-    found_.mtu = mtu_.limit();
-    found_.is_measured = mtu_.is_measured();
+    if (router.target.vni == frame.port.vni && router.target.router == sender)
+      on_reply(now, router, address, ethernet->source, socket);
   }
   return true;
+}
+
+void SwitchPath::take_echo(Time now, const Echo& echo, node::SocketWatch& socket) {
+  for (ProbedRouter& router : routers_) {
+    if (!router.is_gateway || !router.has_answered() || router.target.router.v4() != echo.gateway) continue;
+    router.is_echoed = share_.can_echo;
+    if (echo.number != kTrialEcho) return on_reply(now, router, echo.number, std::nullopt, socket);
+    regular_at_ = std::min(regular_at_, now + interval());
+  }
+}
+
+void SwitchPath::on_reply(Time now, ProbedRouter& router, uint8_t address, std::optional<MacAddress> from,
+                          node::SocketWatch& socket) {
+  if (address >= kProbeAddresses) return mtu_.on_padded_reply(router, address);
+  const bool has_missed = router.misses() > 0;
+  const bool spans_outage = router.proven_at() < returned_at_;
+  const auto [was_awaited, settled] = router.take_reply(now, address, from);
+  if (was_awaited && router.is_in_use) --count_.lost;
+  if (was_awaited) heard_at_ = now;
+  if (!settled) return;
+  if (from) router.is_echoed = false;  // ARP has been answered where echoes were not
+  router.is_in_use = true;
+  on_answer(now, router, socket);
+  if (settled->lost == 0 || !socket.has_overflowed(now)) count_losses(now, *settled, spans_outage);
+  review_mtu(now, router, has_missed);
+}
+
+// The retries are spread out, since other nodes' padded probes may be what has filled a policer.
+void SwitchPath::review_mtu(Time now, const ProbedRouter& router, bool has_missed) {
+  const Duration gap = share_.padded_gap();
+  const Duration of_others = router.is_echoed ? Duration{} : kPaddedProbeGap * (share_.io_nodes - 1);
+  mtu_.on_answer(
+      now, router, routers_,
+      {.recheck_gap = std::max(gap, 4 * share_.wanted_interval),
+       .retry_gap = std::max(kRetryGap, (of_others + Duration(random_.below(of_others.count()))) / 8),
+       .step_gap = std::clamp<Duration>(of_others / 200, 10ms, 50ms),
+       .is_lossy = loss_.grade() != Grade::clean,
+       .has_missed = has_missed});
+  found_.mtu = mtu_.limit();
+  found_.is_measured = mtu_.is_measured();
 }
 
 void SwitchPath::on_answer(Time now, const ProbedRouter& router, node::SocketWatch& socket) {
@@ -162,8 +210,7 @@ void SwitchPath::on_answer(Time now, const ProbedRouter& router, node::SocketWat
 void SwitchPath::count_losses(Time now, node::ProbeCount settled, bool spans_outage) {
   // Retries crowd into the moments of loss, so every node takes its samples at one even rate.
   if (now < measurement_.until && now >= measurement_.sample_at && settled.sent > 0) {
-    measurement_.sample_at =
-        now + std::max(kRetryGap, share_.extra_gap(routers_in_use_, /*is_for_gate=*/false)) / 2;
+    measurement_.sample_at = now + std::max(kRetryGap / 2, share_.sample_gap(routers_in_use_));
     ++measurement_.count.sent;
     measurement_.count.lost += settled.lost > 0 ? 1 : 0;
   }
@@ -219,8 +266,8 @@ std::vector<ProbeTarget> SwitchPath::witnesses() const {
 }
 
 Time SwitchPath::next_deadline() const {
-  Time next =
-      std::min({regular_at_, extra_probe_at(), padded_probe_at(), is_overdue_ ? kNever : overdue_at_});
+  Time next = std::min({regular_at_, extra_probe_at(), padded_probe_at(), trial_echo_at(),
+                        is_overdue_ ? kNever : overdue_at_});
   for (const ProbedRouter& router : routers_) next = std::min(next, follow_up_at(router));
   return next;
 }
@@ -229,7 +276,7 @@ Time SwitchPath::next_deadline() const {
 // it wakes.
 Time SwitchPath::next_regular_after(Time time) const {
   constexpr Duration kGrain = 10ms;
-  const int64_t grains = (share_.interval(routers_in_use_) + kGrain - 1ns) / kGrain;
+  const int64_t grains = (interval() + kGrain - 1ns) / kGrain;
   const auto phase = static_cast<int64_t>(phase_ * static_cast<double>(grains));
   const int64_t soonest = time.time_since_epoch() / kGrain + grains / 2;
   return Time{kGrain * (soonest + grains - (soonest + phase) % grains)};
@@ -247,7 +294,7 @@ Time SwitchPath::extra_probe_at() const {
   want(found_.state == PathState::recovering, std::max(retry_at, returned_at_ + kHoldDown));
   want(probed_at_ < measurement_.until, retry_at);
   if (checking_since_) want(true, probed_at_ < *checking_since_ ? *checking_since_ : retry_at);
-  return std::max(wanted_at, extra_.ready_at(extra_gap(), credit()));
+  return std::max(wanted_at, extra_ready_at(is_echoed(), credit()));
 }
 
 Time SwitchPath::padded_probe_at() const {
@@ -258,11 +305,11 @@ Time SwitchPath::padded_probe_at() const {
 // A router that misses a probe while others answer is soon asked again. A customer's then stops counting as a
 // witness, and the core's is known to be silent.
 Time SwitchPath::follow_up_at(const ProbedRouter& router) const {
-  const bool is_in_doubt =
-      router.target.customer == CustomerId{} ? router.is_responsive() : router.is_alive();
-  const Time at = router.probed_at() + router.timeout(slack_) + kRetryGap;
+  const bool is_of_core = router.target.customer == CustomerId{};
+  const bool is_in_doubt = is_of_core ? router.is_responsive() : router.is_alive();
+  const Time at = router.probed_at() + router.timeout(slack_) + (is_of_core ? kRetryGap : kQuickGap);
   if (is_overdue_ || !is_in_doubt || !router.is_overdue(at)) return kNever;
-  return std::max(at, extra_.ready_at(extra_gap(), 2 * (router.misses() + 1)));
+  return std::max(at, extra_ready_at(router.is_echoed, 2 * (router.misses() + 1)));
 }
 
 const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
@@ -277,19 +324,21 @@ const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
   if (now >= quick_until_ && (!is_overdue_ || found_.state == PathState::down)) evidence_credit_ = 0;
   for (ProbedRouter& router : routers_) {
     if (now < follow_up_at(router)) continue;
-    extra_.charge(now, extra_gap());
+    charge_extra(now, router);
     probe(now, router);
   }
   if (!is_overdue_) review_routers();
+  if (now >= trial_echo_at()) send_trial_echoes(now);
 
-  ProbedRouter* router = now >= padded_probe_at() ? mtu_.send(now, routers_, mac_, out_) : nullptr;
+  ProbedRouter* router = now >= padded_probe_at() ? send_padded(now) : nullptr;
   const bool is_regular = now >= regular_at_;
-  if (!is_regular && router == nullptr) {
-    if (now < extra_probe_at()) return has_timed_out ? &next_router().target : nullptr;
-    extra_.charge(now, extra_gap());
+  if (router == nullptr) {
+    router = &next_router(now);
+    if (!is_regular && now < extra_probe_at()) return has_timed_out ? &router->target : nullptr;
+    const bool is_arp_out_of_turn = is_echoed() && !router->is_echoed && !is_arp_due(now, *router);
+    if (!is_regular || is_arp_out_of_turn) charge_extra(now, *router);
   }
   if (is_overdue_) count_retry(now, socket);
-  if (router == nullptr) router = &next_router();
   probe(now, *router);
   expect_reply(now, *router);
   probed_at_ = now;
@@ -302,6 +351,25 @@ const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
   return &router->target;
 }
 
+ProbedRouter* SwitchPath::send_padded(Time now) {
+  return mtu_.send(now, routers_, [this](const ProbedRouter& to, uint8_t address, size_t mtu) {
+    if (to.is_echoed) return echoes_.send(to.target, mac_, to.mac(), address, mtu);
+    out_.send_padded(to.target, numbered_probe_mac(mac_, address), to.probe_destination(), mtu);
+  });
+}
+
+Time SwitchPath::trial_echo_at() const {
+  const bool is_wanted = share_.can_echo && std::ranges::any_of(routers_, awaits_trial_echo);
+  return is_wanted ? tried_echoes_at_ + share_.wanted_interval : kNever;
+}
+
+void SwitchPath::send_trial_echoes(Time now) {
+  tried_echoes_at_ = now;
+  for (const ProbedRouter& router : routers_) {
+    if (awaits_trial_echo(router)) echoes_.send(router.target, mac_, router.mac(), kTrialEcho);
+  }
+}
+
 void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
   if (found_.state == PathState::down) {
     if (checking_since_ && probed_at_ >= *checking_since_ && now >= *checking_since_ + timeout_) end_check();
@@ -312,33 +380,50 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
   // The reply to the first retry takes its own time.
   const Time silent_from = overdue_at_ + timeout_ - slack_;
   if (retries_ < kRetriesUntilUnknown || now < silent_from + kSilenceUntilDown / 3) return;
+  // The replies may lie in this node's socket, or have found it full. If the node were then taken off the
+  // switch, its load would go to the next. So it is excused for as long as frames still come from there.
+  const auto is_excused = [&](Time until) {
+    return (retries_ < kRetriesWhileBehind || traffic_at_ + kSilenceUntilDown >= now) &&
+           (!socket.has_read_up_to(until) || socket.has_overflowed(now));
+  };
+  if (is_excused(silent_from)) return;
   if (found_.state == PathState::up) found_.state = PathState::unknown;
 
   const Time down_at = std::max(silent_from + kSilenceUntilDown, doubted_at_);
-  if (retries_ < kRetriesUntilDown || now + kQuickGap < down_at) return;
-  if (retries_ < kRetriesWhileBehind && !socket.has_read_up_to(down_at - kRetryGap)) return;
+  if (retries_ < kRetriesUntilDown || now + kQuickGap < down_at || is_excused(down_at - kRetryGap)) return;
   found_.state = PathState::down;
   found_.is_measured = false;
   mtu_.recheck(/*is_in_doubt=*/true);
 }
 
-ProbedRouter& SwitchPath::next_router() {
-  return *std::ranges::min_element(routers_, {}, [](const ProbedRouter& router) {
-    return std::tuple(!router.is_in_use, router.misses(), router.probed_at());
+// Echoes set the pace of a path that has them, and its other routers take their turns only as they can
+// afford.
+ProbedRouter& SwitchPath::next_router(Time now) {
+  const bool affords_all =
+      !is_echoed() || ((is_overdue_ || is_hurried()) && now >= extra_ready_at(/*by_echo=*/false, credit()));
+  return *std::ranges::min_element(routers_, {}, [&](const ProbedRouter& router) {
+    const bool is_affordable = affords_all || router.is_echoed || is_arp_due(now, router);
+    return std::tuple(!router.is_in_use, !is_affordable, router.misses(), router.probed_at());
   });
 }
 
-// Finds the routers that have begun to answer, and sooner where one customer's word is all that there is.
+// Finds the routers that have begun to answer, and sooner where one customer's word is all that there is. A
+// reflector is needed only to share the probes, as any one of the core's routers speaks for everybody.
 void SwitchPath::probe_idle_routers(Time now) {
   const Duration gap = share_.interval(routers_in_use_) * routers_in_use_ * (found_.sole_witness ? 1 : 16);
-  size_t left = kEnoughWitnesses;
-  while (left > 0) {
-    ProbedRouter& router = *std::ranges::min_element(
-        routers_, {}, [](const ProbedRouter& each) { return std::pair(each.is_in_use, each.probed_at()); });
-    const bool is_new = router.probed_at() == Time{};
-    if (router.is_in_use || (!is_new && now < router.probed_at() + gap)) return;
+  const bool is_short_of_routers = is_overdue_ || interval() > share_.wanted_interval;
+  const auto due_at = [&](const ProbedRouter& router) {
+    const bool is_needed = is_short_of_routers || router.is_gateway || router.target.customer != CustomerId{};
+    if (router.probed_at() == Time{}) return Time{};
+    if (router.is_in_use || !is_needed) return kNever;
+    return router.probed_at() + (router.is_echoed ? share_.wanted_interval : gap);
+  };
+  for (size_t left = kEnoughWitnesses; left > 0; --left) {
+    ProbedRouter& router = *std::ranges::min_element(routers_, {}, due_at);
+    if (now < due_at(router)) return;
+    const bool is_urgent = found_.sole_witness || router.probed_at() == Time{};
     probe(now, router);
-    left = is_new ? left - 1 : 0;
+    if (!is_urgent) return;
   }
 }
 
@@ -346,7 +431,8 @@ void SwitchPath::probe_idle_routers(Time now) {
 void SwitchPath::probe_all_routers(Time now) {
   for (ProbedRouter& router : routers_) {
     if (router.probed_at() >= overdue_at_) continue;
-    if (router.is_in_use) extra_.charge(now, extra_gap());
+    if (is_echoed() && now < extra_ready_at(router.is_echoed, credit())) continue;
+    if (router.is_in_use) charge_extra(now, router);
     probe(now, router);
   }
 }
@@ -354,17 +440,27 @@ void SwitchPath::probe_all_routers(Time now) {
 void SwitchPath::probe_for_gate(Time now, uint32_t router_digest, int credit) {
   const auto named = std::ranges::find(routers_, router_digest,
                                        [](const ProbedRouter& router) { return router.target.digest(); });
-  const Duration gap = share_.extra_gap(routers_in_use_, /*is_for_gate=*/true);
-  if (now < extra_for_gates_.ready_at(gap, credit)) return;
-  extra_for_gates_.charge(now, gap);
-  ProbedRouter& router = named != routers_.end() && named->is_in_use ? *named : next_router();
+  ProbedRouter& router = named != routers_.end() && named->is_in_use ? *named : next_router(now);
+  const Duration gap =
+      router.is_echoed ? share_.extra_echo_gap() : share_.extra_gap(routers_in_use_, /*is_for_gate=*/true);
+  if (credit >= kCreditOfProof) extra_for_gates_ = extra_echoes_ = {};
+  ExtraProbes& budget = router.is_echoed ? extra_echoes_ : extra_for_gates_;
+  if (now < budget.ready_at(gap, credit)) return;
+  budget.charge(now, gap);
   probe(now, router);
   expect_reply(now, router);
 }
 
 void SwitchPath::probe(Time now, ProbedRouter& router) {
   if (router.is_in_use) count_ = {count_.sent + 1, count_.lost + 1};
-  const MacAddress from = numbered_probe_mac(mac_, router.note_probe(now, slack_, random_));
+  const uint8_t address = router.note_probe(now, slack_, random_);
+  if (router.is_echoed) {
+    if (router.misses() == kMissesUntilEchoIsDoubted) echoes_.use_next_address();
+    echoes_.send(router.target, mac_, router.mac(), address);
+    if (router.misses() < kMissesUntilEchoIsDoubted || !is_arp_due(now, router)) return;
+  }
+  router.arp_sent_at = now;
+  const MacAddress from = numbered_probe_mac(mac_, address);
   out_.send(router.target, from, from, router.probe_destination());
 }
 

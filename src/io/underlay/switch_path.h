@@ -13,22 +13,20 @@
 //      +----------------------- 9 retries ------------------>  down
 //
 // Retries are counted as well as timed, so a stall of this node costs one retry at most.
+//
+// A gateway that returns echoes (echo.h) is probed by those, which only this node's own budget limits. It is
+// still asked by ARP before it is given up, since echoes have more ways to go missing.
 
 #include <vector>
 
+#include "io/underlay/echo.h"
 #include "io/underlay/probe_budget.h"
 #include "io/underlay/switch_mtu.h"
 #include "node/socket_watch.h"
 
 namespace perch::io {
 
-// In the order of proto::SwitchPath::State.
-enum class PathState : uint8_t {
-  unknown,  // not yet tested, or replies are overdue
-  up,
-  down,
-  recovering,  // answers again, but has not done so for long
-};
+using node::PathState;
 
 class SwitchPath {
  public:
@@ -47,7 +45,7 @@ class SwitchPath {
     bool is_stale = false;  // this node is about to use the path, and has yet to test it again
     uint64_t checked = 0;   // the latest of the leader's checks that `state` is newer than
 
-    [[nodiscard]] node::LinkVerdict verdict() const;
+    [[nodiscard]] node::LinkVerdict verdict() const { return node::verdict_of(state, grade); }
     [[nodiscard]] bool is_reached_for(CustomerId customer) const {
       return state == PathState::up && (!sole_witness || sole_witness->customer == customer);
     }
@@ -66,14 +64,19 @@ class SwitchPath {
   };
 
   // A reply may take `slack` longer than its router's round trip.
-  SwitchPath(MacAddress mac, uint64_t seed, Duration slack, ProbeSender& out)
-      : mac_(mac), random_{seed}, phase_(random_.unit()), slack_(slack), out_(out) {}
+  SwitchPath(MacAddress mac, uint64_t seed, Duration slack, ProbeSender& out, EchoSender& echoes)
+      : mac_(mac), random_{seed}, phase_(random_.unit()), slack_(slack), out_(out), echoes_(echoes) {}
 
   void set_targets(const std::vector<ProbeTarget>& targets);
   void set_share(Time now, const ProbeShare& share);
+  void set_gateways(std::span<const Ipv4Address> gateways);
 
   // False if the frame is not addressed to this path's probes.
   [[nodiscard]] bool take_reply(Time now, const wire::Frame& frame, node::SocketWatch& socket);
+  void take_echo(Time now, const Echo& echo, node::SocketWatch& socket);
+
+  // Other frames still come from the switch.
+  void note_traffic(Time now) { traffic_at_ = now; }
 
   // Returns the router whose turn it was, if it has sent it a probe or found its reply overdue.
   const ProbeTarget* poll(Time now, node::SocketWatch& socket);
@@ -110,6 +113,9 @@ class SwitchPath {
   [[nodiscard]] std::vector<ProbeTarget> witnesses() const;
 
  private:
+  void on_reply(Time now, ProbedRouter& router, uint8_t address, std::optional<MacAddress> from,
+                node::SocketWatch& socket);
+  void review_mtu(Time now, const ProbedRouter& router, bool has_missed);
   void on_answer(Time now, const ProbedRouter& router, node::SocketWatch& socket);
   void count_losses(Time now, node::ProbeCount settled, bool spans_outage);
   void count_retry(Time now, node::SocketWatch& socket);
@@ -120,7 +126,15 @@ class SwitchPath {
   [[nodiscard]] Time padded_probe_at() const;
   [[nodiscard]] Time follow_up_at(const ProbedRouter& router) const;
   [[nodiscard]] Duration extra_gap() const { return share_.extra_gap(routers_in_use_, share_.is_gate); }
-  ProbedRouter& next_router();
+  [[nodiscard]] bool is_echoed() const;
+  [[nodiscard]] Duration interval() const;
+  [[nodiscard]] Time extra_ready_at(bool by_echo, int credit) const;
+  void charge_extra(Time now, const ProbedRouter& router);
+  [[nodiscard]] bool is_arp_due(Time now, const ProbedRouter& router) const;
+  ProbedRouter& next_router(Time now);
+  ProbedRouter* send_padded(Time now);
+  [[nodiscard]] Time trial_echo_at() const;
+  void send_trial_echoes(Time now);
   void probe_idle_routers(Time now);
   void probe_all_routers(Time now);
   void probe(Time now, ProbedRouter& router);
@@ -131,6 +145,7 @@ class SwitchPath {
   double phase_;
   Duration slack_;
   ProbeSender& out_;
+  EchoSender& echoes_;
   std::vector<ProbedRouter> routers_;
   int routers_in_use_ = 1;  // at least
   Findings found_;
@@ -139,10 +154,12 @@ class SwitchPath {
   ProbeShare share_;
   ExtraProbes extra_;
   ExtraProbes extra_for_gates_;
+  ExtraProbes extra_echoes_;
   int evidence_credit_ = 0;
   Time regular_at_{};
   Time probed_at_{};
   Time quick_until_{};
+  Time tried_echoes_at_{};
 
   Duration timeout_{};        // of the router that was probed last
   Time overdue_at_ = kNever;  // unless some router answers by then
@@ -151,6 +168,7 @@ class SwitchPath {
   Time doubted_at_{};
   Time answered_at_{};
   Time heard_at_{};
+  Time traffic_at_{};
   Time returned_at_{};  // from the latest outage
   node::ProbeCount count_;
 
