@@ -94,8 +94,7 @@ class Perch:
 
     @staticmethod
     def config(switch, peers):
-        core = {"vni": 100, "switches": [switch], "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17",
-                "gateways": ["100.64.0.1"]}
+        core = {"vni": 100, "switches": [switch], "subnet": "100.64.0.0/16", "sandbox_addresses": "100.64.128.0/17"}
         circuits = [{"name": f"c{peer}", "vni": 1000 + peer, "switches": [switch], "addresses": [f"10.0.{peer}.1/24"]}
                     for peer in peers]
         neighbours = [{"address": f"10.0.{peer}.2", "asn": asn_of(peer), "families": ["ipv4"], "hold_s": HOLD_S,

@@ -93,14 +93,14 @@ def test_a_border_that_lost_both_hosts_costs_a_reflector_no_route_and_offers_its
         net.add_customer("acme", static_routes=[{"prefix": A}])
         net.start(wait=False)
         net.wait_until_well()
-        eventually(lambda: A in net.reflector.prefixes())
+        eventually(lambda: A in net.reflectors[0].prefixes())
         net.site.kill(*hosts_of(net, "border:b"))
         held = []
 
         def offers_85_seconds():
-            held.append(net.reflector.prefixes())
-            session = net.site.peers("border:b")[REFLECTOR]["session"]
-            return session["end_of_rib_sent"] and session["restart_sent"]["restart_s"] + net.hold_s == 85
+            held.append(net.reflectors[0].prefixes())
+            session = net.site.peers("border:b")[REFLECTOR].get("session", {})
+            return session.get("end_of_rib_sent") and session["restart_sent"]["restart_s"] + net.hold_s == 85
 
         eventually(offers_85_seconds, within_s=90)
         assert all(A in prefixes for prefixes in held)
@@ -116,9 +116,11 @@ def test_reflectors_notice_nothing_of_a_customer_that_restarts_with_the_same_rou
         net.site.kill(*hosts_of(net, "near"))
         eventually(lambda: near.router.connections() not in (connections, set()))
         near.router.announce(Route(B))
-        eventually(lambda: all(net.site.peers("near")[each]["session"]["end_of_rib_sent"] for each in BORDERS.values()))
+        for border in BORDERS.values():
+            eventually(lambda: net.site.peers("near")[border].get("session", {}).get("end_of_rib_sent"))
         expected = [(connections, [count + 1 for count in counts]) for connections, counts in before]
-        eventually(lambda: all(B in each.prefixes() for each in net.reflectors) and net.seen_by_reflectors() == expected)
+        eventually(lambda: all(B in each.prefixes() for each in net.reflectors))
+        eventually(lambda: net.seen_by_reflectors() == expected)
 
 
 def test_a_new_customer_needs_no_new_config_and_is_sent_only_if_it_is_external(world):
