@@ -1,8 +1,8 @@
-# Everything here is a Debian 12 package; scripts/packages lists them.
+# Everything here is a package of Debian 12 and 13; scripts/packages lists them.
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(absl REQUIRED)
-find_package(Boost 1.81 REQUIRED)
+find_package(Boost 1.81 CONFIG REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)

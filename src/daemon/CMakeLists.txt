@@ -12,3 +12,7 @@ if(NOT PERCH_SANITIZE AND NOT PERCH_FUZZ)
   find_library(JEMALLOC jemalloc REQUIRED)
   target_link_libraries(perchd PRIVATE ${JEMALLOC})
 endif()
+
+if(httplib_VERSION VERSION_GREATER_EQUAL 0.18)
+  set_source_files_properties(http_server.cc PROPERTIES COMPILE_DEFINITIONS PERCH_HTTPLIB_TAKES_ADDRESSES)
+endif()

@@ -29,7 +29,12 @@ class HttpServer::Threads final : public httplib::TaskQueue {
     });
   }
 
-  void enqueue(std::function<void()> accept) override { accept(); }
+  // The result is void in Debian 12's httplib, and bool in Debian 13's.
+  using Queued = decltype(std::declval<TaskQueue&>().enqueue({}));
+  Queued enqueue(std::function<void()> accept) override {
+    accept();
+    return static_cast<Queued>(true);
+  }
 
   void shutdown() override {
     starter_ = {};
@@ -153,7 +158,14 @@ void HttpServer::serve(int socket) {
       parsed = request.method != "PRI" && request.path.find_first_of("\r\n") == std::string::npos;
       if (!parsed) request.method = "TRACE";
     };
+#ifdef PERCH_HTTPLIB_TAKES_ADDRESSES
+    const Endpoint remote = remote_end_of(socket);
+    if (!process_request(connection, to_string(remote.address), remote.port, "", 0,
+                         /*close_connection=*/false, last, prepare))
+      break;
+#else
     if (!process_request(connection, /*close_connection=*/false, last, prepare)) break;
+#endif
     if (!parsed) connection.close_after_answer();
   }
   lock.lock();

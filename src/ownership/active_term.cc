@@ -61,8 +61,8 @@ void ActiveTerm::review_shadow_progress() {
 void ActiveTerm::on_losing(Time now, const Process& from, const Losing& losing) {
   if (!members_.has_host(from.incarnation)) return;
   const Duration lasted = std::clamp<Duration>(losing.lasted, {}, 24h);
-  (from.incarnation == members_.owner.incarnation ? owners_loss_ : shadows_loss_) = {
-      now - lasted, lasted > Duration{} ? now + 2 * kRepeat : now};
+  (from.incarnation == members_.owner.incarnation ? owners_loss_ : shadows_loss_) =
+      HostsLoss{now - lasted, lasted > Duration{} ? now + 2 * kRepeat : now};
 }
 
 bool ActiveTerm::on_segment(bool is_async) {

@@ -21,7 +21,7 @@ struct Tags {
 
 // A tag with VLAN 0 only carries a priority. It is taken off, and ends the search, as does a second tag. So
 // any further tag stays in the frame, which no sandbox then forwards.
-constexpr Tags parse_tags(uint32_t vni, uint64_t after_addresses) {
+[[gnu::always_inline]] constexpr Tags parse_tags(uint32_t vni, uint64_t after_addresses) {
   const uint64_t type = after_addresses >> 48;
   if (type != kDot1qType && type != kDot1adType) return {circuit_key(vni), 0};
   const uint16_t vlan = after_addresses >> 32 & kVlanMask;

@@ -1,12 +1,13 @@
 # The library `etcd_protocol`: gRPC stubs, included as "etcd/rpc.grpc.pb.h", from the definitions in Debian's
 # golang-etcd-server-dev. Their options for Go and for the HTTP gateway are cut out first.
-find_path(ETCD_SOURCE etcdserver/etcdserverpb/rpc.proto PATHS /usr/share/gocode/src/go.etcd.io/etcd REQUIRED)
+set(ETCD_SOURCE /usr/share/gocode/src/go.etcd.io/etcd CACHE PATH "The source of etcd 3.4 or 3.5")
 find_program(GRPC_PLUGIN grpc_cpp_plugin REQUIRED)
 set(root ${CMAKE_BINARY_DIR}/generated/etcd)
 
-foreach(path auth/authpb/auth.proto mvcc/mvccpb/kv.proto etcdserver/etcdserverpb/rpc.proto)
-  file(READ ${ETCD_SOURCE}/${path} text)
-  string(REGEX REPLACE "(import \"(gogoproto|google)|option \\((gogoproto|google))[^;]*;" "" text "${text}")
+foreach(path authpb/auth.proto mvccpb/kv.proto etcdserverpb/rpc.proto)
+  file(GLOB source ${ETCD_SOURCE}/*/${path})
+  file(READ "${source}" text)
+  string(REGEX REPLACE "(import \"(gogoproto|google|protoc-gen)|option \\((gogoproto|google|grpc))[^;]*;" "" text "${text}")
   string(REGEX REPLACE "import \"etcd/[a-z]+/[a-z]+/" "import \"etcd/" text "${text}")
   get_filename_component(name ${path} NAME_WE)
   file(GENERATE OUTPUT ${root}/etcd/${name}.proto CONTENT "${text}")
