@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/archive.h"
+#include "base/tagged_archive.h"
 #include "bgp/tenant_mark.h"
 #include "routing/import_rules.h"
 #include "security/token.h"

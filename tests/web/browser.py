@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 import time
+from urllib.parse import urlsplit
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
@@ -68,10 +69,11 @@ def trust(home, sites):
 
 @contextlib.contextmanager
 def open_page(origin, sites):
+    controllers = "".join(f", EXCLUDE {urlsplit(url).hostname}" for site in sites for url in site.urls)
     options = webdriver.ChromeOptions()
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for argument in ["--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-size=1400,1150", "--no-proxy-server",
-                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"]:
+                     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*" + controllers]:
         options.add_argument(argument)
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
         trust(home, sites)
