@@ -305,6 +305,7 @@ paths:
         - &prefix {name: prefix, in: query, schema: *text, description: "A prefix, for all within it, or an address"}
         - {name: peer, in: query, schema: *text}
         - {name: view, in: query, schema: {enum: [table, received, advertised], default: table}, description: The last needs `peer`}
+        - {name: circuit, in: query, schema: *text, description: With `advertised` if several peers have the address}
         - &limit {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 100}}
         - *after
       responses:
@@ -738,6 +739,7 @@ components:
       properties:
         peer: {type: string, description: "An address, or all"}
         kind: {enum: [hard, soft_in, soft_out, prefix_limit], default: hard}
+        circuit: *text
         message: *text
     Cleared:
       type: object

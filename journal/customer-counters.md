@@ -22,4 +22,17 @@ packets wait for one page at most, and no timer paces anything. Circuits and pee
 
 ## What it costs
 
-`scripts/bench --only scrape` has the figures of today.
+A lab of 2,500 customers with 30 circuits each, on 2 I/O nodes and 4 hosts. All of it, the lab and the client shared three cores of a busy machine. Three scrapes of each path, by curl:
+
+| | circuits | peers |
+| --- | --- | --- |
+| time | 0.44 to 0.56 s | 0.40 to 0.59 s |
+| text | 33 MB | 48 MB |
+| the leader's thread, beyond its idle work | 16 to 50 ms | 13 to 61 ms |
+| the nodes' threads together, likewise | 40 to 150 ms, or 50 to 180 µs a page | 40 to 90 ms |
+
+The controller's peak memory rose from 172 to 246 MB. With the benchmark's own client in Python, scraping with no pause on the same three cores, circuits took 1.1 and 5.9 s and peers 2.0 and 2.3 s. No packet was lost,
+but the 99th percentile of delay rose from 11 to 35 ms. Those cores were full, so that says little of the design: `scripts/bench --only scrape` needs a quiet machine.
+
+Prometheus, scraping each second through `perch patch` of eight nodes, billed 8,807,514 bytes for 8,804,900 that Linux received as data, or 0.03% more. ARP and neighbour discovery are billed too.
+A first comparison with the counters of the receiving device was 0.43% short, most likely because those include the I/O nodes' probes, which are no customer's traffic.

@@ -17,7 +17,7 @@ These were argued, not timed.
 | --- | --- | --- |
 | hosts' logs alone | free | A customer that has moved five times has its past on five hosts. |
 | the leader, and etcd | one place | A customer's router would decide how much etcd writes. |
-| **the sandbox, as journalled state** | It moves, and the shadow derives it by replay, so nothing new is sent. | It is lost with both copies. An entry takes 48 bytes, so 1.5 kB for 30 sessions that came up once. |
+| **the sandbox, as journalled state** | It moves, and the shadow derives it by replay, so nothing new is sent. | It is lost with both copies. An entry takes 56 bytes, so 1.7 kB for 30 sessions that came up once. |
 
 One ring for the whole sandbox was the first thought. A peer that flaps every 5 s would empty it of everybody else's past within the hour, so each peer has its own 20 entries.
 Failed attempts were the other flood: a wrong AS number fails every 5 s for ever, and a wrong password with every segment. Only a failure that differs from the last is recorded, and it takes that one's place.
@@ -31,9 +31,12 @@ never arrived. And a new leader knew nothing.
 Now the sandbox keeps a **digest**: its last 16 groups of sessions that changed alike, each with an id that is the same in every copy. The owner reports the groups that have changed, at most once a second, and all of them to a new leader
 or when it has just become the owner. The leader keeps 32 for each customer and ignores ids that it has. So:
 
-- 75,000 sessions of 2,500 customers that come up together are about 2,500 events, and none is left out.
+- A cold start of 80,000 sessions of 2,500 customers made exactly 2,500 events, with none left out.
 - A customer costs the leader one short message a second at most, and pushes out only its own events.
 - Nothing is queued or acknowledged, and etcd is not written to. This is how the leader learns everything else from its nodes.
+
+At first a change joined any recent group of its kind. In a trial with BIRD and FRR, one router's return joined another's of 8 s before, and so was listed before its own fall. A change now joins only a group
+that follows the one with its session's last change. Comparing with that change itself would be simpler, but 100 routers that restart one after another would then make 100 groups, and not two.
 
 A group that a leader has been told of before is marked so. `perch events --follow` then does not print the sessions' whole past again after each election.
 
@@ -58,3 +61,6 @@ A leader that resigns writes first, so a patch loses nothing. One that crashes l
 
 "What just happened, and to whom?" is not answered by a list: one host's crash makes three events for each of its customers. `/v1/incidents` joins the signs of trouble that lie within 15 s of each other,
 and gives each customer's worst effect. It is computed from the events for each request, so there is no second record to keep or to get wrong. Two unrelated faults at the same time are one incident with two causes.
+
+Sessions lost on their paths were such signs at first. But among 75,000 circuits some router is always losing power, which would chain all incidents into one and make one of every drained node's reboot.
+They now only join an incident in which a path failed, or which their customer felt anyway. The page also showed a promotion as an outage, since the leader may log both for one fault.

@@ -11,31 +11,33 @@ const CLEARS = {
   prefix_limit: "Prefix limit: only let back a session that a limit has closed.",
 };
 
-// `kind` is peer or circuit.
-export const commandButton = (site, customer, action, kind, name) => mayOperate(site) && html`
-  <button data-action="${action}" data-site="${site.name}" data-customer="${customer}" data-kind="${kind}" data-name="${name}">${action}</button>`;
+// `kind` is peer or circuit. `circuit` tells apart peers that share a link-local address.
+export const commandButton = (site, customer, action, kind, name, circuit) => mayOperate(site) && html`
+  <button data-action="${action}" data-site="${site.name}" data-customer="${customer}" data-kind="${kind}" data-name="${name}"
+    data-circuit="${circuit}">${action}</button>`;
 
+const target = (kind, name, circuit) => ({ ...(circuit && { circuit }), [kind]: name });
 const messageField = (label) => html`<label>${label}<input name="message" maxlength="240" autocomplete="off"></label>`;
 
-export async function clear(site, { customer, name }) {
+export async function clear(site, { customer, name, circuit }) {
   const choices = Object.entries(CLEARS).map(([kind, text]) => html`
     <label class="choice"><input type="radio" name="kind" value="${kind}" ${kind === "hard" && "checked"}>${text}</label>`);
   const chosen = await ask(`Clear ${name} of ${customer}?`, [choices, messageField("For the router's log, with a hard clear")], "Clear");
   if (!chosen) return;
   const { kind, message } = chosen;
-  const { skipped } = await site.change(`${customerApi(customer)}/clear`, { peer: name, kind, ...(kind === "hard" && message && { message }) });
+  const { skipped } = await site.change(`${customerApi(customer)}/clear`, { ...target("peer", name, circuit), kind, ...(kind === "hard" && message && { message }) });
   if (skipped.length > 0) await ask("Not cleared", skipped.map(({ peer, reason }) => html`<p>${peer}: ${reason}.</p>`));
 }
 
-export async function disable(site, { customer, kind, name }) {
+export async function disable(site, { customer, kind, name, circuit }) {
   const body = html`<p>${kind === "peer" ? "Its session ends, and its routes are withdrawn," : "It carries no traffic, and its sessions end,"}
     until it is enabled. This makes a revision of the config.</p>${messageField(kind === "peer" ? "Why; the router is told" : "Why")}`;
   const chosen = await ask(`Disable ${kind} ${name} of ${customer}?`, body, "Disable");
-  if (chosen) await site.change(`${customerApi(customer)}/disable`, { [kind]: name, message: chosen.message });
+  if (chosen) await site.change(`${customerApi(customer)}/disable`, { ...target(kind, name, circuit), message: chosen.message });
 }
 
-export async function enable(site, { customer, kind, name }) {
+export async function enable(site, { customer, kind, name, circuit }) {
   if (await ask(`Enable ${kind} ${name} of ${customer}?`, html`<p>This makes a revision of the config.</p>`, "Enable")) {
-    await site.change(`${customerApi(customer)}/enable`, { [kind]: name });
+    await site.change(`${customerApi(customer)}/enable`, target(kind, name, circuit));
   }
 }

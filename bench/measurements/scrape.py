@@ -12,7 +12,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Iterator
 
-import yaml  # type: ignore[import]
+import yaml
 from harness import BIN, ROOT, Invalid, Run, at_most, lab  # type: ignore[import]
 
 sys.path.append(str(ROOT / "tests/web"))

@@ -53,7 +53,7 @@ std::optional<ClearObstacle> Peer::clear(PeerContext& context, const Clear& clea
 
 ClearResult Speaker::clear(Time now, const Clear& clear) {
   PeerContext context = context_at(now);
-  const std::optional<size_t> named = clear.peer ? place_of(*clear.peer) : std::nullopt;
+  const std::optional<size_t> named = clear.peer ? place_of(*clear.peer, clear.circuit) : std::nullopt;
   ClearResult result{clear.request};
   for (size_t place = 0; place < peers_.size(); ++place) {
     Peer& peer = peers_[place];

@@ -23,6 +23,7 @@ struct Clear {
   std::string message;            // for the peer, with a hard clear (RFC 9003)
   std::string author;             // for the history
   uint64_t request = 0;           // a retry has the same number
+  std::string circuit;            // as in config::Neighbour
 };
 
 // Why a clear leaves a peer as it is.

@@ -12,17 +12,19 @@ constexpr Duration kPeersReactWithin = 3s;
 // Sessions retry every 5 s at most, so those with one cause have all changed by then.
 constexpr Duration kGroupSpan = 10s;
 
+bool is_of_bfd(ChangeKind kind) { return kind == ChangeKind::bfd_up || kind == ChangeKind::bfd_down; }
+
 }  // namespace
 
 void SessionHistory::add(Time now, const IpAddress& peer, ChangeKind kind, Initiator initiator,
                          std::string reason) {
   SessionChange change{now, peer, kind, initiator, ++last_sequence_, routing::Shared(std::move(reason))};
   const auto own = std::ranges::equal_range(changes_, peer, {}, &SessionChange::peer);
-  uint64_t last_alike = 0;
+  uint64_t last_group = 0;
   for (const SessionChange& earlier : own) {
-    if (earlier.kind == kind) last_alike = earlier.sequence;
+    if (is_of_bfd(earlier.kind) == is_of_bfd(kind)) last_group = earlier.group;
   }
-  add_to_digest(change, last_alike);
+  change.group = add_to_digest(change, last_group);
   // Failed attempts go on for as long as the fault does, and must not push out how it began.
   if (!own.empty() && kind == ChangeKind::bgp_failed && own.back().kind == kind) {
     own.back() = std::move(change);
@@ -33,12 +35,12 @@ void SessionHistory::add(Time now, const IpAddress& peer, ChangeKind kind, Initi
   }
 }
 
-// `last_alike` is the peer's previous change of this kind. No group from before that is joined, so each flap
-// of a peer shows.
-void SessionHistory::add_to_digest(const SessionChange& change, uint64_t last_alike) {
+// A change joins only a group that follows the one with its session's last change, so each session's changes
+// stay in order.
+uint64_t SessionHistory::add_to_digest(const SessionChange& change, uint64_t last_group) {
   auto group = std::ranges::find_if(groups_, [&](const ChangeGroup& each) {
     const SessionChange& first = each.first;
-    return first.sequence > last_alike && change.at - first.at < kGroupSpan && first.kind == change.kind &&
+    return first.sequence > last_group && change.at - first.at < kGroupSpan && first.kind == change.kind &&
            first.initiator == change.initiator && first.reason == change.reason;
   });
   if (group == groups_.end()) {
@@ -48,6 +50,7 @@ void SessionHistory::add_to_digest(const SessionChange& change, uint64_t last_al
   }
   group->last_sequence = change.sequence;
   ++group->peers;
+  return group->first.sequence;
 }
 
 Initiator SessionHistory::blame_for_silence(Time now, Initiator otherwise) const {

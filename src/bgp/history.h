@@ -27,6 +27,7 @@ struct SessionChange {
   Initiator initiator{};
   uint64_t sequence = 0;  // from 1, in this sandbox
   routing::Shared<std::string> reason;
+  uint64_t group = 0;  // the sequence of the first change of its ChangeGroup
 };
 
 // Sessions that changed alike at about the same time.
@@ -71,7 +72,7 @@ class SessionHistory {
   }
 
  private:
-  void add_to_digest(const SessionChange& change, uint64_t last_alike);
+  uint64_t add_to_digest(const SessionChange& change, uint64_t last_group);
   [[nodiscard]] bool is_sound() const;
 
   std::vector<SessionChange> changes_;  // by peer, and then by sequence

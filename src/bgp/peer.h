@@ -110,6 +110,9 @@ class Peer {
   [[nodiscard]] Advertisement explain(const Prefix& prefix, const routing::Table& table) const;
 
   [[nodiscard]] PeerKey key() const { return {circuit_, session_.settings().remote}; }
+  [[nodiscard]] std::string circuit_name() const {
+    return config_.neighbour().circuit;
+  }  // if its config has one
   [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }

@@ -56,6 +56,7 @@ PeerStatistics Peer::statistics(Time now, const routing::Table& table) const {
   const routing::PeerCounts ipv4 = table.counts(id_, Family::ipv4);
   const routing::PeerCounts ipv6 = table.counts(id_, Family::ipv6);
   PeerStatistics statistics = statistics_of(now, session_, counters_);
+  if (key().address.is_link_local() && !circuit_name().empty()) statistics.name += "%" + circuit_name();
   statistics.is_on_core = is_reflector();
   statistics.routes_received = ipv4.received + ipv6.received;
   statistics.routes_accepted = ipv4.accepted + ipv6.accepted;

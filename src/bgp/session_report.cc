@@ -74,7 +74,7 @@ json describe_session(Time now, const Session& session, const PeerCounters& coun
 }
 
 PeerStatistics statistics_of(Time now, const Session& session, const PeerCounters& counters) {
-  return {.address = session.settings().remote,
+  return {.name = to_string(session.settings().remote),
           .is_established = session.established() != nullptr,
           .since = now - session.changed_at(),
           .resets = session.resets(),

@@ -24,7 +24,7 @@ struct SessionStates {
 
 // What a scrape reads of one peer.
 struct PeerStatistics {
-  IpAddress address;
+  std::string name;  // its address; a link-local one with its circuit (RFC 4007, 11)
   bool is_on_core = false;
   bool is_established = false;
   Duration since{};  // it came up or went down

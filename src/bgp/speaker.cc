@@ -242,11 +242,14 @@ std::optional<size_t> Speaker::find(const PeerKey& key) const {
   return found - peers_.begin();
 }
 
-std::optional<size_t> Speaker::place_of(const IpAddress& address) const {
+std::optional<size_t> Speaker::place_of(const IpAddress& address, std::string_view circuit) const {
   std::optional<size_t> found;
   for (size_t place = 0; place < peers_.size(); ++place) {
     const Peer& peer = peers_[place];
-    if (!peer.retired() && peer.key().address == address && (!found || !peer.is_reflector())) found = place;
+    if (peer.retired() || peer.key().address != address) continue;
+    if (!circuit.empty() && peer.circuit_name() != circuit) continue;
+    if (found && !peer.is_reflector() && !peers_[*found].is_reflector()) return std::nullopt;
+    if (!found || !peer.is_reflector()) found = place;
   }
   return found;
 }

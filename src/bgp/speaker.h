@@ -125,8 +125,9 @@ class Speaker {
   [[nodiscard]] size_t first_place_from(const PeerKey& key) const {
     return static_cast<size_t>(std::ranges::lower_bound(peers_, key, {}, &Peer::key) - peers_.begin());
   }
-  // A customer's router goes before a reflector with the same address.
-  [[nodiscard]] std::optional<size_t> place_of(const IpAddress& address) const;
+  // A customer's router goes before a reflector with the same address. Of several routers with it, `circuit`
+  // must name one.
+  [[nodiscard]] std::optional<size_t> place_of(const IpAddress& address, std::string_view circuit) const;
   [[nodiscard]] PeerKey key_at(size_t place) const { return peers_[place].key(); }
 
   // Everything but the config and the routing table. To load, construct a speaker with the config that the

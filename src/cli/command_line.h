@@ -57,7 +57,8 @@ class CommandLine {
   static CLI::Option* add_duration(CLI::App& command, const char* name, double& seconds,
                                    const char* description) {
     return command.add_option(name, seconds, description)
-        ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}})
+        ->transform(CLI::AsNumberWithUnit(
+                        std::map<std::string, double>{{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}})
                         .description(""))
         ->check(CLI::Range(0.0, 1e9).description(""))
         ->type_name("SECONDS");

@@ -10,6 +10,8 @@
 namespace perch::cli {
 namespace {
 
+constexpr char kPeersCircuit[] = "The peer's, if several have its link-local address";
+
 class Syntax : public CommandLine {
  public:
   Syntax() {
@@ -164,6 +166,7 @@ class Syntax : public CommandLine {
         with_customer(add(show, "routes", show_routes, "Routes, and why each won, lost or was filtered",
                           "show routes acme 10.1.0.0/16")));
     auto* peer = add_filter(routes, "--peer", "Only this peer's");
+    add_filter(routes, "--circuit", kPeersCircuit);
     auto* view =
         add_filter(routes, "--view", "table: after the import policy (the default); or one of the next two");
     auto* received =
@@ -317,6 +320,8 @@ class Syntax : public CommandLine {
     auto& disabling = add("disable", disable, "Shut down a peer or a circuit, as a revision of the config",
                           "disable acme 10.0.0.2 -m 'back at 03:00'");
     auto& enabling = add("enable", enable, "Undo `perch disable`", "enable acme london");
+    for (CLI::App* command : {&clearing, &disabling, &enabling})
+      add_filter(*command, "--circuit", kPeersCircuit);
     for (CLI::App* command : {&disabling, &enabling}) {
       with_customer(*command, Intent::change)
           .add_option("what", arguments_.peer, "A peer's address, or a circuit's name")

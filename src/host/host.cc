@@ -40,7 +40,7 @@ size_t write_peer_counters(Time now, const Replica& replica, proto::CounterPage:
   if (!replica.is_owner()) return 0;
   for (const bgp::PeerStatistics& each : replica.sandbox()->peer_statistics(now)) {
     proto::CounterPage::Peer& peer = *entry.add_peers();
-    peer.set_address(to_string(each.address));
+    peer.set_address(each.name);
     peer.set_is_on_core(each.is_on_core);
     peer.set_is_established(each.is_established);
     peer.set_since_s(each.since / 1s);

@@ -15,7 +15,8 @@ Result<bgp::Clear> read_clear(const json& given) {
   bgp::Clear clear{.peer = arguments.address("peer"),
                    .message = arguments.text("message"),
                    .author = arguments.text("author"),
-                   .request = arguments.number<uint64_t>("request", 0, 0, UINT64_MAX)};
+                   .request = arguments.number<uint64_t>("request", 0, 0, UINT64_MAX),
+                   .circuit = arguments.text("circuit")};
   arguments.require(boost::describe::enum_from_string(arguments.text("kind").c_str(), clear.kind),
                     fail("kind: is not one that this host knows"));
   if (const auto problem = arguments.problem()) return *problem;

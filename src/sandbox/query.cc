@@ -24,6 +24,8 @@ Result<> read_argument(Question& question, const std::string& key, const std::st
     const auto* view = std::ranges::find(kViews, text);
     if (view == kViews.end()) return fail("view: '{}' is not table, received or advertised", text);
     question.view = static_cast<Question::View>(view - kViews.begin());
+  } else if (key == "circuit") {
+    question.circuit = text;
   } else if (key == "after") {
     question.after = text;
   } else {
@@ -47,6 +49,8 @@ Result<Question> read_question(const json& arguments) {
   }
   if (question.view == Question::View::advertised && !question.peer)
     return fail("peer: is needed to show what is advertised");
+  if (question.view != Question::View::advertised && !question.circuit.empty())
+    return fail("circuit: goes only with what is advertised");
   return question;
 }
 

@@ -25,6 +25,7 @@ struct Question {
   std::optional<Prefix> within;      // "prefix", if it has a length
   std::optional<IpAddress> address;  // "prefix", if it has none
   std::optional<IpAddress> peer;
+  std::string circuit;  // of `peer`, for what it is advertised
   View view = View::table;
   std::string after;  // the `next` of the page before
   size_t limit = kSliceRows;

@@ -177,8 +177,8 @@ Result<json> show_routes(const routing::Table& table, const forwarding::Interfac
 // Adj-RIB-Out is not stored, so each prefix goes through the peer's export policy again.
 Result<json> show_advertised(const routing::Table& table, const bgp::Speaker& speaker,
                              const Question& question) {
-  const auto place = speaker.place_of(*question.peer);
-  if (!place) return fail("peer: there is no peer {}", *question.peer);
+  const auto place = speaker.place_of(*question.peer, question.circuit);
+  if (!place) return fail("peer: there is no peer {}, or several and no `circuit` names one", *question.peer);
   const auto within = question.address ? std::optional(prefix_to_explain(table, question)) : question.within;
   std::optional<Prefix> prefix =
       question.after.empty() ? within.value_or(Prefix{}) : Prefix::parse(question.after);

@@ -102,6 +102,19 @@ TEST(History, DigestsSessionsThatChangeTogetherAndStillShowsEachFlap) {
                            "bgp_down 1"}));
 }
 
+TEST(History, DigestsNoReturnBeforeItsFall) {
+  SessionHistory history;
+  const Time now = Time{} + 1h;
+  history.add(now, IpAddress::from(Ipv4Address{1}), ChangeKind::bgp_up);
+  for (uint32_t number = 2; number < 100; ++number) {
+    for (const ChangeKind kind : {ChangeKind::bgp_down, ChangeKind::bgp_up})
+      history.add(now, IpAddress::from(Ipv4Address{number}), kind);
+  }
+  ASSERT_EQ(history.digest().size(), 3);
+  EXPECT_EQ(history.digest().back().first.kind, ChangeKind::bgp_up);
+  EXPECT_EQ(history.digest().back().peers, 98);
+}
+
 TEST(Clear, TellsTheRouterWhyAndLeavesTheOthersAlone) {
   Sim sim;
   sim.start();

@@ -8,6 +8,7 @@ import pytest
 from backbone import Backbone
 from hosts import Host
 from routers import Bird, Frr, Route
+from test_internet_edge import number_from_link_local
 from world import eventually
 
 
@@ -84,7 +85,8 @@ def test_routes_are_shown_each_way_sent_again_and_let_back_after_a_limit(world):
         perch, peer = operator_of(backbone.site), link.neighbour["address"]
 
         def shown(view):
-            return {row["prefix"] for row in json.loads(perch(f"show routes acme --peer {peer} --{view} --json"))["routes"]}
+            rows = json.loads(perch(f"show routes acme --peer {peer} --{view} --json"))["routes"]
+            return {row["prefix"] for row in rows}
 
         sent = {"0.0.0.0/0", "::/0", "172.16.2.0/24", "2001:db8:2::/48"}
         eventually(lambda: shown("advertised") == link.router.prefixes() == sent)
@@ -125,3 +127,24 @@ def test_a_disabled_circuit_carries_nothing_and_its_static_route_goes(world):
             backbone.site.move("acme", "gate")
         perch("enable acme acme-2")
         eventually(lambda: west.reaches(east.address["ipv4"], "-W 1") and "172.20.0.0/24" in perch("show fib acme"))
+
+
+def test_of_two_routers_with_one_link_local_address_only_the_named_one_is_touched(world):
+    with closing(Backbone(world, Bird, hold_s=90)) as backbone:
+        acme = backbone.add_customer("acme")
+        for number in range(2):
+            number_from_link_local(acme, acme.add_router(65001 + number, [Route(f"fd24:{number + 1}::/48")],
+                                                         families=["ipv6"]))
+        backbone.start()
+        perch = operator_of(backbone.site)
+
+        def resets():
+            peers = json.loads(perch("show peer acme fe80::2 --json"))["peers"]
+            return {peer["options"]["circuit"]: (peer["resets"], peer["state"]) for peer in peers}
+
+        eventually(lambda: "fd24:2::/48" in perch("show routes acme --peer fe80::2 --circuit acme0 --advertised"))
+        assert "circuit: is needed" in perch("clear acme fe80::2 2>&1", check=False)
+        perch("clear acme fe80::2 --circuit acme0")
+        eventually(lambda: resets() == {"acme0": (1, "Established"), "acme1": (0, "Established")})
+        perch("disable acme fe80::2 --circuit acme1")
+        eventually(lambda: resets() == {"acme0": (1, "Established"), "acme1": (1, "Idle")})

@@ -16,7 +16,7 @@ const ROUTE_VIEWS = { table: "In the table", received: "As received", advertised
 const code = (text) => html`<code>${text}</code>`;
 
 function peerButtons({ site, name }, peer) {
-  const button = (action) => commandButton(site, name, action, "peer", peer.peer);
+  const button = (action) => commandButton(site, name, action, "peer", peer.peer, peer.options?.circuit);
   if (peer.disabled_circuit) return commandButton(site, name, "enable", "circuit", peer.disabled_circuit);
   if (peer.options?.shutdown) return button("enable");
   const mayDisable = peer.role === "customer" || (name.startsWith("border:") && peer.role !== "client");
@@ -29,7 +29,7 @@ function lastError(peer) {
 }
 
 const peerTable = (subject, peers) => table(peers, {
-  Peer: ({ peer }) => html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a>`,
+  Peer: ({ peer, options }) => html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a> <small>${options?.circuit}</small>`,
   "#AS": (peer) => peer.asn,
   Role: (peer) => peer.role,
   State: (peer) => badge(peer.state),

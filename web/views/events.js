@@ -71,11 +71,10 @@ export function eventPages(title, view, site, filters) {
 
 export function eventsView(view, site) {
   const { customer, node, kind } = view.arguments;
-  const kinds = kind?.split(",").map((each) => each.trim().replaceAll(" ", "_")).join(",");
   return html`${crumbs(site, "events")}
     <form class="filters" data-url="${url(...view.path)}">
       <input name="customer" value="${customer}" aria-label="Customer" placeholder="Customer">
       <input name="node" value="${node}" aria-label="Node" placeholder="Node">
       <input name="kind" value="${kind && words(kind)}" aria-label="Kinds" placeholder="bgp down, promoted"><button>Filter</button></form>
-    ${eventPages("Events", view, site, { customer, node, kind: kinds })}`;
+    ${eventPages("Events", view, site, { customer, node, kind })}`;
 }

@@ -8,7 +8,8 @@ namespace {
 
 void set_shutdown(const Arguments& arguments, const std::string& verb) {
   const char* kind = IpAddress::parse(arguments.peer) ? "peer" : "circuit";
-  Json request{{kind, arguments.peer}};
+  Json request(arguments.filters);
+  request[kind] = arguments.peer;
   if (!arguments.comment.empty()) request["message"] = arguments.comment;
   const Json answer =
       Client(arguments.api).post(customer_path(arguments.customer) + "/" + verb, request.dump());

@@ -32,6 +32,7 @@ void add_peers(const config::Customer& customer, const std::optional<IpAddress>&
                     {"options", {{"shutdown", true}}},
                     {"disabled_circuit", circuit->name},
                     {"why_down", fmt::format("its circuit {} is disabled", circuit->name)}});
+    if (!neighbour.circuit.empty()) rows.back()["options"]["circuit"] = neighbour.circuit;
   }
 }
 

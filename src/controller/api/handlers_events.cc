@@ -1,5 +1,6 @@
 // GET /v1/events: the site's own events and those of its customers' sessions, as one list.
 
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include "config/text.h"
@@ -30,7 +31,9 @@ struct Selection {
 
 Result<Selection, Response> selection_in(const Call& call) {
   Selection selection{.customer = call.argument("customer"), .node = call.argument("node")};
-  selection.kinds = absl::StrSplit(call.argument("kind"), ',', absl::SkipEmpty());
+  selection.kinds =
+      absl::StrSplit(absl::StrReplaceAll(call.argument("kind"), {{", ", ","}, {" ", "_"}, {"-", "_"}}), ',',
+                     absl::SkipEmpty());
   const std::array<std::tuple<const char*, uint64_t*, uint64_t>, 6> numbers{
       {{"after", &selection.after, UINT64_MAX},
        {"generation", &selection.generation, UINT64_MAX},

@@ -21,7 +21,6 @@ struct Symptom {
   const Event* event = nullptr;
   std::optional<Effect> effect;  // none for the fault of a node or a path
   uint32_t sessions = 0;
-  bool is_perchs = true;  // otherwise it counts only beside one that is
 };
 
 struct Victim {
@@ -29,6 +28,13 @@ struct Victim {
   Duration outage{};
   uint32_t sessions = 0;
   bool has_failed_over = false;
+
+  void add(const Symptom& symptom) {
+    effect = std::max(effect, *symptom.effect);
+    outage = std::max(outage, symptom.event->duration.value_or(Duration{}));
+    sessions += symptom.sessions;
+    has_failed_over |= symptom.effect == Effect::failed_over;
+  }
 
   // The leader may also see a failover as a short outage.
   [[nodiscard]] Effect worst() const {
@@ -59,6 +65,17 @@ std::vector<Event> present_outages(const Cell& cell) {
   return outages;
 }
 
+std::vector<Symptom> sessions_lost_by(std::string_view initiator, const Events& events) {
+  std::vector<Symptom> losses;
+  for (const auto& [customer, kept] : events.of_sessions()) {
+    for (const SessionEvent& each : kept) {
+      if (each.by == initiator && (each.event.kind == "bgp_down" || each.event.kind == "state_lost"))
+        losses.push_back({&each.event, Effect::lost_sessions, each.peers});
+    }
+  }
+  return losses;
+}
+
 std::vector<Symptom> symptoms_in(const Events& events, const std::vector<Event>& outages) {
   std::vector<Symptom> symptoms;
   symptoms.reserve(outages.size());
@@ -66,13 +83,7 @@ std::vector<Symptom> symptoms_in(const Events& events, const std::vector<Event>&
   for (const Event& event : events.recent()) {
     if (const auto symptom = symptom_in(event)) symptoms.push_back(*symptom);
   }
-  for (const auto& [customer, kept] : events.of_sessions()) {
-    for (const SessionEvent& each : kept) {
-      if ((each.by == "perch" || each.by == "path") &&
-          (each.event.kind == "bgp_down" || each.event.kind == "state_lost"))
-        symptoms.push_back({&each.event, Effect::lost_sessions, each.peers, each.by == "perch"});
-    }
-  }
+  std::ranges::copy(sessions_lost_by("perch", events), std::back_inserter(symptoms));
   std::ranges::stable_sort(symptoms, {}, [](const Symptom& each) { return each.event->at; });
   return symptoms;
 }
@@ -102,11 +113,11 @@ struct Incident {
 std::vector<std::string> causes_of(std::span<const Symptom> symptoms) {
   std::map<std::string, std::string> faults;
   std::set<std::string> blamed;
-  for (const auto& [event, effect, sessions, is_perchs] : symptoms) {
+  for (const auto& [event, effect, sessions] : symptoms) {
     // A node is silent before it is gone, and only its last state is named.
     const std::string& text = event->message;
     if (!effect) faults[event->kind == "node" ? text.substr(0, text.find(' ')) : text] = text;
-    if (is_perchs && !event->cause.empty()) blamed.insert(event->cause);
+    if (!event->cause.empty()) blamed.insert(event->cause);
   }
   if (faults.empty()) return {blamed.begin(), blamed.end()};
   const auto texts = std::views::values(faults);
@@ -114,17 +125,21 @@ std::vector<std::string> causes_of(std::span<const Symptom> symptoms) {
 }
 
 // Nothing if no customer felt it, as when a drained node is switched off.
-std::optional<Incident> incident_of(std::span<const Symptom> symptoms) {
-  if (std::ranges::none_of(symptoms, &Symptom::is_perchs)) return std::nullopt;
-  Incident incident{symptoms.front().event->at, symptoms.back().event->at};
-  incident.causes = causes_of(symptoms);
-  for (const auto& [event, effect, sessions, is_perchs] : symptoms) {
-    if (!effect) continue;
-    Victim& victim = incident.victims[event->customer];
-    victim.effect = std::max(victim.effect, *effect);
-    victim.outage = std::max(victim.outage, event->duration.value_or(Duration{}));
-    victim.sessions += sessions;
-    victim.has_failed_over |= effect == Effect::failed_over;
+// Some customer's router is always losing power. So a session that was lost on its path counts only if a path
+// failed, or if its customer felt the fault in another way.
+std::optional<Incident> incident_of(std::span<const Symptom> symptoms,
+                                    std::span<const Symptom> lost_on_paths) {
+  Incident incident{symptoms.front().event->at, symptoms.back().event->at, causes_of(symptoms)};
+  bool has_path_failed = false;
+  for (const Symptom& symptom : symptoms) {
+    if (symptom.effect) incident.victims[symptom.event->customer].add(symptom);
+    has_path_failed |= !symptom.effect && symptom.event->kind != "node";
+  }
+  for (const Symptom& loss : lost_on_paths) {
+    const Event& event = *loss.event;
+    if (incident.began_at - kLongestGap <= event.at && event.at <= incident.ended_at + kLongestGap &&
+        (has_path_failed || incident.victims.contains(event.customer)))
+      incident.victims[event.customer].add(loss);
   }
   return incident.victims.empty() ? std::nullopt : std::optional(std::move(incident));
 }
@@ -135,11 +150,12 @@ Answer list_incidents(const Call& call) {
   if (auto refusal = call.refuse_arguments_but({})) return refusal;
   const std::vector<Event> outages = present_outages(call.cell());
   const std::vector<Symptom> symptoms = symptoms_in(call.cell().events, outages);
+  const std::vector<Symptom> lost_on_paths = sessions_lost_by("path", call.cell().events);
   std::vector<Incident> incidents;
   for (size_t end = symptoms.size(); end > 0 && incidents.size() < kListed;) {
     size_t first = end - 1;
     while (first > 0 && symptoms[first].event->at - symptoms[first - 1].event->at <= kLongestGap) --first;
-    if (auto incident = incident_of(std::span(symptoms).subspan(first, end - first)))
+    if (auto incident = incident_of(std::span(symptoms).subspan(first, end - first), lost_on_paths))
       incidents.push_back(*std::move(incident));
     end = first;
   }

@@ -30,9 +30,26 @@ Response no_such(std::string_view kind, const Customer& customer, const std::str
                                config::abridged(name)));
 }
 
-bool has_peer(const Cell& cell, const Customer& customer, const IpAddress& address) {
-  if (std::ranges::count(customer.config().neighbours, address, &config::Neighbour::address) != 0)
-    return true;
+// Its place among the neighbours, if it is one. Those on different circuits may share a link-local address.
+Result<std::optional<size_t>, Response> find_neighbour(const Customer& customer, const Json& body) {
+  const auto address = IpAddress::parse(body.value("peer", ""));
+  const std::vector<config::Neighbour>& neighbours = customer.config().neighbours;
+  std::optional<size_t> found;
+  for (size_t place = 0; place < neighbours.size(); ++place) {
+    const config::Neighbour& each = neighbours[place];
+    if (each.address != address || each.circuit != body.value("circuit", each.circuit)) continue;
+    if (found)
+      return invalid(
+          {"circuit",
+           fmt::format("is needed, as neighbours on several circuits have the address {}", *address)});
+    found = place;
+  }
+  if (!found && body.contains("circuit"))
+    return invalid({"circuit", "is not the `circuit` of a neighbour with that address"});
+  return found;
+}
+
+bool has_backbone_peer(const Cell& cell, const Customer& customer, const IpAddress& address) {
   if (address.family != Family::ipv4) return false;
   if (!customer.is_border())
     return std::ranges::count(cell.site->reflectors_and_borders(), address.v4()) != 0;
@@ -45,7 +62,7 @@ bool has_peer(const Cell& cell, const Customer& customer, const IpAddress& addre
 
 // Returns the owner's arguments.
 Result<Json, Response> read_clear(const Call& call, const Customer& customer) {
-  auto body = texts_in(call.request, {"kind", "peer", "message"});
+  auto body = texts_in(call.request, {"kind", "peer", "circuit", "message"});
   if (!body) return body;
   body->emplace("kind", "hard");
   bgp::ClearKind kind{};
@@ -56,7 +73,10 @@ Result<Json, Response> read_clear(const Call& call, const Customer& customer) {
   const std::string peer = body->value("peer", "");
   const auto address = IpAddress::parse(peer);
   if (!address && peer != "all") return invalid({"peer", "must be an address, or all"});
-  if (address && !has_peer(call.cell(), customer, *address)) return no_such("peer", customer, peer);
+  const auto neighbour = find_neighbour(customer, *body);
+  if (!neighbour) return neighbour.error();
+  if (address && !*neighbour && !has_backbone_peer(call.cell(), customer, *address))
+    return no_such("peer", customer, peer);
   if (!address) body->erase("peer");
 
   // The sandbox remembers this number, so a retry clears nothing twice, whichever leader it reaches.
@@ -98,20 +118,21 @@ Result<bool*, Response> shutdown_flag(const Call& call, const Customer& customer
     if (circuit == edited.circuits.end()) return no_such("circuit", customer, body.value("circuit", ""));
     return &circuit->shutdown;
   }
-  const auto neighbour = std::ranges::find(edited.neighbours, *address, &config::Neighbour::address);
-  if (neighbour == edited.neighbours.end() && has_peer(call.cell(), customer, *address))
+  const auto place = find_neighbour(customer, body);
+  if (!place) return place.error();
+  if (!*place && has_backbone_peer(call.cell(), customer, *address))
     return invalid({"peer", "a session toward the backbone cannot be disabled for one customer"});
-  if (neighbour == edited.neighbours.end()) return no_such("peer", customer, peer);
-  neighbour->shutdown_message = body.value("message", "");
-  return &neighbour->shutdown;
+  if (!*place) return no_such("peer", customer, peer);
+  config::Neighbour& neighbour = edited.neighbours[**place];
+  neighbour.shutdown_message = body.value("message", "");
+  return &neighbour.shutdown;
 }
 
 // It is a revision of the config, so it outlives any failure. It can change nothing else, so an operator may.
 Answer set_shutdown(const Call& call, bool shutdown) {
   const auto body = texts_in(call.request, {"peer", "circuit", "message"});
   if (!body) return body.error();
-  if (body->contains("peer") == body->contains("circuit"))
-    return invalid({"", "name either a peer or a circuit"});
+  if (!body->contains("peer") && !body->contains("circuit")) return invalid({"", "name a peer or a circuit"});
   const Customer* customer = call.cell().find(call.names[0]);
   if (customer == nullptr) return no_such_customer(call.names[0]);
   const auto document = std::make_shared<config::Document>();
