@@ -847,6 +847,7 @@ components:
         rack: *text
         incarnation: {type: [string, "null"]}
         refilling: *flag
+        loading_rpki: *flag
         stopping: *flag
         build: *text
         fast_path: {enum: [xdp, tc, udp]}

@@ -1,11 +1,13 @@
 """Origin validation against StayRTR, the first AS, multihop sessions, and one link-local address on two circuits."""
 
-import json
+import sys
 from contextlib import closing
 
 from backbone import Backbone
 from hosts import Host
 from routers import Bird, Frr, Route
+from stayrtr import StayRtr
+from test_patching import Machines
 from upheavals import upheavals
 from world import eventually
 
@@ -13,24 +15,6 @@ VALID, INVALID, UNKNOWN = "203.0.113.0/24", "198.51.100.0/24", "192.0.2.0/24"
 VALID6, TOO_LONG6, FORGED = "2001:db8:1::/48", "2001:db8:1:1::/64", "198.19.0.0/24"
 ROAS = {VALID: 64501, INVALID: 64999, VALID6: 64501, FORGED: 64999}
 LOOPBACK = "10.255.0.2"
-
-
-class StayRtr:
-    def __init__(self, world):
-        self.machine = world.machine("cache")
-        self.config = {"address": self.machine.address, "port": 8282}
-        self.process = None
-
-    def publish(self, roas):
-        rows = [{"prefix": prefix, "maxLength": int(prefix.split("/")[1]), "asn": asn} for prefix, asn in roas.items()]
-        draft = self.machine.folder / "draft.json"
-        draft.write_text(json.dumps({"roas": rows}))
-        draft.replace(self.machine.folder / "roas.json")
-
-    def start(self):
-        self.process = self.machine.start(
-            "stayrtr", "stayrtr -bind :8282 -cache roas.json -checktime=false -refresh 1 -metrics.addr ''")
-        eventually(lambda: ":8282" in self.machine.run("ss -Htln"))
 
 
 class Forger(Bird):
@@ -89,6 +73,33 @@ def test_forged_routes_stay_out_whatever_becomes_of_the_hosts_and_the_cache(worl
         backbone.expect_prefixes(witness.router, VALID, UNKNOWN, VALID6)
         backbone.assert_no_reset()
         assert "diverged" not in site.perch("events")
+
+
+ENDLESS_CACHE = """
+import socketserver, time
+class Answer(socketserver.BaseRequestHandler):
+    def handle(self):
+        self.request.sendall(bytes.fromhex("0103000100000008"))
+        while True:
+            self.request.sendall(bytes.fromhex("0104000000000014 01181800 cb007100 00000001"))
+            time.sleep(0.1)
+socketserver.ThreadingTCPServer(("", 8282), Answer).serve_forever()
+"""
+
+
+def test_a_patch_waits_until_a_host_has_loaded_the_data(world):
+    with closing(Backbone(world, Bird, hosts=2)) as backbone, closing(Machines(backbone.site)) as machines:
+        cache = world.machine("cache")
+        cache.start("cache", f"{sys.executable} -c '{ENDLESS_CACHE}'")
+        eventually(lambda: ":8282" in cache.run("ss -Htln"))
+        backbone.site_config["rpki_caches"] = [{"address": cache.address, "port": 8282}]
+        backbone.apply()
+        patch = world.start("patch", f"perch --config site/admin.yaml patch --only host --run '{Machines.COMMAND}'")
+        eventually(lambda: "to load the RPKI's data" in patch.log.read_text())
+        assert len(machines.names()) == 1
+        backbone.site_config.clear()
+        backbone.apply()
+        assert patch.wait() == 0
 
 
 def number_from_link_local(customer, link):

@@ -376,6 +376,8 @@ class SitePatch {
       const Json node = client_.get(node_path(name));
       return is_up(node) && node.at("incarnation") != entry(name).incarnation && node.value("voting", true);
     });
+    wait_until(name + " to load the RPKI's data",
+               [&] { return !client_.get(node_path(name)).contains("loading_rpki"); });
     promises_.expect(name);
     const Json status = client_.get("/v1/status");
     for (const Json& problem : status.at("problems")) {

@@ -233,6 +233,8 @@ Json node_view(const LeaderState& leader, const Node& node) {
   if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
   if (!node.fast_path.empty()) view["fast_path"] = node.fast_path;
   if (!node.fast_path_reason.empty()) view["fast_path_reason"] = node.fast_path_reason;
+  const bool needs_rpki = node.record.role == Role::host && cell.site && !cell.site->rpki_caches.empty();
+  if (needs_rpki && !node.has_rpki_data && node.rpki_problem.empty()) view["loading_rpki"] = true;
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
