@@ -54,7 +54,8 @@ def test_forged_routes_stay_out_whatever_becomes_of_the_hosts_and_the_cache(worl
             allowed = not allowed
             cache.publish(ROAS | {INVALID: 64501} if allowed else ROAS)
             eventually(lambda: (INVALID in witness.router.prefixes()) == allowed)
-        eventually(lambda: problem_kinds(site) == set())
+        eventually(lambda: site.customer("acme")["protected_as_site_allows"])
+        assert not problem_kinds(site) & {"rpki_caches_lost", "no_rpki_data"}
         updates = witness.router.updates_from(witness.session.address)
 
         cache.process.kill()

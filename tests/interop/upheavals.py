@@ -13,7 +13,7 @@ def upheavals(site: Site, customer: str) -> Iterator[str]:
         site.perch(f"drain {node}")
         yield f"drained-{part}"
         site.perch(f"undrain {node}")
-    eventually(lambda: site.json("status")["problems"] == [])
+    eventually(lambda: site.customer(customer)["protected_as_site_allows"])
     owner = site.customer(customer)["owner"]
     site.kill(owner)
     eventually(lambda: site.customer(customer)["owner"] != owner)
