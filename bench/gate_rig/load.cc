@@ -1,7 +1,7 @@
 // Loads whatever router is behind a veth. A window of IMIX packets circulates on each core's queue, and lost
 // ones are replaced.
 //
-//   gate_load DEVICE skewed|full|uniform|mirrored PREFIX_FILE SEED ROUTERS_NAMESPACE CORE...
+//   gate_load DEVICE [tagged-]skewed|full|uniform|mirrored PREFIX_FILE SEED ROUTERS_NAMESPACE CORE...
 //       prints the packets that were right, wrong and put in so far, for each line that it reads
 //   gate_load DEVICE
 //       is the mirror, until its input ends
@@ -44,8 +44,8 @@ void draw_traffic(Load& load, std::string_view kind, const std::string& prefix_f
   std::vector<Prefix> table;
   std::ifstream file(prefix_file);
   for (std::string text; file >> text;) table.push_back(*Prefix::parse(text));
-  const bool is_uniform = kind == "uniform";
-  const bool is_skewed = kind == "skewed";
+  const bool is_uniform = kind.ends_with("uniform");
+  const bool is_skewed = kind.ends_with("skewed");
   for (Draw& draw : load.draws) {
     if (is_skewed && random.chance(0.5)) {
       const auto route = static_cast<uint32_t>(random.below(50));
@@ -114,6 +114,7 @@ Result<> run(const std::vector<std::string>& arguments) {
     return Ok{};
   }
   load.is_mirrored = arguments[1] == "mirrored";
+  load.is_tagged = arguments[1].starts_with("tagged-");
   draw_traffic(load, arguments[1], arguments[2], Random{mix(std::stoull(arguments[3]))});
   std::vector<int> cores;
   for (const std::string& core : std::span(arguments).subspan(5)) cores.push_back(std::stoi(core));

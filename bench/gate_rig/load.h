@@ -30,6 +30,7 @@ struct alignas(128) Queue {
 
 struct Load {
   uint32_t is_mirrored;  // so packets come back as they left
+  uint32_t is_tagged;    // all circuits are in one VNI, with two tags each
   Queue queues[kQueues];
   Draw draws[kDraws];
 };

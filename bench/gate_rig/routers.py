@@ -10,7 +10,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from . import feeder, site
+from . import feeder, site, trunk
 from .wire import Namespace, Wire, threads_of, vxlan
 
 
@@ -79,16 +79,20 @@ class Perch:
         """Of the I/O node and the hosts."""
         return [thread for name in ("io-0", "host-0", "host-1") for thread in threads_of(self._nodes[name].pid)]
 
-    def add_customers(self, numbers: Sequence[int]) -> None:
-        for number in set(numbers) & set(site.LOADED):
-            self._wire.add_router(self._wire.switch, number, 1)  # which answers ARP
+    def add_customers(self, numbers: Sequence[int], rate_kbps: int = 0, is_tagged: bool = False) -> None:
+        if is_tagged:
+            trunk.add_routers(self._stack, self._wire)
+        else:
+            for number in set(numbers) & set(site.LOADED):
+                self._wire.add_router(self._wire.switch, number, 1)  # which answers ARP
+        customers = [customer(number, rate_kbps, is_tagged) for number in numbers]
         core = {"vni": 100, "switches": [site.SWITCH], "subnet": "100.64.0.0/16",
                 "sandbox_addresses": "100.64.128.0/17", "mtu": 1550}
-        document = {"site": {"name": "bench", "asn": 64500, "core": core}, "customers": list(map(customer, numbers))}
+        document = {"site": {"name": "bench", "asn": 64500, "core": core}, "customers": customers}
         self._perch("apply --wait -f -", stdin=json.dumps(document))
 
     def feed(self, steady: Sequence[str], churned: Sequence[str]) -> feeder.Feeder:
-        self._wire.switch.run(f"ethtool -K vx{site.vni_of(0, 1)} tx off")
+        self._wire.switch.run(f"ethtool -K vx{site.vni_of(0, 1)} tx off 2>&1", check=False)  # a trunk has none
         with self._wire.switch.entered():
             connection = self._stack.enter_context(socket.create_connection((site.own_address(0, 1), 179)))
         router = feeder.Feeder(connection, steady, churned)
@@ -108,13 +112,24 @@ class Perch:
         raise TimeoutError(self._perch(question, check=False))
 
 
-def customer(number: int) -> dict[str, object]:
+def circuit(number: int, side: int, rate_kbps: int, is_tagged: bool) -> dict[str, object]:
+    config: dict[str, object] = {"name": f"s{side}", "vni": site.vni_of(number, side), "switches": [site.SWITCH],
+                                 "addresses": [f"{site.own_address(number, side)}/30"]}
+    if rate_kbps:
+        config.update(rate_kbps=rate_kbps, rate_out_kbps=rate_kbps, priority={"rate_kbps": rate_kbps // 10})
+    if is_tagged:
+        config.update(zip(("vlan", "inner_vlan"), site.vlans_of(number, side)), vni=site.TRUNK_VNI)
+    return config
+
+
+def customer(number: int, rate_kbps: int, is_tagged: bool) -> dict[str, object]:
+    # The hosts' flows meet one policer in each direction, and the load meets both.
+    rates = rate_kbps, 0 if number == site.HOSTS_CUSTOMER else rate_kbps
     config: dict[str, object] = {
         "name": f"c{number}",
         "identity": {"address": f"100.64.{128 + number // 200}.{1 + number % 200}", "mac": site.mac_of(number),
                      "rd": f"64500:{number + 1}", "label": 100 + number},
-        "circuits": [{"name": f"s{side}", "vni": site.vni_of(number, side), "switches": [site.SWITCH],
-                      "addresses": [f"{site.own_address(number, side)}/30"]} for side in site.SIDES],
+        "circuits": [circuit(number, side, rates[side], is_tagged) for side in site.SIDES],
         "static_routes": [{"prefix": prefix, "via": [site.router_address(number, 1)]} for prefix in site.SMALL_TABLE]}
     if number == 0:
         config["neighbours"] = [

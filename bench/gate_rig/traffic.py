@@ -67,10 +67,10 @@ class Hosts:
         times = re.findall(r"time=([\d.]+)", self._west.run(f"taskset -c {core} ping -n -c 500 -i 0.002 {self._far}"))
         return 1000 * statistics.median(map(float, times))
 
-    def tcp_gbit_s(self, sender_core: int, receiver_core: int) -> float:
+    def tcp_gbit_s(self, sender_core: int, receiver_core: int, options: str = "-t 2") -> float:
         with ExitStack() as stack:
             command = f"taskset -c {receiver_core} iperf3 --server --forceflush"
             server = self._east.start(stack, command, stdout=subprocess.PIPE)
             assert server.stdout and server.stdout.readline()
-            flow = self._west.run(f"taskset -c {sender_core} timeout 20 iperf3 -c {self._far} -t 2 -O 1 --json")
+            flow = self._west.run(f"taskset -c {sender_core} timeout 20 iperf3 -c {self._far} {options} -O 1 --json")
         return float(json.loads(flow)["end"]["sum_received"]["bits_per_second"]) / 1e9

@@ -3,9 +3,11 @@
 The load is IMIX over 512 skewed customers, of which one has a full table. A router is charged its receive softirq, and
 Perch also every thread of its I/O node and hosts. Only Perch has churn: 2,500 routes a second, by BGP.
 """
+import itertools
 import os
 import random
 import resource
+import statistics
 import subprocess
 from contextlib import ExitStack
 
@@ -22,10 +24,16 @@ KEYS = {
     "ping_vs_linux": at_most(1),
     "udp_ping_vs_linux": at_most(4),
     "tcp_vs_linux": at_least(0.9),
+    "sold_vs_plain": at_least(0.9),
+    "sold_uniform_vs_plain": at_least(0.9),
+    "sold_8_cores_vs_plain": at_least(0.9),
+    "least_tcp_vs_sold_rate": at_least(0.9),
+    "most_tcp_vs_sold_rate": at_most(1.05),
 }
 
 ROUTES, CHURNED_ROUTES = 900_000, 10_000
 QUEUES = 8
+AMPLE_KBPS = 400_000_000  # so that every packet is policed, and none is dropped
 GATE_LOAD = BUILD / "bench/gate_load"
 Figures = dict[str, float]
 
@@ -88,6 +96,45 @@ def rates(run: Run, cores: list[int]) -> Figures:
     }
 
 
+def sold_circuits(run: Run, cores: list[int]) -> Figures:
+    """Circuits with two tags, both rates and a priority class, in turns with plain ones."""
+    table = full_table(run.seed)
+    load = traffic.Load(GATE_LOAD, run.folder / "gate-prefixes.txt", run.seed)
+    load.prefix_file.write_text("\n".join(table[:ROUTES]))
+    one, eight = cores[:1], cores[:QUEUES]
+    with ExitStack() as stack:
+        stack.callback(load.prefix_file.unlink)
+        sites = {}
+        for prefix, rate_kbps in (("", 0), ("tagged-", AMPLE_KBPS)):
+            wire = Wire(stack, len(eight))
+            perch = routers.Perch(stack, wire, BIN, run.folder, "xdp")
+            perch.add_customers(site.LOADED, rate_kbps, is_tagged=bool(prefix))
+            perch.feed(table[:ROUTES], table[ROUTES:])
+            sites[prefix] = wire, wire.place_softirqs(eight, eight), perch.threads()
+
+        def speed(prefix: str, kind: str, on: list[int]) -> float:
+            return checked("Perch", load.offer(sites[prefix][0], prefix + kind, on, *sites[prefix][1:])).per_cpu_s
+
+        cases = {"sold": ("skewed", one), "sold_uniform": ("uniform", one), "sold_8_cores": ("full", eight)}
+        return {f"{name}_vs_plain": statistics.median(speed("tagged-", *case) / speed("", *case) for _ in range(3))
+                for name, case in cases.items()}
+
+
+def policed_flows(run: Run, cores: list[int]) -> Figures:
+    """What one flow delivers, as a share of the rate. Its headers take 4.4% of that."""
+    shares = {}
+    with ExitStack() as stack:
+        wire = Wire(stack)
+        perch = routers.Perch(stack, wire, BIN, run.folder, "auto")
+        for mbps in (10, 1000):
+            perch.add_customers([site.HOSTS_CUSTOMER], 1000 * mbps)
+            hosts = traffic.Hosts(wire, offloads=False)
+            for control, (way, flag) in itertools.product(("cubic", "bbr"), (("up", ""), ("down", "-R"))):
+                gbit_s = hosts.tcp_gbit_s(cores[0], cores[1], f"-t 5 -C {control} {flag}")
+                shares[f"tcp_{control}_{way}_vs_{mbps}_mbit_s"] = 1000 * gbit_s / mbps
+    return shares | {"least_tcp_vs_sold_rate": min(shares.values()), "most_tcp_vs_sold_rate": max(shares.values())}
+
+
 def between_hosts(run: Run, cores: list[int], name: str, fast_path: str | None) -> Figures:
     with ExitStack() as stack:
         wire = Wire(stack)
@@ -124,6 +171,6 @@ def measure(run: Run) -> Figures:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     os.sched_setaffinity(0, cores[QUEUES:])  # for all that is not given a core
     try:
-        return rates(run, cores) | flows(run, cores)
+        return rates(run, cores) | flows(run, cores) | sold_circuits(run, cores) | policed_flows(run, cores)
     finally:
         os.sched_setaffinity(0, cores)

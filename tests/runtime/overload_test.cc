@@ -10,6 +10,7 @@
 #include "base/writer.h"
 #include "runtime/intake.h"
 #include "runtime/system.h"
+#include "wire/tagged_frame.h"
 
 namespace perch::runtime {
 namespace {
@@ -96,6 +97,30 @@ TEST_F(Sorter, DivertsASendersDataButNeitherItsControlNorARunThatOthersShare) {
     EXPECT_EQ(queue_of({data_of(kHeavy), bfd_of(kHeavy)}), Queue::data);
     run.back() = data_of(kLight);
     EXPECT_EQ(queue_of(run), Queue::data);
+  }
+}
+
+TEST_F(Sorter, LooksBehindTagsAndDivertsOneCircuitOfASharedVni) {
+  const CircuitKey whole_vlan = circuit_key(kHeavy, 7);
+  const CircuitKey stacked = circuit_key(kHeavy, 8, 20, VlanProtocol::dot1ad);
+  const std::vector<Diversion> diversions{{Queue::data, {true, raw(whole_vlan)}},
+                                          {Queue::data, {true, raw(stacked)}}};
+  ASSERT_TRUE(sockets[0]->sort_with(queue_sorter(diversions)));
+  const std::map<CircuitKey, Queue> queues{{whole_vlan, Queue::excess},
+                                           {circuit_key(kHeavy, 7, 1), Queue::excess},
+                                           {stacked, Queue::excess},
+                                           {circuit_key(kHeavy), Queue::data},
+                                           {circuit_key(kHeavy, 8), Queue::data},
+                                           {circuit_key(kHeavy, 8, 21), Queue::data}};
+  const auto tagged = [](Bytes datagram, CircuitKey circuit) {
+    Buffer bytes = copy_of(datagram.first(8));
+    append(bytes, wire::with_tags(datagram.subspan(8), circuit));
+    return bytes;
+  };
+  for (const auto& [circuit, queue] : queues) {
+    EXPECT_EQ(queue_of({tagged(data_of(kHeavy), circuit)}), queue);
+    EXPECT_EQ(has_diverted_mark(tagged(data_of(kHeavy), circuit), diversions), queue == Queue::excess);
+    EXPECT_EQ(queue_of({tagged(bfd_of(kHeavy), circuit)}), Queue::control);
   }
 }
 
