@@ -9,6 +9,7 @@ import random
 import resource
 import statistics
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from gate_rig import routers, site, traffic  # type: ignore[import]
@@ -97,7 +98,9 @@ def rates(run: Run, cores: list[int]) -> Figures:
 
 
 def sold_circuits(run: Run, cores: list[int]) -> Figures:
-    """Circuits with two tags, both rates and a priority class, in turns with plain ones."""
+    """Circuits with two tags, both rates and a priority class, beside plain ones.
+
+    The two take their load at once, on the same cores, so that whatever else slows the machine slows both alike."""
     table = full_table(run.seed)
     load = traffic.Load(GATE_LOAD, run.folder / "gate-prefixes.txt", run.seed)
     load.prefix_file.write_text("\n".join(table[:ROUTES]))
@@ -112,12 +115,15 @@ def sold_circuits(run: Run, cores: list[int]) -> Figures:
             perch.feed(table[:ROUTES], table[ROUTES:])
             sites[prefix] = wire, wire.place_softirqs(eight, eight), perch.threads()
 
-        def speed(prefix: str, kind: str, on: list[int]) -> float:
-            return checked("Perch", load.offer(sites[prefix][0], prefix + kind, on, *sites[prefix][1:])).per_cpu_s
+        def ratio(kind: str, on: list[int]) -> float:
+            with ThreadPoolExecutor() as pool:
+                offers = [pool.submit(load.offer, wire, prefix + kind, on, softirqs, threads)
+                          for prefix, (wire, softirqs, threads) in sites.items()]
+            plain, sold = (checked("Perch", offer.result()).per_cpu_s for offer in offers)
+            return sold / plain
 
         cases = {"sold": ("skewed", one), "sold_uniform": ("uniform", one), "sold_8_cores": ("full", eight)}
-        return {f"{name}_vs_plain": statistics.median(speed("tagged-", *case) / speed("", *case) for _ in range(3))
-                for name, case in cases.items()}
+        return {f"{name}_vs_plain": statistics.median(ratio(*case) for _ in range(3)) for name, case in cases.items()}
 
 
 def policed_flows(run: Run, cores: list[int]) -> Figures:

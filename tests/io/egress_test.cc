@@ -8,7 +8,8 @@ namespace {
 class EgressTest : public ::testing::Test, runtime::Network {
  protected:
   void add(size_t frames) {
-    for (size_t i = 0; i < frames; ++i) egress.add_frame(config::Framing::plain, Endpoint{}, Vni{}, 64, 0);
+    for (size_t i = 0; i < frames; ++i)
+      egress.add_frame(config::Framing::plain, Endpoint{}, Vni{}, 64, 0, [](MutableBytes /*room*/) {});
   }
 
   Time clock = Time{} + 1h;

@@ -135,7 +135,7 @@ TEST_F(Window, AnOverloadedGateShedsOnlyWhoeverSendsMost) {
     offer(light, 10);
     heavy_frames += answer(heavy);
     answer(light);
-    ASSERT_LE(light.backlog.bytes(), 10 * (packet.frame().bytes.size() + 10));
+    ASSERT_LE(light.backlog.bytes(), 10 * (packet.frame().bytes.size() + 14));
   }
   EXPECT_GE(next_ticket[light.id], 19'990u);
   EXPECT_GT(heavy_frames, 0u);
