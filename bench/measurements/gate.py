@@ -113,13 +113,13 @@ def sold_circuits(run: Run, cores: list[int]) -> Figures:
             perch = routers.Perch(stack, wire, BIN, run.folder, "xdp")
             perch.add_customers(site.LOADED, rate_kbps, is_tagged=bool(prefix))
             perch.feed(table[:ROUTES], table[ROUTES:])
-            sites[prefix] = wire, wire.place_softirqs(eight, eight), perch.threads()
+            sites[prefix] = wire, wire.place_softirqs(eight, eight)
 
         def ratio(kind: str, on: list[int]) -> float:
             with ThreadPoolExecutor() as pool:
-                offers = [pool.submit(load.offer, wire, prefix + kind, on, softirqs, threads)
-                          for prefix, (wire, softirqs, threads) in sites.items()]
-            plain, sold = (checked("Perch", offer.result()).per_cpu_s for offer in offers)
+                offers = [pool.submit(load.offer, wire, prefix + kind, on, softirqs)
+                          for prefix, (wire, softirqs) in sites.items()]
+            plain, sold = (checked("Perch", offer.result()).per_softirq_s for offer in offers)
             return sold / plain
 
         cases = {"sold": ("skewed", one), "sold_uniform": ("uniform", one), "sold_8_cores": ("full", eight)}
@@ -134,7 +134,7 @@ def policed_flows(run: Run, cores: list[int]) -> Figures:
         perch = routers.Perch(stack, wire, BIN, run.folder, "auto")
         for mbps in (10, 1000):
             perch.add_customers([site.HOSTS_CUSTOMER], 1000 * mbps)
-            hosts = traffic.Hosts(wire, offloads=False)
+            hosts = traffic.Hosts(wire, offloads=True)
             for control, (way, flag) in itertools.product(("cubic", "bbr"), (("up", ""), ("down", "-R"))):
                 gbit_s = hosts.tcp_gbit_s(cores[0], cores[1], f"-t 5 -C {control} {flag}")
                 shares[f"tcp_{control}_{way}_vs_{mbps}_mbit_s"] = 1000 * gbit_s / mbps

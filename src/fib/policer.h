@@ -10,10 +10,10 @@
 
 namespace perch::fib {
 
-// A TCP sender that has emptied the bucket often loses a whole window, and is then silent for its shortest
-// timeout, which is 200 ms and a round trip. A bucket that fills sooner wastes the rest of that time. See
+// A TCP sender that has emptied the bucket often loses a whole window, and is then silent for one or two of its
+// shortest timeouts, which are 200 ms. A bucket that fills sooner wastes the rest of that time. See
 // journal/rates-and-priority.md.
-inline constexpr Nanos kRateBurst = kNanosPerSecond / 4;
+inline constexpr Nanos kRateBurst = kNanosPerSecond / 2;
 
 constexpr u64 bytes_per_s(u32 kbps) { return u64{kbps} * 1000 / 8; }
 

@@ -267,7 +267,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
                                             verdict_ ? raw(*verdict_) : -1);
 
     if (may_have_paid_differently(packet)) {
-      now_ += 3s;  // which fills every bucket
+      now_ += 4s;  // which fills every bucket
       return "";
     }
     if (packet.verdict == Verdict::punt) {

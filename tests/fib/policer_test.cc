@@ -12,7 +12,7 @@ namespace perch::fib {
 namespace {
 
 constexpr double kSeconds = 5;
-constexpr double kBurstShare = 0.25 / kSeconds;
+constexpr double kBurstShare = 0.5 / kSeconds;
 
 // As shares of the circuit's rate.
 struct Load {
@@ -76,7 +76,7 @@ TEST(Lanes, ShareOneRate) {
     });
   }
   lanes.clear();
-  EXPECT_NEAR(passed, 625'000, 12'000);
+  EXPECT_NEAR(passed, 750'000, 12'000);
 }
 
 }  // namespace

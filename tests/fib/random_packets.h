@@ -121,7 +121,7 @@ inline config::Router choose_config(Choices& any) {
     circuit.acl_out = any.among({"", "", "a", "b"});
     circuit.urpf =
         any.among({config::Urpf::off, config::Urpf::off, config::Urpf::loose, config::Urpf::strict});
-    circuit.rate_kbps = any.one_in(6) ? 80 : 0;
+    circuit.rate_kbps = any.one_in(6) ? 40 : 0;
     circuit.rate_out_kbps = any.one_in(4) ? 20 : 0;
     if (!any.one_in(3)) continue;
     circuit.priority = {{config::kEfDscp, any.among<uint8_t>({0, 34, 48})}, any.among<uint32_t>({0, 5, 20})};

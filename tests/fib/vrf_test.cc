@@ -203,7 +203,7 @@ TEST_F(Tables, PuntOnlyASampleOfAFloodThatCannotBeForwarded) {
 }
 
 TEST_F(Tables, ChargeAPacketThatTheSandboxMustFragmentToTheSameRateOnce) {
-  config.customer.circuits[0].rate_kbps = 6'400;  // a burst of 100 frames of 2,000 bytes, and one on credit
+  config.customer.circuits[0].rate_kbps = 3'200;  // a burst of 100 frames of 2,000 bytes, and one on credit
   ASSERT_TRUE(vrf->configure(config));
   auto counts =
       fates(from_west({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1986, .fragmentation = 0}), 300);
@@ -212,7 +212,7 @@ TEST_F(Tables, ChargeAPacketThatTheSandboxMustFragmentToTheSameRateOnce) {
 }
 
 TEST_F(Tables, ChargeSuchAPacketToTheRateOfItsExitAndCountItsDropThere) {
-  config.customer.circuits[1].rate_out_kbps = 6'400;
+  config.customer.circuits[1].rate_out_kbps = 3'200;
   ASSERT_TRUE(vrf->configure(config));
   auto counts =
       fates(from_west({.from = "10.1.0.1", .to = "10.2.0.1", .size = 1986, .fragmentation = 0}), 300);

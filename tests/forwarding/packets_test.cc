@@ -197,7 +197,7 @@ TEST(Limits, ThePolicerPassesTheContractedRateAndCountsTheRest) {
   Edge edge(config);
   const size_t passed =
       answered_in_ten_seconds(edge, udp({.from = "10.1.0.1", .to = "10.2.0.1", .size = 986}));
-  EXPECT_NEAR(passed, 10'000 + 250, 2);  // and one burst
+  EXPECT_NEAR(passed, 10'000 + 500, 2);  // and one burst
   EXPECT_EQ(edge.drops(), fmt::format("policer {}", 50'000 - passed));
   EXPECT_EQ(edge.forwarder.meters().forwarded, passed);
 }

@@ -174,7 +174,7 @@ def test_urpf(net, family, mode, passed):
 
 
 def test_policer_passes_the_contracted_rate_through_moves(net, family):
-    """A frame is 1,000 bytes, so 100 pass a second, and a burst of 25. About 500 a second are offered."""
+    """A frame is 1,000 bytes, so 100 pass a second, and a burst of 50. About 500 a second are offered."""
     net.configure(net.west, rate_kbps=800)
     policed, before = Drops(net.west, "policer"), net.next.icmp_count(family, "OutDestUnreachs")
     payload, sent = bytes(1000 - {"ipv4": 42, "ipv6": 62}[family]), 1000
@@ -191,7 +191,7 @@ def test_policer_passes_the_contracted_rate_through_moves(net, family):
         return net.next.icmp_count(family, "OutDestUnreachs") - before
 
     eventually(lambda: passed() + policed.count() == sent, within_s=10)
-    assert 150 <= passed() <= 26 + 100 * (time.monotonic() - started)
+    assert 150 <= passed() <= 51 + 100 * (time.monotonic() - started)
 
 
 def test_labelled_packets_from_a_customer_are_refused(net):

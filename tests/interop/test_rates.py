@@ -11,7 +11,7 @@ from hosts import Capture, Host
 from routers import Bird
 from world import World, eventually
 
-RATE_KBPS, SHARE_KBPS, BURST_S = 1600, 800, 0.25
+RATE_KBPS, SHARE_KBPS, BURST_S = 1600, 800, 0.5
 BULK_FRAME_BYTES, VOICE_FRAME_BYTES = 1000, 214
 BYTES_PER_S = RATE_KBPS * 1000 / 8
 HEADER_BYTES = {"ipv4": 42, "ipv6": 62}

@@ -31,7 +31,7 @@ def header_of(datagram):
 
 
 def record(kind, customer, epoch, vni, payload):
-    return struct.pack("!HIIII", len(payload), kind << 24 | vni, 0, customer, epoch) + payload
+    return struct.pack("!HQIII", len(payload), kind << 56 | vni, 0, customer, epoch) + payload
 
 
 def udp_packet(source, destination, port, payload, source_port=4000):

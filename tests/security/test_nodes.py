@@ -155,7 +155,7 @@ def test_a_parked_frame_is_its_own_owners_alone_and_only_as_far_as_it_goes(targe
         owners, thiefs = owner.next_header(), thief.next_header()
         heads = [b for b in wire.bundles(owner.gate_address, owner.address)[seen:] if b[kind_at:][:1] == bytes([HEAD])]
         assert heads
-        ticket, _, size = struct.unpack_from("!IBH", heads[0], HEADER.size + 18)
+        ticket, _, size = struct.unpack_from("!IBH", heads[0], HEADER.size + 22)
         in_the_victims_name = owner.splice(ticket, size, victim.east) + owner.refusal(ticket)
         as_bystander.send(as_bystander.sealed(owners._replace(sender=random.getrandbits(63)), in_the_victims_name))
         thefts = thief.splice(ticket, size, mallory.west) + thief.refusal(ticket)
