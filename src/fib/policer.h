@@ -10,8 +10,8 @@
 
 namespace perch::fib {
 
-// A TCP sender that has emptied the bucket often loses a whole window, and is then silent for one or two of its
-// shortest timeouts, which are 200 ms. A bucket that fills sooner wastes the rest of that time. See
+// A TCP sender that has emptied the bucket often loses a whole window, and is then silent for one or two of
+// its shortest timeouts, which are 200 ms. A bucket that fills sooner wastes the rest of that time. See
 // journal/rates-and-priority.md.
 inline constexpr Nanos kRateBurst = kNanosPerSecond / 2;
 
