@@ -22,4 +22,5 @@ It still counts as lost. A change that any peer has heard, or that was seen read
 
 **Test.** `tests/lab/checker_test.cc`: `UnreadChanges.AreNoMisdeliveryIfOnlyALaterAcknowledgementShowsThemUnread` and `UnreadChanges.OfOneLostReflectorLeaveItsRoutesInUse`.
 
-**Cost.** None. A sandbox that reads nothing for 9 s is still convicted, with "not seen read" in the evidence. A starved host does that, since it [replays before it reads](replay-before-new-work.md).
+**Cost.** None. Without such proof the lab still convicts: if the sandbox acknowledges nothing more before it has read the change, or reads nothing for 9 s. The second run above had 96 such packets.
+Their evidence says "not seen read", or has a time of reading after the packet. A starved host does that, since it [replays before it reads](replay-before-new-work.md).

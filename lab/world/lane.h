@@ -16,6 +16,11 @@ struct Lane {
         traffic(plan, number, customers, switches, recorder),
         inlet(plan, customers, core_routers, traffic, recorder, Inlet::Learning::deferred) {}
 
+  void poll(Time now) {
+    traffic.poll(now);
+    for (const auto& each : switches) each->flush();
+  }
+
   uint32_t number;  // see Plan::shards_of_lanes()
   Switches switches;
   Recorder recorder;

@@ -78,8 +78,7 @@ void ShardThread::run(const std::stop_token& stop, Shard& shard) {
     Lane& lane = shard.lanes()[number];
     while (!receive_from_cards(lane.number, lane.inlet)) {
     }
-    lane.traffic.poll(runtime::monotonic_now());
-    for (const auto& each : lane.switches) each->flush();
+    lane.poll(runtime::monotonic_now());
   });
   Time deadline = runtime::monotonic_now();
   while (!stop.stop_requested()) {

@@ -27,6 +27,7 @@ void prefetch_entrances(Memory memory, std::span<const Packet> packets) {
     const CircuitRecord& in = memory.at<CircuitRecord>(packet.in);
     prefetch(memory, in.vrf);
     prefetch(memory, in.vrf + 64);
+    prefetch(memory, in.vrf + 128);
     prefetch(memory, in.traffic);
     if (once(in.is_policed_in) != 0) prefetch_line(&in.policer_in);
   }

@@ -494,14 +494,15 @@ TEST(UnreadChanges, OfOneLostReflectorLeaveItsRoutesInUse) {
 
 // With so little churn, the next acknowledgement after a change is that of a keepalive.
 TEST(UnreadChanges, AreNoMisdeliveryIfOnlyALaterAcknowledgementShowsThemUnread) {
-  Rig rig("[{group: a, count: 40, routes: 30, from_backbone: 0.9, full_feeds: 0, sessions: 4}]",
-          "{pps: 20000, churn_per_s: 12, customer_skew: 0, prefix_skew: 0}");
+  Rig rig("[{group: a, count: 10, routes: 400, from_backbone: 0.5, full_feeds: 0, sessions: 4, hold_s: 9}]",
+          "{pps: 20000, churn_per_s: 3, customer_skew: 0, prefix_skew: 0}");
   rig.begin();
   rig.sandboxes_work = false;
-  rig.run_for(7s);
+  rig.run_for(8s);
   rig.sandboxes_work = true;
-  rig.run_for(11s);
+  rig.run_for(1s);
   const Record record = rig.finish();
+  EXPECT_GT(record.total().packets_detoured, 0);
   EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
 }
 

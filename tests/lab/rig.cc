@@ -121,7 +121,17 @@ void Rig::run_for(Duration time) {
   for (const Time end = now_ + time; now_ < end; now_ += 1ms) step();
 }
 
+void Rig::add_lane() {
+  shard_.add_lane(1 + shard_.lanes().size(), [this](SwitchId from) {
+    return Switch::Shortcut{[this, from](Endpoint to, Bytes datagram) {
+      inbound_.push_back({from, to, copy_of(datagram)});
+      return true;
+    }};
+  });
+}
+
 void Rig::step() {
+  for (Lane& lane : shard_.lanes()) lane.poll(now_);
   if (now_ >= shard_ran_at_ + shard_turn) shard_.poll(shard_ran_at_ = now_);
   for (const auto& [from, to, datagram] : std::exchange(inbound_, {})) {
     if (from.role == SwitchRole::rogue) continue;

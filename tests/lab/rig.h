@@ -36,6 +36,9 @@ class Rig {
   void configure(CustomerIndex customer, ConfigVersion version,
                  const std::function<void(nlohmann::json&)>& edit = {});
 
+  // Its packets come back to the shard, as those do that a card leaves to a socket.
+  void add_lane();
+
   // Converges, and starts the load.
   void begin();
   void run_for(Duration time);
