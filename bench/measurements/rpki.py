@@ -1,13 +1,12 @@
 """What the Internet's RPKI data costs a host, beside BIRD. Both load it from one StayRTR, one after the other."""
 import time
 from pathlib import Path
-from typing import Any
 
-from harness import passage  # which puts tests/interop on the path
-from backbone import Backbone
-from routers import Bird
-from stayrtr import StayRtr
-from world import Process, eventually
+from harness import Run, passage  # type: ignore[import]  # which puts tests/interop on the path
+from backbone import Backbone  # type: ignore[import]
+from routers import Bird  # type: ignore[import]
+from stayrtr import StayRtr  # type: ignore[import]
+from world import Process, eventually  # type: ignore[import]
 
 KEYS = dict.fromkeys(f"{who}_{what}" for who in ("rpki", "bird_rpki") for what in ("load_s", "cpu_s", "mb"))
 OPTIONAL = True
@@ -34,7 +33,7 @@ def growth(who: str, process: Process, before: dict[str, float]) -> dict[str, fl
     return {f"{who}_{key}": value - before[key] for key, value in usage(process).items()}
 
 
-def measure(run: Any) -> dict[str, float]:
+def measure(run: Run) -> dict[str, float]:
     with passage.world_for(run, "rpki") as world:
         cache = StayRtr(world)
         cache.publish({prefix(number): 1 + number // 8 for number in range(VRPS)})
