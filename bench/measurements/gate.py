@@ -120,10 +120,11 @@ def sold_circuits(run: Run, cores: list[int]) -> Figures:
                 offers = [pool.submit(load.offer, wire, prefix + kind, on, softirqs)
                           for prefix, (wire, softirqs) in sites.items()]
             plain, sold = (checked("Perch", offer.result()).per_softirq_s for offer in offers)
-            return sold / plain
+            return float(sold / plain)
 
         cases = {"sold": ("skewed", one), "sold_uniform": ("uniform", one), "sold_8_cores": ("full", eight)}
-        return {f"{name}_vs_plain": statistics.median(ratio(*case) for _ in range(3)) for name, case in cases.items()}
+        found = {f"{name}_vs_plain": statistics.median(ratio(*case) for _ in range(3)) for name, case in cases.items()}
+    return found
 
 
 def policed_flows(run: Run, cores: list[int]) -> Figures:

@@ -39,7 +39,7 @@ fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
 fib::Pe read_pe(const FibSource& source, Ipv4Address address) {
   const Time expiry = source.table.known_pes().expiry_of(address);
   return {address, expiry == kNever ? Duration::max() : std::max(expiry, source.now) - source.now,
-          source.table.remote_pes().contains(address), source.table.known_pes().is_leaving(address)};
+          expiry == kNever, source.table.known_pes().is_leaving(address)};
 }
 
 }  // namespace

@@ -435,7 +435,8 @@ void Table::lookup(std::span<Lookup> lookups) {
 Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address sender,
                                   std::span<const ExtendedCommunity> targets) const {
   Paths& paths = state_->paths;
-  bool may_go_on = state_->remote_pes.contains(sender) && allows_transit();
+  const bool has_imported_route = state_->known_pes.expiry_of(sender) == kNever;
+  bool may_go_on = has_imported_route && allows_transit();
   const auto next_hops_of = [&](Entry entry) {
     if (!paths.leads_to_backbone(entry)) return paths.hops(entry.hops());
     // One of ours may be offered in the place of a withheld one. If so it is what drew the packet.

@@ -28,7 +28,9 @@ Load pass(Stage stage, u32 kbps, u32 frame_bytes, Load offered) {
   const double all = offered.voice + offered.bulk;
   Random random{1};
   Load passed;
-  for (double now = 0; now < kSeconds; now += 2 * random.unit() * frame_s / all) {  // NOLINT(cert-flp30-c)
+  double now = 0;
+  while (now < kSeconds) {
+    now += 2 * random.unit() * frame_s / all;
     const bool is_voice = random.chance(offered.voice / all);
     Packet packet{.now = static_cast<Nanos>(1e9 * (1 + now)), .stage = stage};
     packet.traffic_class = is_voice ? kExpeditedForwarding : 0;
