@@ -6,6 +6,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "forwarding/border_paths.h"
+#include "wire/neighbour_replies.h"
 
 namespace perch::forwarding {
 namespace {
@@ -251,10 +252,8 @@ std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4A
                                             const wire::Arp& arp, wire::FrameSink& out) {
   if (arp.sender_mac.is_multicast()) return std::nullopt;
   const bool for_us = interfaces_->owns(in, IpAddress::from(arp.target));
-  if (for_us && arp.operation == wire::ArpOperation::request) {
-    send_arp(out, {in.vni, via}, arp.sender_mac,
-             {wire::ArpOperation::reply, interfaces_->mac(), arp.target, arp.sender_mac, arp.sender});
-  }
+  if (for_us && arp.operation == wire::ArpOperation::request)
+    wire::add_arp_reply(out, {in.vni, via}, interfaces_->mac(), arp);
   const IpAddress sender = IpAddress::from(arp.sender);
   return heard(now, in, for_us ? find_or_learn(in, sender) : find_mutable(in, sender), arp.sender_mac, via);
 }
@@ -275,17 +274,9 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
     return heard(now, in, neighbour, mac, back.port.via);
   }
   if (!interfaces_->owns(in, message.target)) return std::nullopt;
-  wire::NdMessage answer{wire::NdType::advertisement, wire::kNdRouter | wire::kNdOverride, message.target,
-                         back.from};
-  if (packet.source.is_unspecified()) {  // someone checks whether the address is free
-    wire::add_nd_frame(out, {back.port, back.from, wire::multicast_mac(wire::kAllNodes)}, message.target,
-                       wire::kAllNodes, answer);
-    return std::nullopt;
-  }
-  answer.flags |= wire::kNdSolicited;
-  wire::add_nd_frame(out, back, message.target, packet.source, answer);
-  return message.mac ? heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via)
-                     : std::nullopt;
+  wire::add_nd_reply(out, back, packet.source, message.target);
+  if (packet.source.is_unspecified() || !message.mac) return std::nullopt;
+  return heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via);
 }
 
 void Neighbours::follow(const Interface& in, const IpAddress& address, const MacAddress& mac,
