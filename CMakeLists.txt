@@ -19,7 +19,7 @@ foreach(folder
     src/border
     src/sandbox src/ownership
     src/runtime
-    src/ebpf src/node
+    src/ebpf src/evpn src/node
     src/controller src/host src/io src/offload
     src/cli src/daemon
     lab)

@@ -852,6 +852,14 @@ components:
         build: *text
         fast_path: {enum: [xdp, tc, udp]}
         fast_path_reason: *text
+        evpn:
+          type: object
+          required: [sessions, established, routes, peers]
+          properties:
+            sessions: *count
+            established: *count
+            routes: *count
+            peers: {type: array, items: {type: object, required: [address, state], properties: {address: *text, state: *text, last_error: *text}}}
         oldest_format: *count
         newest_format: *count
         owners: *count

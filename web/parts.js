@@ -10,6 +10,7 @@ const TONES = {
   warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "incompatible_build", "rpki_caches_lost", "no_rpki_data",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "switch_not_following", "not_in_flood_list",
+            "evpn_session_down", "evpn_mac_conflict",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "tables_full", "sessions_down", "routes_refused", "shared_rack",
             "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes",
             "bgp_failed", "disabled"],

@@ -26,6 +26,19 @@ Problem no_stored_password(std::string path, const auto& holder) {
                       holder)};
 }
 
+std::optional<Problem> restore_secrets(Evpn& evpn, const std::vector<EvpnPeer>& stored) {
+  for (size_t i = 0; i < evpn.peers.size(); ++i) {
+    EvpnPeer& peer = evpn.peers[i];
+    if (peer.md5_password != kRedacted) continue;
+    const auto before = std::ranges::find_if(
+        stored, [&](const EvpnPeer& each) { return each.address == peer.address && each.rack == peer.rack; });
+    if (before == stored.end() || before->md5_password.empty())
+      return no_stored_password(fmt::format("evpn.peers[{}].md5_password", i), peer.address);
+    peer.md5_password = before->md5_password;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Customer redacted(Customer customer) {
@@ -48,6 +61,9 @@ std::optional<Problem> restore_secrets(Customer& customer, const Customer* store
 }
 
 Site redacted(Site site) {
+  for (EvpnPeer& peer : site.evpn ? std::span(site.evpn->peers) : std::span<EvpnPeer>()) {
+    if (!peer.md5_password.empty()) peer.md5_password = kRedacted;
+  }
   if (!site.borders) return site;
   if (!site.borders->client_password.empty()) site.borders->client_password = kRedacted;
   for (BorderPeer& peer : site.borders->peers) {
@@ -57,6 +73,10 @@ Site redacted(Site site) {
 }
 
 std::optional<Problem> restore_secrets(Site& site, const Site* stored) {
+  if (site.evpn) {
+    const Evpn before = stored && stored->evpn ? *stored->evpn : Evpn{};
+    if (auto problem = restore_secrets(*site.evpn, before.peers)) return problem;
+  }
   if (!site.borders) return std::nullopt;
   std::string& client_password = site.borders->client_password;
   if (client_password.empty() || client_password == kRedacted)

@@ -55,7 +55,7 @@ std::optional<Problem> validate(const Site& site) {
   check.within("core", [&] { check_core(check, site.core); });
   check_core_routers(check, "reflectors", site.reflectors, kMaxReflectors, site.core);
   if (site.borders) check_borders(check, site);
-  check.require(!site.evpn, "evpn", "is not supported");
+  if (site.evpn) check.within("evpn", [&] { check_evpn(check, *site.evpn); });
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);
   check.within("shared", [&] { check_shared(check, site.shared); });

@@ -1,1 +1,1 @@
-perch_library(io HEADERS program_parser USES base config wire fib ownership node absl::strings)
+perch_library(io HEADERS program_parser USES base config wire fib ownership evpn node absl::strings)

@@ -14,6 +14,7 @@
 #include "io/datapath/inbound.h"
 #include "io/datapath/outbound.h"
 #include "io/diagnostics/captures.h"
+#include "io/handover/evpn_routes.h"
 #include "io/label_log.h"
 #include "io/report.h"
 #include "io/site_clock.h"
@@ -57,9 +58,10 @@ class IoNode final : public node::Member {
   }
   void on_bundle(Time now, const node::Bundle& bundle) override;
   void on_order(Time now, const proto::FromController& order) override;
-  void on_peer_message(Time /*now*/, runtime::StreamId stream, Bytes /*message*/) override {
-    network().close(stream);
+  void on_peer_message(Time now, runtime::StreamId stream, Bytes message) override {
+    if (!evpn_routes_.on_bytes(now, stream, message)) network().close(stream);
   }
+  void on_peer_closed(Time now, runtime::StreamId stream) override { evpn_routes_.on_closed(now, stream); }
   Time work(Time now, bool liveness_changed) override;
   void report(Time now, proto::Report& report, bool all) override;
   void measure(Metrics& metrics) override;
@@ -81,6 +83,7 @@ class IoNode final : public node::Member {
   void forget(CustomerId id);
   void watch_gateways(Time now);
   void wake_watchers();
+  void read_evpn_routes(Time now);
   void attend(Time now, Customer& customer);
   void note_use_of_paths(Time now, const Customer& customer);
   bool update_paths(Customer& customer);
@@ -100,6 +103,7 @@ class IoNode final : public node::Member {
   Inbound inbound_{fabric(), classifier_, dispatcher_, reachability_, drops_};
   Outbound outbound_{egress_, dispatcher_, drops_};
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
+  EvpnRoutes evpn_routes_{settings(), network()};
   Captures captures_;
   SiteClock clock_;
   LabelLog labels_;
@@ -327,6 +331,10 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_release()) release(now, order.release());
   if (order.has_switches()) reachability_.set_switches(now, order.switches());
   if (order.has_lead()) reachability_.set_io_nodes(order.lead().io_nodes());
+  if (order.has_switches() && evpn_routes_.set_switches(now, order.switches())) {
+    inbound_.flooding().disregard_leaves_of(evpn_routes_.config());
+    agenda_.wake(held_);
+  }
   if (order.has_path_checks()) reachability_.on_order(now, order.path_checks());
   if (order.has_flood_probes()) reachability_.flood_probes().send(order.flood_probes());
   if (order.has_stray_frames()) inbound_.on_stray_frames(now, order.stray_frames());
@@ -457,12 +465,15 @@ Time IoNode::work(Time now, bool liveness_changed) {
       inbound_.on_switch_back(now, *customers_.at(id), its_switch, answered_at);
   }
   for (const CustomerId id : inbound_.take_unheeded()) agenda_.wake(id);
+  read_evpn_routes(now);
   const bool has_chunks = tables_.poll(now);
   for (const CustomerId id : agenda_.take_due(now)) attend(now, *customers_.at(id));
+  const Time routes_at = evpn_routes_.poll(now);
+  if (evpn_routes_.has_news()) report_soon();
   const Time probe_at = reachability_.next_deadline();
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
-                   probe_at, broadcast_at});
+                   probe_at, broadcast_at, routes_at});
 }
 
 void IoNode::watch_gateways(Time now) {
@@ -476,6 +487,14 @@ void IoNode::watch_gateways(Time now) {
                    {wire::RecordKind::silent_gateway, id, customer.control.epoch, port}, 0);
     }
   }
+}
+
+void IoNode::read_evpn_routes(Time now) {
+  for (const CustomerId id : evpn_routes_.take_contested()) agenda_.wake(id);
+  evpn_routes_.take_announcements([&](const Datagram& datagram) {
+    inbound_.on_datagram(now, datagram);
+    inbound_.finish_group();
+  });
 }
 
 // A busy host is doubted and heard again all the time, which must not make its gates busy too.
@@ -513,6 +532,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
+  const Time evpn_at = evpn_routes_.follow(now, customer);
   dispatcher_.review(customer);
   const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
   if (bypass_at == kNever || !customer.is_gate()) customer.bypass.reset();
@@ -520,8 +540,8 @@ void IoNode::attend(Time now, Customer& customer) {
                                         customer.steering == Kind::hold && customer.state == State::assigned,
                                         clock_.unix_ms(now));
 
-  agenda_.set(customer.id,
-              std::min({gate_at, table_at, forget_at, retire_at, crashes_at, starvation_at, bypass_at}));
+  agenda_.set(customer.id, std::min({gate_at, table_at, evpn_at, forget_at, retire_at, crashes_at,
+                                     starvation_at, bypass_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);
@@ -601,7 +621,7 @@ Time IoNode::retire(Time now, Customer& customer) {
     const std::optional<Time> ask_at = is_needed ? std::nullopt : customer.gate.await_farewells(now);
     if (ask_at && now < customer.drop_by) return *ask_at;
   } else if (now >= customer.drop_at && customer.gate.state() == ownership::GateFsm::State::left) {
-    const bool quiet = customer.drop_at != Time{} && customer.packets == 0;
+    const bool quiet = customer.drop_at != Time{} && customer.packets == 0 && !customer.awaits_fabric;
     if (!quiet)
       customer.drop_at = std::min(now + kQuiet, std::max(customer.drop_by, customer.unheeded_until));
     collect_counts(customer);
@@ -633,6 +653,7 @@ void IoNode::measure(Metrics& metrics) {
   dropped_.measure(metrics);
   dispatcher_.measure(metrics);
   reachability_.measure(metrics);
+  evpn_routes_.measure(metrics);
   tables_.measure(metrics);
   for (const CustomerId id : held_) collect_counts(*customers_.at(id));
   measure_tables(fib_, drops_, metrics);
@@ -643,6 +664,7 @@ void IoNode::measure(Metrics& metrics) {
 
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
+  evpn_routes_.report(now, report, all);
   report.set_table_bytes(fib_.used_bytes());
   report.set_table_capacity_bytes(fib_.capacity_bytes());
   std::set<CustomerId> customers = take_changed();

@@ -77,6 +77,9 @@ class EventLoop final : public Network {
   [[nodiscard]] Load load() const override;
   void set_busy_notices(std::shared_ptr<const BusyNotices> notices) override;
   StreamId connect(Endpoint to) override { return streams_.connect(to); }
+  StreamId connect_to_router(Endpoint to, std::string_view md5_password) override {
+    return streams_.connect_to_router(to, md5_password);
+  }
   void send(StreamId stream, Bytes message) override { streams_.send(stream, message); }
   void close(StreamId stream) override { streams_.close(stream); }
   [[nodiscard]] bool is_connected(StreamId stream) const override { return streams_.is_connected(stream); }

@@ -26,6 +26,10 @@ void MessageReader::feed(Bytes bytes) {
 
 std::optional<Bytes> MessageReader::next() {
   Reader reader(Bytes(buffer_).subspan(taken_));
+  if (is_unframed_ && !reader.empty()) {
+    taken_ = buffer_.size();
+    return reader.rest();
+  }
   const size_t length = reader.u32();
   broken_ = length > kMaxMessageBytes;
   const Bytes message = reader.take(length);
@@ -43,7 +47,7 @@ void MessageReader::trim() {
 void Stream::queue(Bytes message) {
   std::array<uint8_t, kLengthBytes> length{};
   store_be(length.data(), static_cast<uint32_t>(message.size()));
-  append_output(length);
+  if (!messages_.is_unframed()) append_output(length);
   append_output(message);
 }
 

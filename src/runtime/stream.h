@@ -18,6 +18,10 @@ class MessageReader {
   // Nothing until a message is whole.
   std::optional<Bytes> next();
 
+  // For a stream that has no lengths: whatever has arrived is then one message.
+  void set_unframed() { is_unframed_ = true; }
+  [[nodiscard]] bool is_unframed() const { return is_unframed_; }
+
   // Frees the buffer if every byte in it has been returned.
   void trim();
 
@@ -30,6 +34,7 @@ class MessageReader {
   Buffer buffer_;
   size_t taken_ = 0;
   bool broken_ = false;
+  bool is_unframed_ = false;
 };
 
 // Messages over one non-blocking TCP socket. With TLS, the handshake begins only when there is a message to

@@ -28,9 +28,18 @@ CloseReason reason_for(int connect_error) {
 }  // namespace
 
 StreamId StreamSet::connect(Endpoint to) {
-  auto socket = connect_tcp(local_, to);
-  if (socket) return add(*std::move(socket), to.address, /*connecting=*/true);
-  const StreamId id = add(Descriptor(), to.address, /*connecting=*/true);
+  return add_attempt(connect_tcp(local_, to), to.address, tls_.get());
+}
+
+StreamId StreamSet::connect_to_router(Endpoint to, std::string_view md5_password) {
+  const StreamId id = add_attempt(connect_tcp_to_router(local_, to, md5_password), to.address, nullptr);
+  find(id)->stream.messages().set_unframed();
+  return id;
+}
+
+StreamId StreamSet::add_attempt(Result<Descriptor, int> socket, Ipv4Address peer, SSL_CTX* context) {
+  if (socket) return add(*std::move(socket), peer, context, /*connecting=*/true);
+  const StreamId id = add(Descriptor(), peer, context, /*connecting=*/true);
   end(id, *find(id), reason_for(socket.error()));
   return id;
 }
@@ -42,7 +51,7 @@ void StreamSet::accept_from(const Descriptor& listener) {
     // A caller that gave up while it waited is not worth a handshake.
     if (connections_.size() >= kMaxStreams || (tls_ && has_hung_up(socket))) continue;
     const Ipv4Address peer = remote_address(socket);
-    const StreamId id = add(std::move(socket), peer, /*connecting=*/false);
+    const StreamId id = add(std::move(socket), peer, tls_.get(), /*connecting=*/false);
     if (tls_) strangers_.emplace_back(id, monotonic_now() + kStrangersTime);
   }
 }
@@ -93,9 +102,9 @@ Buffer StreamSet::certificate(StreamId id) const {
   return identity(id) == nullptr ? Buffer{} : find(id)->stream.peer_certificate();
 }
 
-StreamId StreamSet::add(Descriptor socket, Ipv4Address peer, bool connecting) {
+StreamId StreamSet::add(Descriptor socket, Ipv4Address peer, SSL_CTX* context, bool connecting) {
   using Side = security::TlsSession::Side;
-  const Stream::Tls tls{tls_.get(), connecting ? Side::client : Side::server, peer};
+  const Stream::Tls tls{context, connecting ? Side::client : Side::server, peer};
   const StreamId id{++last_id_};
   if (socket) poller_.watch(socket.get(), raw(id), connecting ? EPOLLIN | EPOLLOUT : EPOLLIN);
   connections_[id] = std::make_shared<Connection>(Connection{

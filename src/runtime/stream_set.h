@@ -32,6 +32,7 @@ class StreamSet {
   }
 
   StreamId connect(Endpoint to);
+  StreamId connect_to_router(Endpoint to, std::string_view md5_password);
   void accept_from(const Descriptor& listener);
   void send(StreamId id, Bytes message);
   void close(StreamId id);
@@ -59,7 +60,8 @@ class StreamSet {
     std::optional<CloseReason> ended;
   };
 
-  StreamId add(Descriptor socket, Ipv4Address peer, bool connecting);
+  StreamId add(Descriptor socket, Ipv4Address peer, SSL_CTX* context, bool connecting);
+  StreamId add_attempt(Result<Descriptor, int> socket, Ipv4Address peer, SSL_CTX* context);
   void dismiss_strangers();
   [[nodiscard]] bool may_read(const Stream& stream);
   [[nodiscard]] bool is_over_its_share(Stream& stream, bool is_new) const;

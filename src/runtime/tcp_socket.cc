@@ -1,7 +1,9 @@
 #include "runtime/tcp_socket.h"
 
 #include <cerrno>
+#include <cstring>
 
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -29,6 +31,26 @@ void tune(const Descriptor& socket) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveSeconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveSeconds);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
+bool sign_segments(const Descriptor& socket, Endpoint peer, std::string_view password) {
+  tcp_md5sig key{};
+  const sockaddr_in address = to_sockaddr(peer);
+  std::memcpy(&key.tcpm_addr, &address, sizeof address);
+  key.tcpm_keylen = static_cast<uint16_t>(std::min(password.size(), sizeof key.tcpm_key));
+  std::memcpy(key.tcpm_key, password.data(), key.tcpm_keylen);
+  return setsockopt(socket.get(), IPPROTO_TCP, TCP_MD5SIG, &key, sizeof key) == 0;
+}
+
+Result<Descriptor, int> start_connecting(Descriptor socket, Ipv4Address from, Endpoint to) {
+  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  if (!bind_to(socket, {from, 0})) return errno;
+  const sockaddr_in address = to_sockaddr(to);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
+      errno != EINPROGRESS) {
+    return errno;
+  }
+  return socket;
 }
 
 }  // namespace
@@ -69,14 +91,16 @@ Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to) {
   Descriptor socket = open_socket();
   if (!socket) return errno;
   tune(socket);
-  set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-  if (!bind_to(socket, {from, 0})) return errno;
-  const sockaddr_in address = to_sockaddr(to);
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 &&
-      errno != EINPROGRESS) {
-    return errno;
-  }
-  return socket;
+  return start_connecting(std::move(socket), from, to);
+}
+
+Result<Descriptor, int> connect_tcp_to_router(Ipv4Address from, Endpoint to, std::string_view md5_password) {
+  Descriptor socket = open_socket();
+  if (!socket || (!md5_password.empty() && !sign_segments(socket, to, md5_password))) return errno;
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_CLASS_CS6);
+  return start_connecting(std::move(socket), from, to);
 }
 
 int connect_outcome(const Descriptor& socket) {

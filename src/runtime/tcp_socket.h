@@ -25,6 +25,9 @@ bool has_hung_up(const Descriptor& socket);
 // Starts to connect, or gives errno. The socket turns writable when the attempt has ended.
 Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to);
 
+// The same for BGP, whose hold timer decides when to give up. A password signs each segment (RFC 2385).
+Result<Descriptor, int> connect_tcp_to_router(Ipv4Address from, Endpoint to, std::string_view md5_password);
+
 // How the attempt ended: zero or an errno.
 int connect_outcome(const Descriptor& socket);
 

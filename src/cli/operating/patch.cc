@@ -379,6 +379,8 @@ class SitePatch {
     wait_until(name + " to load the RPKI's data",
                [&] { return !client_.get(node_path(name)).contains("loading_rpki"); });
     promises_.expect(name);
+    wait_until(name + " to have a session to the EVPN fabric",
+               [&] { return text_at(client_.get(node_path(name)), "evpn/established") != "0"; });
     const Json status = client_.get("/v1/status");
     for (const Json& problem : status.at("problems")) {
       if (problem.at("kind") == "incompatible_build" && has(problem.at("nodes").get<Names>(), name))

@@ -83,6 +83,7 @@ void nodes(const Arguments& arguments) {
     const std::string oldest = text_at(node, "oldest_format");
     return node.contains("newest_format") ? oldest + "-" + text_at(node, "newest_format") : oldest;
   };
+  const auto evpn = [](const Json& node) { return node.contains("evpn") ? sessions_up(node["evpn"]) : "-"; };
   const auto fast_path = [](const Json& node) {
     const std::string hook = text_at(node, "fast_path");
     return node.contains("fast_path_reason") ? fmt::format("{} ({})", hook, text_at(node, "fast_path_reason"))
@@ -103,6 +104,7 @@ void nodes(const Arguments& arguments) {
               bytes_column("PLANNED", "memory_planned_bytes"),
               bytes_column("MEMORY", "memory_bytes"),
               bytes_column("TABLES", "table_bytes"),
+              {"EVPN", evpn},
               {"BUILD", "build"},
               {"FORMATS", formats},
               {"DRAIN", "drain/state"},

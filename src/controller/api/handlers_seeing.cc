@@ -3,6 +3,7 @@
 #include "config/text.h"
 #include "controller/api/circuits_view.h"
 #include "controller/api/disabled_rows.h"
+#include "controller/api/evpn_views.h"
 #include "controller/api/handlers.h"
 #include "controller/api/views.h"
 
@@ -61,6 +62,8 @@ void show(const Call& call, Reply reply) {
   }
   reply = adding_disabled_rows(customer->stored, call.names[1], call.argument("peer"), std::move(reply));
   if (call.names[1] == "circuits") reply = adding_counters(call, customer->id, std::move(reply));
+  if (call.names[1] == "trace")
+    reply = adding_evpn_step(call.cell(), *customer, call.argument("circuit"), std::move(reply));
   call.leader.queries.ask(call.request, *customer, call.names[1], to_text(arguments), std::move(reply));
 }
 

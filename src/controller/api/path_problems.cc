@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "controller/api/evpn_views.h"
+
 namespace perch::controller {
 namespace {
 
@@ -88,8 +90,11 @@ void add_silent_switches(const LeaderState& leader, Json& problems) {
   problems.push_back(problem(
       "switch_silent",
       fmt::format("no I/O node has ever had an answer through {}; check that its routers are up, and that it "
-                  "has the VNIs, floods to every I/O node and learns MAC addresses",
-                  switches.names_of(never_heard)),
+                  "has the VNIs{}",
+                  switches.names_of(never_heard),
+                  switches.is_evpn_leaf(*never_heard.begin())
+                      ? " and imports the I/O nodes' route targets"
+                      : ", floods to every I/O node and learns MAC addresses, or else set site.evpn"),
       {}));
 }
 
@@ -109,11 +114,27 @@ void add_bypassed_gates(const Cell& cell, Json& problems) {
   }
   if (customers.empty()) return;
   const std::string message = fmt::format(
-      "the frames of {} {} go from {} to another I/O node than the gate; turn on MAC learning there, and "
-      "remove "
-      "any static or EVPN entry for the sandbox's MAC address",
-      customers.size(), customers.size() == 1 ? "customer" : "customers", cell.switches.names_of(switches));
+      "the frames of {} {} go from {} to another I/O node than the gate; {}", customers.size(),
+      customers.size() == 1 ? "customer" : "customers", cell.switches.names_of(switches),
+      cell.switches.is_evpn_leaf(*switches.begin())
+          ? "check that the gate's EVPN routes arrive there"
+          : "turn on MAC learning there, and remove any static or EVPN entry for the sandbox's MAC address");
   problems.push_back(problem("switch_not_following", message, gates, std::move(customers)));
+}
+
+void add_evpn(const Cell& cell, Json& problems) {
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    if (const std::string fault = evpn_fault_of(cell, node); !fault.empty())
+      problems.push_back(problem("evpn_session_down", fmt::format("{} {}", name, fault), {name}));
+  }
+  for (const auto& [vtep, sandboxes] : find_mac_conflicts(cell)) {
+    const std::string message = fmt::format(
+        "VTEP {} has taken the MAC address of {}; remove the loop or the host there that uses it, and then "
+        "move "
+        "the gate",
+        vtep, list_some(sandboxes));
+    problems.push_back(problem("evpn_mac_conflict", message, {}, sandboxes));
+  }
 }
 
 }  // namespace
@@ -127,6 +148,7 @@ void add_paths(const LeaderState& leader, Json& status) {
     add_lossy_paths(cell, node, problems);
     add_flood_lists(leader, node, problems);
   }
+  add_evpn(cell, problems);
   add_lossy_links(cell, problems);
   add_silent_switches(leader, problems);
   add_bypassed_gates(cell, problems);

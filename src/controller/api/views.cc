@@ -4,6 +4,7 @@
 #include "config/route_targets.h"
 #include "config/secrets.h"
 #include "config/text.h"
+#include "controller/api/evpn_views.h"
 #include "controller/api/table_problems.h"
 #include "controller/planning/placement.h"
 
@@ -235,6 +236,7 @@ Json node_view(const LeaderState& leader, const Node& node) {
   if (!node.fast_path_reason.empty()) view["fast_path_reason"] = node.fast_path_reason;
   const bool needs_rpki = node.record.role == Role::host && cell.site && !cell.site->rpki_caches.empty();
   if (needs_rpki && !node.has_rpki_data && node.rpki_problem.empty()) view["loading_rpki"] = true;
+  if (Json vtep = vtep_view(cell, node); !vtep.is_null()) view["evpn"] = std::move(vtep);
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
   if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));

@@ -1,5 +1,6 @@
 #include "controller/planning/drains.h"
 
+#include "controller/planning/moves.h"
 #include "controller/planning/placement.h"
 #include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
@@ -388,6 +389,12 @@ DrainProgress Drains::progress(const Node& node) const {
   const auto found = drains_.find(node.name());
   if (found == drains_.end()) return progress;
   progress.lost_sessions = found->second.sessions.losses(cell_);
+  for (const CustomerId id : node.customers) {
+    const Customer& customer = cell_.customers.at(id);
+    if (awaits_mac_moves(customer, cell_.fleet, cell_.now()) && customer.running()->gate == node.process())
+      progress.blocked.push_back(
+          {customer.name(), "it waits, as its MAC address has moved four times in 180 s"});
+  }
   const bool awaits_tick = terms_of(node) != DrainMark::none && terms_of(node) != found->second.judged_by;
   if (progress.state == State::done && (awaits_tick || found->second.sessions.is_waiting(cell_)))
     progress.state = State::draining;

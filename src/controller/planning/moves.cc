@@ -277,6 +277,7 @@ class Review {
     if (has_poor_path(gate_)) return Reason::lossy_path;
     if (gate_past_a_cut()) return Reason::cut_link;
     if (gate_.node == customer_.record.chosen_gate) return Reason::none;
+    if (!customer_.mac_moves.allows_optional_move(now_)) return Reason::none;
     if (racks_could_improve(Seat::gate)) return Reason::racks;
     if (is_beside_other_border(Seat::gate)) return Reason::other_border;
     if (is_asked_to_relieve(Seat::gate)) return Reason::load;
@@ -479,6 +480,8 @@ class Review {
   void begin(Seat seat, Reason reason) {
     if (may_wait_ && seat == Seat::shadow && awaits_blame(customer_, fleet_, customer_.promoted_at, now_))
       return;
+    const bool is_for_drain = reason == Reason::drain || reason == Reason::room;
+    if (may_wait_ && seat == Seat::gate && is_for_drain && awaits_mac_moves(customer_, fleet_, now_)) return;
     if (reason != Reason::requested && errand(seat)) return begin_errand(seat, reason);
     if (reason == Reason::standby) customer_.cut_from_standby[present()[seat]->node] = now_ + kCutRemembered;
     const auto target = target_for(seat, reason);
@@ -611,12 +614,25 @@ bool would_lose_last_routes(const Customer& customer, const Process& next_gate, 
          gate->mark() != DrainMark::allow_unprotected && !gate->paths.lost_switch_of(customer.config());
 }
 
+// EVPN leaves flood a new customer's frames until its gate has announced it (io/handover/evpn_routes.cc), and
+// a move would pass them twice. This leaves them a second for the route.
+bool is_flooded_by_leaves(const Cell& cell, const Customer& customer) {
+  constexpr Duration kFirstRouteTakes = 3s;
+  const Process& gate = customer.running()->gate;
+  const proto::GateReport* report = customer.gate_report(gate);
+  if (!cell.site || !cell.site->evpn || report == nullptr || report->epoch() == 0 || !cell.fleet.up(gate))
+    return false;
+  return report->mac_sequence() == 0 || (Epoch{report->mac_sequence()} == ownership::kFirstEpoch &&
+                                         cell.now() < customer.revised_at + kFirstRouteTakes);
+}
+
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
   const Move* move = customer.move(seat);
   if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
     return nullptr;
   if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
   if (seat == Seat::gate && would_lose_last_routes(customer, move->to, cell.fleet)) return nullptr;
+  if (seat == Seat::gate && is_flooded_by_leaves(cell, customer)) return nullptr;
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }
 
@@ -657,6 +673,13 @@ const Process* sound_shadow(const Customer& customer, const Fleet& fleet) {
   const Duration silence = std::max(fleet.silence(customer.running()->gate, *shadow),
                                     believes_owner ? fleet.silence(owner, *shadow) : 0s);
   return silence < kHostLost ? shadow : nullptr;
+}
+
+bool awaits_mac_moves(const Customer& customer, const Fleet& fleet, Time now) {
+  if (customer.mac_moves.allows_drain(now) || customer.running() == nullptr) return false;
+  const Node* gate = fleet.running(customer.running()->gate);
+  return gate != nullptr && gate->up && gate->mark() != DrainMark::allow_unprotected &&
+         !gate->paths.lost_switch_of(customer.config());
 }
 
 bool has_lost_a_host(const Customer& customer, const Fleet& fleet) {

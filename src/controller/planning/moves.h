@@ -62,4 +62,7 @@ Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet);
 // The seat as placement should see it, given the moves that are under way for the others.
 Vacancy vacancy_for(const Customer& customer, Seat seat, const Fleet& fleet);
 
+// Its MAC address has moved so often that a gate which can wait is not drained yet; see site/mac_moves.h.
+bool awaits_mac_moves(const Customer& customer, const Fleet& fleet, Time now);
+
 }  // namespace perch::controller

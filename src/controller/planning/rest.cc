@@ -23,7 +23,8 @@ bool is_waiting(const Customer& customer) {
 
 bool has_running_timer(const Customer& customer, Time now) {
   return !customer.shadow_lag.is_idle() || !customer.shunned.empty() || !customer.cut_from_standby.empty() ||
-         customer.divergences.first_host() != nullptr || !is_traffic_measured(customer, now);
+         customer.divergences.first_host() != nullptr || !customer.mac_moves.allows_optional_move(now) ||
+         !is_traffic_measured(customer, now);
 }
 
 bool is_away_from_preferred_host(const Customer& customer) {
@@ -65,7 +66,8 @@ bool has_fault_to_show(const Customer& customer) {
   return lacks_routers || !sessions.reflectors_down().empty() || sessions.lacks_gateway() ||
          sessions.has_fallen_to_full_host() || sessions.has_refused() ||
          std::ranges::any_of(customer.links, [](const auto& entry) {
-           return entry.second.gate && entry.second.gate->table() == proto::GateReport::TABLE_NO_ROOM;
+           const auto& gate = entry.second.gate;
+           return gate && (gate->table() == proto::GateReport::TABLE_NO_ROOM || gate->rival_vtep() != 0);
          });
 }
 

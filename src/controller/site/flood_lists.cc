@@ -23,9 +23,15 @@ bool has_sound_path(const Node& node, Ipv4Address its_switch) {
          path->second.state() == proto::SwitchPath::STATE_UP && path->second.grade() < proto::GRADE_FLAPPING;
 }
 
+bool is_in_fabric(const Node& node) {
+  return node.up && std::ranges::any_of(node.paths.vtep.sessions(), &proto::Vtep::Session::is_established);
+}
+
 }  // namespace
 
 void FloodLists::on_report(Node& node, const proto::Report& report) {
+  if (report.has_vtep() || report.complete()) node.paths.vtep = report.vtep();
+  if (is_in_fabric(node)) rounds_without_session_.erase(node.name());
   for (const proto::FloodedReply& reply : report.flooded_replies()) {
     const Ipv4Address its_switch{reply.switch_address()};
     const auto tested = hearers_.find({its_switch, Vni{reply.vni()}});
@@ -42,6 +48,7 @@ void FloodLists::on_report(Node& node, const proto::Report& report) {
 
 void FloodLists::tick() {
   if (++ticks_ % kTicksPerRound != 0) return;
+  judge_sessions();
   std::erase_if(suspects_, [this](const auto& entry) { return cell_.fleet.find(entry.first) == nullptr; });
   std::erase_if(rounds_without_unicast_,
                 [this](const auto& entry) { return !cell_.switches.contains(entry.first); });
@@ -51,6 +58,17 @@ void FloodLists::tick() {
     update_unlisted(node);
   }
   begin_round();
+}
+
+// While no node has a session, none is better than another.
+void FloodLists::judge_sessions() {
+  auto before = std::exchange(rounds_without_session_, {});
+  const Fleet::Nodes& nodes = std::as_const(cell_.fleet).nodes();
+  if (std::ranges::none_of(nodes, [](const auto& entry) { return is_in_fabric(entry.second); })) return;
+  for (const auto& [name, node] : nodes) {
+    if (node.record.role == Role::io && node.up && !is_in_fabric(node))
+      rounds_without_session_[name] = std::min(before[name] + 1, kRoundsToConfirm);
+  }
 }
 
 // Whether there is no other reason for the node to have reported no reply.
@@ -98,10 +116,16 @@ std::set<Vni> FloodLists::vnis_lacking(const Node& node, Ipv4Address its_switch)
 void FloodLists::update_unlisted(Node& node) {
   auto& by_switch = suspects_[node.name()];
   SwitchSet unlisted;
+  if (const auto rounds = rounds_without_session_.find(node.name());
+      rounds != rounds_without_session_.end() && rounds->second == kRoundsToConfirm) {
+    for (const Ipv4Address leaf : cell_.switches.evpn_leaves())
+      unlisted.insert(leaf, cell_.switches.is_core(leaf));
+  }
   for (auto& entry : by_switch) {
     const Ipv4Address its_switch = entry.first;
     std::erase_if(entry.second, [&](const auto& suspect) {
-      return !cell_.switches.has_router(its_switch, suspect.second.router);
+      return cell_.switches.is_evpn_leaf(its_switch) ||
+             !cell_.switches.has_router(its_switch, suspect.second.router);
     });
     const std::set<Vni> vnis = vnis_lacking(node, its_switch);
     if (vnis.empty()) continue;
@@ -131,6 +155,7 @@ void FloodLists::begin_round() {
   const size_t switches = std::min(cell_.switches.size(), kRoutersPerRound);
   for (size_t n = 0; n < switches; ++n) {
     last_tested_ = cell_.switches.next_after(last_tested_);
+    if (cell_.switches.is_evpn_leaf(last_tested_)) continue;
     for (const auto& [name, node] : cell_.fleet.nodes()) {
       if (!has_sound_path(node, last_tested_)) continue;
       plan_test(last_tested_, kRoutersPerRound / switches, *orders[node.stream].mutable_flood_probes());

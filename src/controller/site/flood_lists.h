@@ -7,6 +7,9 @@
 // (io/underlay/flood_probes.h). Lists are kept by VNI, so the rounds go through every circuit with a known
 // router. A circuit on which one node hears the reply and another does not is tested in every round, until
 // that node hears it too.
+//
+// An EVPN leaf makes its lists from the nodes' routes, and floods a VNI only to those that hold its
+// customers. So it is not tested, and a node with no session to the fabric is missing from all its lists.
 
 #include "controller/site/cell.h"
 
@@ -39,6 +42,7 @@ class FloodLists {
 
   void judge(const Test& test, const Node& node);
   [[nodiscard]] bool can_hear(const Node& node, Ipv4Address its_switch) const;
+  void judge_sessions();
   void update_unlisted(Node& node);
   void begin_round();
   void plan_test(Ipv4Address its_switch, size_t routers, proto::FloodProbes& order);
@@ -48,6 +52,7 @@ class FloodLists {
   Ipv4Address last_tested_;
   std::map<std::string, std::map<Ipv4Address, Suspects>> suspects_;  // by node
   std::map<Ipv4Address, int> rounds_without_unicast_;
+  std::map<std::string, int> rounds_without_session_;  // by node
 
   // The present round.
   Time began_at_{};

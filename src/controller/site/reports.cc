@@ -103,6 +103,7 @@ class Intake {
     }
     const Epoch epoch{report.epoch()};
     if (report.state() != Gate::STATE_OPEN || !has_seat(*customer, Seat::gate, epoch)) return;
+    customer->mac_moves.note(cell_.now(), std::min(report.mac_sequence(), raw(epoch)));
     note_epoch(*customer, epoch);
     if (ownership::term_of(epoch) == ownership::term_of(customer->active))
       customer->revision_at_gate = Revision{report.assigned_revision()};

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/tagged_archive.h"
 #include "wire/arp_sender.h"
 
 namespace perch::controller {
@@ -274,6 +275,7 @@ proto::Switch::Router Switches::Router::to_proto() const {
 
 proto::Switches Switches::to_proto() const {
   proto::Switches message;
+  if (evpn_) message.set_evpn(std::string(text_of(save_tagged(*evpn_))));
   for (const auto& [address, its_switch] : switches_) {
     proto::Switch& entry = *message.add_switches();
     entry.set_address(address.value);

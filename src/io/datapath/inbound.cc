@@ -211,8 +211,10 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     return dispatcher_.steer(now, customer, circuit, *plane, frame);
   if (!customer.is_gate() && !customer.goes_by_table && !is_multicast(frame)) [[unlikely]]
     strays_.note(frame.port, customer.attachment.mac());
-  // A flooded copy reaches the gate by itself, and counts only there.
-  if (customer.steering == Kind::closed || (customer.steering == Kind::relay && is_multicast(frame))) {
+  // A flooded copy reaches the gate by itself, and counts only there. But an EVPN leaf floods only to
+  // the nodes whose routes it has had.
+  if (customer.steering == Kind::closed ||
+      (customer.steering == Kind::relay && is_multicast(frame) && !customer.awaits_fabric)) {
     const Drop reason = customer.gate.is_awaiting_term() ? Drop::no_term : Drop::not_our_customer;
     return customer.gate.state() == State::idle ? drop_stray(now, frame, reason) : drop(reason);
   }

@@ -56,6 +56,7 @@ class Inbound {
   // While this node was the gate, it could not see which switches flood. So a gate that is asked to leave
   // tells the asker.
   void tell_of_flooding(Time now, const Customer& customer, node::Link& next_gate);
+  FloodingSwitches& flooding() { return flooding_; }
   void on_flooding(Time now, const Customer& customer, wire::Port port);
 
   // When to ask again, if a customer that has been handed over to this node may not open yet. `drained_at`

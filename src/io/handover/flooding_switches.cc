@@ -20,6 +20,7 @@ uint64_t key_of(wire::Port port, const MacAddress& mac) {
 }  // namespace
 
 void FloodingSwitches::note(Time now, wire::Port port, const MacAddress& destination) {
+  if (evpn_ && evpn_->has_leaf(port.via)) return;
   const uint64_t key = key_of(port, destination);
   if (expires_at_.size() < kMostEntries || expires_at_.contains(key))
     expires_at_[key] = now + kLongestUnicastGap;

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/time.h"
+#include "config/evpn.h"
 #include "wire/frame.h"
 
 namespace perch::io {
@@ -18,6 +19,10 @@ inline constexpr Duration kLongestUnicastGap = 150s;
 
 class FloodingSwitches {
  public:
+  // A leaf floods only until it has the gate's route. To take it for a switch that floods would lose packets
+  // that happen to be equal.
+  void disregard_leaves_of(std::optional<config::Evpn> evpn) { evpn_ = std::move(evpn); }
+
   void note(Time now, wire::Port port, const MacAddress& destination);
 
   [[nodiscard]] bool floods(Time now, wire::Port port, const MacAddress& destination) const;
@@ -32,6 +37,7 @@ class FloodingSwitches {
  private:
   absl::flat_hash_map<uint64_t, Time> expires_at_;  // by a hash of the port and the destination
   Time sweep_at_{};
+  std::optional<config::Evpn> evpn_;
 };
 
 }  // namespace perch::io

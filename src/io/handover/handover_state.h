@@ -32,7 +32,8 @@ struct HandoverState {
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
 
-  // See fabric_routes.h.
+  // See evpn_routes.h.
+  Time announces_from{};
   uint32_t mac_sequence = 0;   // zero while this node does not announce the sandbox's MAC address
   Ipv4Address rival_vtep;      // whose route for that address beats this node's
   bool awaits_fabric = false;  // this gate has left, and has not seen the next one's routes for all circuits

@@ -1,0 +1,1 @@
+perch_library(evpn HEADERS program USES base config tcp bgp runtime)

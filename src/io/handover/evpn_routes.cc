@@ -1,0 +1,213 @@
+#include "io/handover/evpn_routes.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/tagged_archive.h"
+#include "evpn/vtep.h"
+#include "io/underlay/path_probe.h"
+#include "wire/nd.h"
+
+namespace perch::io {
+namespace {
+
+// A new customer may have a deleted one's MAC address, with a lower sequence. A leaf that gets the withdrawal
+// and the new route together can keep the old VTEP for good (journal/evpn.md). Meanwhile the frames are
+// flooded.
+constexpr Duration kNewMacDelay = 2s;
+
+// With no host left, a gate runs no term and still forwards by its table.
+bool wants_frames(Time now, const Customer& customer) {
+  return customer.gate.state() != ownership::GateFsm::State::idle || customer.gate.is_awaiting_term() ||
+         customer.has_table_in_force(now);
+}
+
+// A term that keeps the gate keeps the sequence, so a move between hosts tells the fabric nothing.
+uint32_t sequence_of(Time now, const Customer& customer) {
+  const Epoch term = ownership::term_of(customer.gate.epoch());
+  if (term == Epoch{}) return wants_frames(now, customer) ? customer.mac_sequence : 0;
+  return customer.gate.is_new_gate() || customer.mac_sequence == 0 ? raw(term) : customer.mac_sequence;
+}
+
+// The VLANs of one VNI may use the same addresses, and a leaf has one table for them all. So a tagged
+// circuit's addresses are left out, and its ARP requests are flooded.
+void add_circuit(evpn::Station& station, const Circuit& circuit, MacAddress mac) {
+  std::vector<IpAddress>& addresses = station.vnis[vni_of(circuit.vni)];
+  if (vlan_of(circuit.vni) != 0) return;
+  addresses.assign(circuit.addresses.begin(), circuit.addresses.end());
+  if (std::ranges::count(addresses, Family::ipv6, &IpAddress::family) != 0)
+    addresses.push_back(wire::link_local_of(mac));
+}
+
+evpn::Station station_of(const Customer& customer, const config::Evpn& config) {
+  evpn::Station station;
+  if (customer.mac_sequence != 0) station.sequence = customer.mac_sequence;
+  const auto add = [&](const Circuit& circuit) {
+    if (std::ranges::any_of(circuit.switches, [&](Endpoint each) { return config.has_leaf(each.address); }))
+      add_circuit(station, circuit, customer.attachment.mac());
+  };
+  add(customer.attachment.core());
+  std::ranges::for_each(customer.attachment.circuits(), add);
+  return station;
+}
+
+std::string last_error_of(const bgp::Session& session) {
+  return session.last_error() == nullptr ? "" : to_string(*session.last_error());
+}
+
+}  // namespace
+
+EvpnRoutes::EvpnRoutes(const node::Settings& settings, runtime::Network& network)
+    : node_(settings.self.node),
+      vtep_(std::make_unique<evpn::Vtep>(network, settings.self.endpoint.address, settings.rack,
+                                         raw(settings.self.incarnation))) {}
+
+EvpnRoutes::~EvpnRoutes() = default;
+
+bool EvpnRoutes::set_switches(Time now, const proto::Switches& switches) {
+  const std::optional<config::Evpn> before = std::move(config_);
+  config_ = switches.evpn().empty() ? std::nullopt : load_tagged<config::Evpn>(bytes_of(switches.evpn()));
+  vtep_->configure(now, config_.value_or(config::Evpn{}));
+  announce_probes(switches);
+  if (config_ == before) return false;
+  has_news_ = config_.has_value();
+  for (auto& [id, told] : told_) told.is_stale = true;
+  return true;
+}
+
+// A leaf would otherwise flood the replies to every I/O node, or drop them. This way the probes also show
+// whether this node's routes have reached the leaf.
+void EvpnRoutes::announce_probes(const proto::Switches& switches) {
+  std::map<MacAddress, evpn::Station> stations;
+  for (const MacAddress& mac : std::exchange(probe_macs_, {})) stations[mac] = {};
+  leaves_.clear();
+  for (const proto::Switch& each : switches.switches()) {
+    const Ipv4Address leaf{each.address()};
+    if (!config_ || !config_->has_leaf(leaf)) continue;
+    leaves_.insert(leaf);
+    evpn::Station station{.sequence = 0};
+    for (const proto::Switch::Router& router : each.routers()) station.vnis[vni_of(Vni{router.vni()})] = {};
+    for (uint8_t number = 0; number <= kLongerProbeAddress; ++number)
+      stations[probe_macs_.emplace_back(numbered_probe_mac(probe_mac(node_, leaf), number))] = station;
+  }
+  for (auto& [mac, station] : stations) vtep_->set_station(mac, std::move(station));
+}
+
+Time EvpnRoutes::follow(Time now, Customer& customer) {
+  const MacAddress mac = customer.attachment.mac();
+  // A new customer may have been given the address of a deleted one that is still here.
+  const auto holder = customer_of_.find(mac);
+  const bool is_displaced = holder != customer_of_.end() && holder->second > customer.id;
+  if (!config_ || customer.state == Customer::State::dropped || is_displaced) {
+    customer.mac_sequence = 0;
+    customer.rival_vtep = {};
+    customer.awaits_fabric = false;
+    forget(customer.id);
+    return kNever;
+  }
+  if (!told_.contains(customer.id) && customer.gate.latest_term() == ownership::kFirstEpoch)
+    customer.announces_from = now + kNewMacDelay;
+  const bool is_new = now < customer.announces_from;
+  customer.mac_sequence = is_new ? 0 : sequence_of(now, customer);
+  tell_vtep(customer, *config_);
+  return is_new ? customer.announces_from : kNever;
+}
+
+void EvpnRoutes::tell_vtep(Customer& customer, const config::Evpn& config) {
+  const MacAddress mac = customer.attachment.mac();
+  const Told told{mac, customer.attachment.revision(), customer.mac_sequence, customer.is_gate()};
+  if (told_[customer.id] == told) return;
+  if (told_[customer.id].mac != mac) forget(customer.id);
+  told_[customer.id] = told;
+  customer_of_[mac] = customer.id;
+  evpn::Station station = station_of(customer, config);
+  const size_t vnis = station.vnis.size();
+  vtep_->set_station(mac, std::move(station));
+  judge_rivals(customer, vnis);
+}
+
+void EvpnRoutes::forget(CustomerId id) {
+  const auto told = told_.extract(id);
+  const auto holder = told ? customer_of_.find(told.mapped().mac) : customer_of_.end();
+  if (holder == customer_of_.end() || holder->second != id) return;
+  vtep_->set_station(holder->first, {});
+  customer_of_.erase(holder);
+}
+
+// To a gate, a rival is a fault. To one that has left, it is the sign that the fabric has heard the next.
+void EvpnRoutes::judge_rivals(Customer& customer, size_t vnis) const {
+  const std::vector<evpn::Rival> rivals = vtep_->rivals_of(customer.attachment.mac());
+  std::set<uint32_t> lost_vnis;
+  for (const evpn::Rival& rival : rivals) lost_vnis.insert(rival.vni);
+  customer.rival_vtep = customer.is_gate() && !rivals.empty() ? rivals.front().vtep : Ipv4Address{};
+  const bool awaits_fabric = customer.mac_sequence != 0 && !customer.is_gate() && lost_vnis.size() < vnis;
+  // The leaves have yet to install what we have just heard, so the wait for quiet begins again.
+  if (customer.awaits_fabric && !awaits_fabric) customer.drop_at = {};
+  customer.awaits_fabric = awaits_fabric;
+}
+
+bool EvpnRoutes::on_bytes(Time now, runtime::StreamId stream, Bytes bytes) {
+  return vtep_->on_bytes(now, stream, bytes);
+}
+
+void EvpnRoutes::on_closed(Time now, runtime::StreamId stream) { vtep_->on_closed(now, stream); }
+
+std::vector<CustomerId> EvpnRoutes::take_contested() {
+  std::vector<CustomerId> customers;
+  for (const MacAddress& mac : vtep_->take_contested()) {
+    const auto holder = customer_of_.find(mac);
+    if (holder == customer_of_.end()) continue;
+    told_.at(holder->second).is_stale = true;
+    customers.push_back(holder->second);
+  }
+  return customers;
+}
+
+void EvpnRoutes::take_announcements(absl::FunctionRef<void(const Datagram&)> receive) {
+  for (const evpn::Binding& binding : vtep_->take_bindings()) {
+    if (!leaves_.contains(binding.vtep)) continue;
+    const Buffer datagram = make_announcement(circuit_key(binding.vni), binding.mac, binding.ip);
+    receive({{binding.vtep, config::kVxlanPort}, datagram});
+  }
+}
+
+Time EvpnRoutes::poll(Time now) {
+  const Time next = vtep_->poll(now);
+  std::erase_if(established_, [this](Ipv4Address peer) { return !vtep_->peers().contains(peer); });
+  for (const auto& [address, peer] : vtep_->peers()) {
+    const bool is_established = peer.session().established() != nullptr;
+    if (is_established == established_.contains(address)) continue;
+    has_news_ = true;
+    if (is_established) {
+      established_.insert(address);
+      spdlog::info("event=evpn_session_up peer={}", address);
+    } else {
+      established_.erase(address);
+      spdlog::warn("event=evpn_session_down peer={} cause={:?}", address, last_error_of(peer.session()));
+    }
+  }
+  return next;
+}
+
+void EvpnRoutes::report(Time now, proto::Report& report, bool all) {
+  if (!config_ || !(all || has_news_)) return;
+  has_news_ = false;
+  report.mutable_vtep()->set_routes(static_cast<uint32_t>(vtep_->count_routes()));
+  for (const auto& [address, peer] : vtep_->peers()) {
+    proto::Vtep::Session& entry = *report.mutable_vtep()->add_sessions();
+    entry.set_peer(address.value);
+    entry.set_is_established(peer.session().established() != nullptr);
+    entry.set_state(std::string(name_of(peer.session().state(now))));
+    entry.set_last_error(last_error_of(peer.session()));
+  }
+}
+
+void EvpnRoutes::measure(Metrics& metrics) const {
+  const size_t up = std::ranges::count_if(
+      vtep_->peers(), [](const auto& entry) { return entry.second.session().established() != nullptr; });
+  constexpr Metrics::Family kSessions{"evpn_sessions", "This node's sessions to the EVPN fabric, by state."};
+  metrics.add(kSessions, up, "state", "up");
+  metrics.add(kSessions, vtep_->peers().size() - up, "state", "down");
+  metrics.add({"evpn_routes", "Routes that this node announces to the EVPN fabric."}, vtep_->count_routes());
+}
+
+}  // namespace perch::io

@@ -1,0 +1,82 @@
+#pragma once
+
+// What an I/O node tells an EVPN fabric, and what it makes of the answers.
+//
+// It asks for the broadcasts of every customer that it holds. It announces a sandbox's MAC address from when
+// it starts a term as the gate until it has stopped relaying, with that term's epoch as the mobility
+// sequence. Only one gate can start a term, and epochs only rise, so the fabric prefers the gate that the
+// fence has chosen, whatever an earlier one goes on saying.
+
+#include "base/metrics.h"
+#include "io/customer.h"
+#include "node/settings.h"
+
+namespace perch::evpn {
+class Vtep;
+}
+
+namespace perch::io {
+
+class EvpnRoutes {
+ public:
+  EvpnRoutes(const node::Settings& settings, runtime::Network& network);
+  EvpnRoutes(const EvpnRoutes&) = delete;
+  EvpnRoutes& operator=(const EvpnRoutes&) = delete;
+  ~EvpnRoutes();
+
+  // Returns whether the site's `evpn` has changed, so that every customer must be followed anew.
+  bool set_switches(Time now, const proto::Switches& switches);
+  [[nodiscard]] const std::optional<config::Evpn>& config() const { return config_; }
+
+  // After any change of the customer's config, term or steering. Keeps its fields in HandoverState. Returns
+  // when to call it again.
+  Time follow(Time now, Customer& customer);
+
+  // False for a stream that is not to the fabric.
+  bool on_bytes(Time now, runtime::StreamId stream, Bytes bytes);
+  void on_closed(Time now, runtime::StreamId stream);
+
+  // The customers for whose MAC addresses other VTEPs' routes have come or gone. Each is to be followed.
+  [[nodiscard]] std::vector<CustomerId> take_contested();
+
+  // A leaf that suppresses ARP turns a router's gratuitous ARP or neighbour advertisement into a route. This
+  // turns such routes back into datagrams from that leaf, so that the sandbox follows a router that has
+  // moved.
+  void take_announcements(absl::FunctionRef<void(const Datagram&)> receive);
+
+  // Returns when to call it again.
+  Time poll(Time now);
+
+  [[nodiscard]] bool has_news() const { return has_news_; }
+  void report(Time now, proto::Report& report, bool all);
+  void measure(Metrics& metrics) const;
+
+ private:
+  // What the VTEP was last told of a customer.
+  struct Told {
+    MacAddress mac;
+    Revision revision{};
+    uint32_t sequence = 0;
+    bool is_gate = false;
+    bool is_stale = false;
+
+    bool operator==(const Told&) const = default;
+  };
+
+  void announce_probes(const proto::Switches& switches);
+  void tell_vtep(Customer& customer, const config::Evpn& config);
+  void forget(CustomerId id);
+  void judge_rivals(Customer& customer, size_t vnis) const;
+
+  std::string node_;
+  std::unique_ptr<evpn::Vtep> vtep_;
+  std::optional<config::Evpn> config_;
+  absl::flat_hash_map<CustomerId, Told> told_;
+  absl::flat_hash_map<MacAddress, CustomerId> customer_of_;
+  std::vector<MacAddress> probe_macs_;
+  std::set<Ipv4Address> leaves_;
+  std::set<Ipv4Address> established_;
+  bool has_news_ = false;
+};
+
+}  // namespace perch::io

@@ -1,0 +1,1 @@
+perch_tests(evpn USES evpn absl::strings)

@@ -1,0 +1,40 @@
+// A site with `evpn` whose one peer never answers. The switches here learn, so only the leader and the gates
+// are tested: how often a MAC address moves, and for how long a drained gate relays with no word from the
+// fabric.
+
+#include "operations_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class EvpnSite : public OperationsTest {
+ protected:
+  EvpnSite() : OperationsTest(1, {}) {}
+};
+
+TEST_F(EvpnSite, DrainsInQuickSuccessionNeverMoveAMacFiveTimesIn180Seconds) {
+  start_customers();
+  outside.shard().stop_load(timeline.now());
+  Json config = call("GET", "config")["site"];
+  config["evpn"] = Json::parse(R"({"asn": 65000, "peers": [{"asn": 65000}]})");
+  config["evpn"]["peers"][0]["address"] = to_string(switch_address({}));
+  ASSERT_FALSE(call("POST", "apply", {{"site", config}}).contains("error"));
+  timeline.run_for(2s);
+
+  std::vector<Time> moved_at;
+  while (moved_at.size() < 5) {
+    const std::string gate = seat("gate");
+    drain({gate});
+    ASSERT_TRUE(within(200s, [&] { return seat("gate") != gate || drain_of(gate)["state"] != "draining"; }));
+    moved_at.push_back(timeline.now());
+    timeline.run_for(8s);
+    ASSERT_EQ(drain_of(gate)["state"], "draining");
+    ASSERT_TRUE(becomes("nodes/" + gate, "/drain/state", "done"));
+    call("POST", "undrain", {{"nodes", {gate}}});
+  }
+  EXPECT_LT(moved_at[3] - moved_at[0], 60s);
+  EXPECT_GT(moved_at[4] - moved_at[0], 179s);
+}
+
+}  // namespace
+}  // namespace perch::sim
