@@ -35,5 +35,8 @@ take both alike, but a frame must have the configured one. The search for tags e
 - A flood list is the VNI's, so two deaf VLANs of one VNI are one missing list, and not a sign that all of the switch's are missing.
 - A path's MTU is measured in untagged frames. We subtracted the tags in the sandbox and forgot the gate's table; the differential fuzzer found it at seed 173.
 
-The tests' kernel has no 802.1Q, so Open vSwitch tags the frames of BIRD and FRR in `tests/interop/test_vlans.py`. No hardware switch has been tried.
+## Tests
+
+The tests' kernel has no VLAN devices. At first Open vSwitch tagged the frames of BIRD and FRR in `tests/interop/test_vlans.py`, and that worked. But on a busy machine its
+forwarding thread once blocked for 4.2 s and lost pings, so the switch is now a Linux bridge with tc programs. No hardware switch has been tried.
 [The entry on rates](rates-and-priority.md#what-it-costs) has the cost for each packet.

@@ -10,7 +10,7 @@ from routers import Bird, Frr, Route
 from trunk import Trunk
 from world import REAL_ROOT, World, eventually
 
-pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="Open vSwitch and kernel programs need root")
+pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")
 
 VNI = 500
 TAGS = {"acme": [{"vlan": 7}, {"vlan": 9, "inner_vlan": 20, "vlan_protocol": "dot1ad"}],

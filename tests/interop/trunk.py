@@ -1,56 +1,58 @@
-"""A switch that brings many circuits to the site in one VNI. Open vSwitch adds and removes their tags.
+"""A switch that brings many circuits to the site in one VNI: a Linux bridge between access ports and a VXLAN device.
 
-    router ── access port (inner_vlan) ── bridge ── 802.1ad tunnel port (vlan) ──┐
-    router ── access port (vlan) ────────────────────────────────────────────────┴── bridge ── Linux's VXLAN
+Not every kernel has VLAN devices, so a tc program on each port has the kernel add and remove the tags. As with a
+card's VLAN offload, the outer tag then travels beside the frame until VXLAN takes it.
 """
 
 from backbone import with_subnets
 
+ETHER_TYPES = {"dot1q": 0x8100, "dot1ad": 0x88A8}
+ACCESS_PORT = """
+#include <linux/bpf.h>
+#include <linux/pkt_cls.h>
+
+static long (*push)(struct __sk_buff*, __u16, __u16) = (void*)BPF_FUNC_skb_vlan_push;
+static long (*pop)(struct __sk_buff*) = (void*)BPF_FUNC_skb_vlan_pop;
+
+static __attribute__((always_inline)) int take_tag(struct __sk_buff* frame, __u16 type, __u16 vlan) {
+  return frame->vlan_present && frame->vlan_proto == __builtin_bswap16(type) && (frame->vlan_tci & 0xfff) == vlan &&
+         pop(frame) == 0;
+}
+
+__attribute__((section("ingress"))) int from_router(struct __sk_buff* frame) {
+  if (INNER_VLAN != 0) push(frame, __builtin_bswap16(0x8100), INNER_VLAN);
+  push(frame, __builtin_bswap16(ETHER_TYPE), VLAN);
+  return TC_ACT_OK;
+}
+
+__attribute__((section("egress"))) int to_router(struct __sk_buff* frame) {
+  if (!take_tag(frame, ETHER_TYPE, VLAN)) return TC_ACT_SHOT;
+  return INNER_VLAN == 0 || take_tag(frame, 0x8100, INNER_VLAN) ? TC_ACT_OK : TC_ACT_SHOT;
+}
+"""
+
 
 class Trunk:
     def __init__(self, backbone, vni):
-        self.vni, self._world = vni, backbone.world
-        self.machine = machine = backbone.world.machine(f"trunk{vni}")
-        machine.attach(vni, [], backbone.site.io_addresses, mtu=1508)
-        machine.run("ethtool -K uplink tx off")  # as on a wire
-        self._folder = f"/run/{machine.name}"  # the path of a socket must be short
-        machine.run(f"mkdir {self._folder}; ovsdb-tool create {self._folder}/db")
-        self._start(f"ovsdb-server {self._folder}/db --remote=punix:db.sock")
-        self._configure("--retry --no-wait init -- set Open_vSwitch . other_config:vlan-limit=2 "
-                        "other_config:n-handler-threads=1 other_config:n-revalidator-threads=1")
-        self._start("ovs-vswitchd")
-        self._add_bridge("provider")
-        self._configure(f"add-port provider vx{vni}")
-
-    def _start(self, command):
-        self.machine.start(command.split()[0], f"env OVS_RUNDIR={self._folder} {command}")
-
-    def _configure(self, commands):
-        self.machine.run(f"OVS_RUNDIR={self._folder} ovs-vsctl --timeout 120 {commands}")
-
-    def _add_bridge(self, name):
-        self._configure(f"--may-exist add-br {name} -- set bridge {name} datapath_type=netdev")
-
-    def _add_service_vlan(self, vlan, protocol):
-        """Returns the bridge whose frames get that outer tag."""
-        bridge, ether_type = f"service{vlan}", {"dot1q": "802.1q", "dot1ad": "802.1ad"}[protocol]
-        self._add_bridge(bridge)
-        self._configure(f"""--may-exist add-port {bridge} up{vlan} \
-            -- set interface up{vlan} type=patch options:peer=down{vlan} \
-            -- --may-exist add-port provider down{vlan} vlan_mode=dot1q-tunnel tag={vlan} \
-               other_config:qinq-ethtype={ether_type} \
-            -- set interface down{vlan} type=patch options:peer=up{vlan}""")
-        return bridge
+        self.vni = vni
+        self.machine = backbone.world.machine(f"trunk{vni}")
+        self.machine.attach(vni, [], backbone.site.io_addresses, mtu=1508)
+        self.machine.run(f"""ethtool -K uplink tx off
+            ip link add switch up type bridge mcast_snooping 0
+            ip link set vx{vni} master switch""")
 
     def take_over(self, link, circuit, **tags):
         """Moves a router from a VNI of its own to a port here. `tags` are the keys that its circuit gains."""
-        router, bridge, vlan = link.router.machine, "provider", tags["vlan"]
-        self.machine.run(f"""ip link add name {router.name} up type veth peer name wire netns {router.name}
-            ethtool -K {router.name} tx off""")
+        router = link.router.machine
+        port = router.name
+        defines = (f"-DVLAN={tags['vlan']} -DINNER_VLAN={tags.get('inner_vlan', 0)} "
+                   f"-DETHER_TYPE={ETHER_TYPES[tags.get('vlan_protocol', 'dot1q')]}")
+        self.machine.run(f"""clang -target bpf -O2 -I/usr/include/$(uname -m)-linux-gnu {defines} -xc -c - -o {port}.o
+            ip link add name {port} mtu 1508 type veth peer name wire mtu 1500 netns {router.name}
+            tc qdisc add dev {port} clsact
+            for way in ingress egress; do tc filter add dev {port} $way bpf direct-action obj {port}.o sec $way; done
+            ip link set {port} master switch up""", stdin=ACCESS_PORT)
         router.run("\n".join([f"ip link delete vx{link.vni}", "ethtool -K wire tx off", "ip link set wire up",
                               *(f"ip address add {address} dev wire" for address in with_subnets(link.theirs)),
                               *(f"ip route add default via {gateway}" for gateway in link.ours.values())]))
-        if "inner_vlan" in tags:
-            bridge, vlan = self._add_service_vlan(vlan, tags.get("vlan_protocol", "dot1q")), tags["inner_vlan"]
-        self._configure(f"add-port {bridge} {router.name} tag={vlan}")
         circuit.update(vni=self.vni, switches=[self.machine.address], **tags)
