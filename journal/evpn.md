@@ -34,6 +34,19 @@ installs MACs slowly. It lost on what it does to the rest of Perch:
 - IPv4 routes have no sequence. Beating a silent gate's route needs a preference that survives every eBGP hop of the underlay.
 - Nodes would need privileges to own the addresses, and a second address family with the underlay's routers.
 
+## The result
+
+`scripts/bench --only evpn` has 40 customers with 25 circuits each at one gate, a BIRD session with BFD at 3 x 300 ms on each, and 10,000
+packets a second. The site, the leaf and BIRD shared three cores of a machine whose load was 40 to 140. Gaps are to the nearest 100 ms. Three runs:
+
+| the gate | sessions reset | packets lost | the worst circuit's gap |
+| --- | --- | --- | --- |
+| is drained, in 2.1 to 2.6 s, and then killed | 0 | 0 | |
+| is killed | 0 | 399, 449, 870 | 100, 100, 200 ms |
+| is frozen, so its session and routes stay | 0 | 283, 967, 2,939 | 100, 200, 500 ms |
+
+A first version held the routes with IP addresses back for 700 ms, lest they delay the MACs. The second row of the first table made that needless.
+
 ## The sequence is the epoch
 
 RFC 7432 has a VTEP add one to the highest sequence that it has heard. A stale gate that wakes would do just that, and win. The

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
-from harness import ROOT, Invalid, Run, at_most
+from harness import ROOT, Invalid, Run, at_most  # type: ignore[import]
 
 CUSTOMERS, CIRCUITS = 40, 25
 ROUND_S = 0.1
@@ -96,7 +96,8 @@ def play(fabric: Any) -> dict[str, float]:
                 site.perch(f"drain {gate}")
                 figures["evpn_drain_s"] = time.monotonic() - began
             site.processes[gate].signal(signal.SIGSTOP if event == "silent_crash" else signal.SIGKILL)
-        figures |= {f"evpn_{event}_packets_lost": sum(map(abs, lost)), f"evpn_{event}_gap_ms": max(lost) * ROUND_S * 1000,
+        figures |= {f"evpn_{event}_packets_lost": sum(abs(each) for each in lost),
+                    f"evpn_{event}_gap_ms": max(lost) * ROUND_S * 1000,
                     f"evpn_{event}_resets": len(connections - router.connections())}
         site.kill(gate)
         site.start(gate)
@@ -106,8 +107,8 @@ def play(fabric: Any) -> dict[str, float]:
 
 def measure(run: Run) -> dict[str, float]:
     sys.path.append(str(ROOT / "tests/interop"))
-    from evpn_fabric import Fabric
-    from world import World
+    from evpn_fabric import Fabric  # type: ignore[import]
+    from world import World  # type: ignore[import]
 
     world = World(run.folder / "evpn")
     try:

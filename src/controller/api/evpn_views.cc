@@ -107,7 +107,7 @@ Reply adding_evpn_step(const Cell& cell, const Customer& customer, const std::st
                {"reason", "no_evpn_session"},
                {"sent", Json::array()}};
     trace["steps"].insert(trace["steps"].begin(), step);
-    reply(ok(std::move(trace)));
+    reply(ok(trace));
   };
 }
 
