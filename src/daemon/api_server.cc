@@ -52,9 +52,13 @@ Response unanswered(std::string_view method, std::string_view why) {
   return method == "GET" ? controller::refused(why) : controller::outcome_unknown(why);
 }
 
+uint64_t content_length(const httplib::Request& http) {
+  return std::strtoull(http.get_header_value("Content-Length").c_str(), nullptr, 10);
+}
+
 bool has_small_body(const httplib::Request& http) {
   return !http.has_header("Transfer-Encoding") && !http.has_header("Content-Encoding") &&
-         http.get_header_value<uint64_t>("Content-Length") <= kSmallBodyBytes;
+         content_length(http) <= kSmallBodyBytes;
 }
 
 std::string token_in(const httplib::Request& http) {
@@ -154,7 +158,7 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   };
   const size_t client = client_of(request);
   const size_t most = max_body_bytes(request);
-  if (http.get_header_value<uint64_t>("Content-Length") > most) return too_large(request);
+  if (content_length(http) > most) return too_large(request);
   if (content != nullptr && (!has_small_body(http) || controller::carries_config(request))) {
     if (auto refusal = check_sender(request, http)) return *std::move(refusal);
     connection.admit(most + most / 8);  // chunks have their framing
