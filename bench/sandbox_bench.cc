@@ -6,6 +6,7 @@
 
 #include "base/archive.h"
 #include "net/vpn.h"
+#include "sandbox/checkpoint.h"
 
 namespace perch::test {
 namespace {
@@ -69,6 +70,38 @@ void measure_idle() {
       "{:.0f} us/s\n",
       summary.established, summary.routes, static_cast<double>(heap_bytes() - before) / 1e3 / copies.size(),
       total_size(chunks), total_size(batches) / 60, seconds * 1e6 / 60 / copies.size());
+}
+
+// What a shadow of another build costs, with a checkpoint every `gap` until `done`.
+void measure_checkpoints(std::string_view title, Vpn& vpn, Duration gap, const std::function<bool()>& done) {
+  const auto copy = copy_from(chunks_of(vpn.west.owner(), vpn.now), vpn.now);
+  sandbox::CheckpointWriter writer(vpn.now, vpn.west.owner());
+  sandbox::CheckpointReader reader;
+  size_t count = 0;
+  size_t bytes = 0;
+  double write = 0;
+  double apply = 0;
+  for (; !done(); ++count) {
+    vpn.run_for(gap);
+    Buffer checkpoint;
+    write += cpu_seconds([&] { checkpoint = writer.next(vpn.now).value().bytes; });
+    apply += cpu_seconds([&] { PERCH_CHECK(reader.apply(vpn.now, checkpoint, *copy)); });
+    bytes += checkpoint.size();
+  }
+  fmt::print(
+      "{}, {} sessions, {} routes: {} checkpoints, each {} bytes, {:.0f} us to write, {:.0f} to apply\n",
+      title, copy->summary().established, copy->summary().routes, count, bytes / count,
+      write * 1e6 / static_cast<double>(count), apply * 1e6 / static_cast<double>(count));
+}
+
+void measure_checkpoints() {
+  for (const VpnShape& shape :
+       {VpnShape{}, VpnShape{.routes = 10, .west_branches = 30, .every_feature = false}, kLarge}) {
+    Vpn vpn(shape);
+    vpn.run_round();
+    measure_checkpoints("learning", vpn, 2ms, [&] { return vpn.converged(); });
+    measure_checkpoints("idle", vpn, 100ms, [&, end = vpn.now + 20s] { return vpn.now >= end; });
+  }
 }
 
 // The calls in which a host's thread handles a whole config, each in CPU time.
@@ -240,6 +273,7 @@ void measure_unresolved() {
 int main(int argc, char** argv) {
   const auto wanted = [&](std::string_view name) { return argc < 2 || argv[1] == name; };
   if (wanted("idle")) perch::test::measure_idle();
+  if (wanted("checkpoints")) perch::test::measure_checkpoints();
   if (wanted("prefix-list")) perch::test::measure_prefix_list();
   if (wanted("table")) perch::test::measure_table_transfer();
   if (wanted("forwarding")) perch::test::measure_forwarding();

@@ -7,14 +7,22 @@ namespace {
 
 constexpr size_t kMaxBytes = runtime::kMaxMessageBytes / 2;
 
-// About three times what a follower takes to load a byte of a snapshot.
-constexpr Duration kPauseForAByte = 40ns;
+constexpr Cost kSnapshotByteCost = 8;  // to save it, and as much to load it
 
 }  // namespace
 
-CheckpointLog::CheckpointLog(Time now, sandbox::Sandbox& source, Position head, const Format& format)
+// All customers together get a tenth of the time, unless that is too seldom. None ever gets over a third.
+Time SnapshotPacer::after(Time now, Cost cost) {
+  const Duration took(cost);
+  free_at_ = std::min(std::max(free_at_, now) + 10 * took, now + CheckpointLog::kLongestPause);
+  return std::max(free_at_, now + 3 * took);
+}
+
+CheckpointLog::CheckpointLog(Time now, sandbox::Sandbox& source, Position head, const Format& format,
+                             SnapshotPacer& pacer)
     : source_(source),
       format_(format),
+      pacer_(pacer),
       writer_(std::in_place, now, source),
       head_(head),
       spent_(source.spent()),
@@ -23,7 +31,8 @@ CheckpointLog::CheckpointLog(Time now, sandbox::Sandbox& source, Position head, 
 void CheckpointLog::append(Time now, Position head) {
   if (head == head_) return;
   if (auto checkpoint = writer_->next(now, format_)) {
-    paced_until_ = now + static_cast<int64_t>(checkpoint->snapshot_bytes) * kPauseForAByte;
+    snapshot_cost_ = checkpoint->snapshot_bytes * kSnapshotByteCost;
+    paced_until_ = pacer_.after(now, snapshot_cost_);
     bytes_ += checkpoint->bytes.size();
     entries_.push_back({head_, head, now, std::move(checkpoint->bytes), unlogged_cost() == 0});
     while (bytes_ > kMaxBytes) pop();

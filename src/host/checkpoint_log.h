@@ -10,6 +10,17 @@
 
 namespace perch::host {
 
+// A snapshot takes as long however little has changed. All of a host's customers share this pace, so that
+// snapshots take a small part of its time, and the rest is left for packets and routes.
+class SnapshotPacer {
+ public:
+  // When the customer whose snapshot has just taken so long may have its next.
+  Time after(Time now, Cost cost);
+
+ private:
+  Time free_at_{};
+};
+
 class CheckpointLog {
  public:
   struct Entry {
@@ -20,8 +31,12 @@ class CheckpointLog {
     bool is_quick = false;  // no route has changed
   };
 
+  // For the sake of other customers. Below Linux's shortest retransmission timeout, as ACKs wait for it.
+  static constexpr Duration kLongestPause = 100ms;
+
   // The source stands at `head`.
-  CheckpointLog(Time now, sandbox::Sandbox& source, Position head, const Format& format);
+  CheckpointLog(Time now, sandbox::Sandbox& source, Position head, const Format& format,
+                SnapshotPacer& pacer);
 
   // Adds the entry that leads to `head`, where the source stands. If there can be none, the log starts again
   // from there, and its followers need new copies.
@@ -38,8 +53,9 @@ class CheckpointLog {
   // The routing that the source has done since the last entry.
   [[nodiscard]] Cost unlogged_cost() const { return source_.spent() - spent_; }
 
-  // An entry before then would take more than its share of the hosts' time.
-  [[nodiscard]] Time paced_until() const { return paced_until_; }
+  // An entry before then would take more than its share of the hosts' time. Routing that has taken longer
+  // than a snapshot will is not kept waiting, or a full table would pass at one TCP window for each pause.
+  [[nodiscard]] Time paced_until() const { return unlogged_cost() > snapshot_cost_ ? Time{} : paced_until_; }
 
   // As in Journal.
   void trim_below(uint64_t index, Time keep_since);
@@ -50,11 +66,13 @@ class CheckpointLog {
 
   sandbox::Sandbox& source_;
   const Format& format_;
+  SnapshotPacer& pacer_;
   std::optional<sandbox::CheckpointWriter> writer_;
   std::deque<Entry> entries_;
   size_t bytes_ = 0;
   Position head_;
   Cost spent_;
+  Cost snapshot_cost_ = 0;  // of the last
   Time appended_at_;
   Time paced_until_{};
 };

@@ -21,9 +21,6 @@ constexpr Duration kSpareTail = 3s;
 // The TCP buffers of many slow peers are still on their way for a while after the snapshot.
 constexpr Duration kTailForACopy = 20s;
 
-// A checkpoint costs many times what a batch does, so inputs that no segment waits for, as BFD's, share one.
-constexpr Duration kUnawaitedCheckpointGap = 100ms;
-
 }  // namespace
 
 void Feed::on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow) {
@@ -97,10 +94,11 @@ Time Feed::checkpoint_due_at(Awaited awaited) const {
     if (!subscriber.is_other_build || subscriber.state != State::following ||
         subscriber.applied < log->head().index)
       continue;
-    if (awaited == Awaited::by_segments || log->unlogged_cost() > 0 ||
-        subscriber.joined_at >= log->appended_at())
-      return log->paced_until();
-    due_at = log->paced_until() + kUnawaitedCheckpointGap;
+    if (subscriber.joined_at >= log->appended_at()) return Time{};  // it is not in step until it has one
+    // Inputs that nothing waits for, as BFD's, share a checkpoint.
+    const bool may_wait = awaited == Awaited::by_nothing && log->unlogged_cost() == 0;
+    due_at =
+        std::max(log->paced_until(), may_wait ? log->appended_at() + CheckpointLog::kLongestPause : Time{});
   }
   return due_at;
 }

@@ -121,7 +121,7 @@ void Holding::upload(Time now) {
   const bool had_snapshot = next->has_snapshot();
   const bool has_ended = next->send_chunk(now, customer_, journal_.head(), host_);
   if (!had_snapshot && next->has_snapshot() && host_.channels.is_from_other_build(next->stream()))
-    journal_.admit_other_build(now, *sandbox_, host_.format);
+    journal_.admit_other_build(now, *sandbox_, host_.format, host_.snapshots);
   if (has_ended) uploads_.erase(next);
 }
 

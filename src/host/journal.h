@@ -41,9 +41,9 @@ class Journal {
   void end_checkpoints() { checkpoints_.reset(); }
 
   // A copy of another build that stands at the head will be able to follow from there.
-  void admit_other_build(Time now, sandbox::Sandbox& source, const Format& format) {
+  void admit_other_build(Time now, sandbox::Sandbox& source, const Format& format, SnapshotPacer& pacer) {
     if (checkpoints_) return checkpoints_->admit_follower(now, head_);
-    checkpoints_ = std::make_unique<CheckpointLog>(now, source, head_, format);
+    checkpoints_ = std::make_unique<CheckpointLog>(now, source, head_, format, pacer);
   }
 
   void append(Time now, Position position, Buffer bytes, Cost spent = 0) {

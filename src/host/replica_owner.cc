@@ -39,7 +39,7 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   if (sandbox() == nullptr) start_from_config(now, serve);
   sandbox::Sandbox& sandbox = *holding_.sandbox();
   if (resumes && follower_.has_other_builds())
-    holding_.journal().admit_other_build(now, sandbox, host_.format);
+    holding_.journal().admit_other_build(now, sandbox, host_.format, host_.snapshots);
   sandbox.use_rpki(host_.rpki);
   ++host_.tally.takeovers[raw(kind_of(serve, resumes))];
   tally();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/channels.h"
+#include "host/checkpoint_log.h"
 #include "host/pacer.h"
 #include "host/publishing/send_window.h"
 #include "host/room.h"
@@ -28,6 +29,7 @@ struct Surroundings {
   TableLinks table_links;
   bool is_leaderless = false;
   rpki::Snapshot rpki;
+  SnapshotPacer snapshots;
 
   Request next_request() { return last_request = Request{raw(last_request) + 1}; }
 };

@@ -1,12 +1,13 @@
 """Takes a site with borders from one perchd to another and back, while BIRDs change routes and ping each other."""
 
+import re
 import threading
 from contextlib import closing, contextmanager
 
 from borders import BehindBorders
 from hosts import Ping
 from routers import Route
-from test_patching import Machines, patch
+from test_patching import Machines, log_of, patch
 from world import eventually
 
 ROUTES = 2000
@@ -60,9 +61,9 @@ class Upgrade:
         site = self._site
         victim, *others, survivor = site.names("host")
         site.perch(f"drain {' '.join(others)}")
+        self._backbone.wait_until_well()
         if site.customer("near")["owner"] != victim:
             victim, survivor = survivor, victim
-        self._backbone.wait_until_well()
         builds = {node["name"]: node["build"] for node in site.json("nodes")["nodes"]}
         assert builds[victim] != builds[survivor], "the two programs are of one build"
 
@@ -98,4 +99,5 @@ def there_and_back(world, earlier, later, roles, **shape):
         backbone.assert_no_reset()
         listing = backbone.site.json("get customers")
         assert [each["resets"] for each in listing["customers"] + listing["borders"]] == [0] * 4
-        assert backbone.site.json("moves")["copies_diverged"] == 0
+        for host in backbone.site.names("host"):
+            assert not re.findall("event=(?:copy|replay)_failed.*", log_of(backbone.site, host))

@@ -1,6 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(_test|/main|/other_release)\\.cc$")
 
+# See other_release.cc. The name is that of bgp::Channel::write().
 set(channel_write _ZN5perch3bgp7Channel5writeENSt6chrono10time_pointINS_9MonotonicENS2_8durationIlSt5ratioILl1ELl1000000000EEEEEESt4spanIKhLm18446744073709551615EE)
 add_library(other_bgp STATIC other_release.cc)
 target_compile_definitions(other_bgp PRIVATE CHANNEL_WRITE="${channel_write}")

@@ -49,6 +49,12 @@ def test_kernels_that_forward_while_their_process_does_not_run(ordeal):
     assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.parametrize("backbone", ["direct", "borders"])
+def test_sites_half_way_through_an_upgrade_keep_the_same_promises(backbone):
+    done = simulate("--two-builds", "--backbone", backbone, "--seeds", "50")
+    assert done.stdout.endswith("50 passed, 0 failed\n"), done.stdout + done.stderr
+
+
 def test_sites_whose_hosts_forward():
     done = simulate("--forwarding", "host", "--seeds", "100")
     assert done.stdout.endswith("100 passed, 0 failed\n"), done.stdout + done.stderr

@@ -9,7 +9,7 @@ struct Variant {
   std::string forwarding;
   bool is_plain = false;  // VXLAN, which the I/O nodes' kernels forward
   std::string backbone;
-  bool has_two_builds = false;  // otherwise only some seeds have
+  bool has_two_builds = false;
 
   [[nodiscard]] lab::Scenario applied_to(lab::Scenario scenario) const {
     if (!forwarding.empty()) scenario.fleet.forwarding = forwarding;
