@@ -66,8 +66,14 @@ class ControlPlane {
   // Everything but the config and the table.
   template <class Archive>
   void fields(Archive& a) {
-    a(progress_, sent_digest_, discontinuity_id_, links_, speaker_, recent_clears_);
-    if (border_) a(*border_);
+    a(progress_, sent_digest_, discontinuity_id_, links_, speaker_);
+    if (border_) {
+      a(*border_);
+    } else {
+      std::monostate no_border;  // so that the later fields have the same tags in both
+      a(no_border);
+    }
+    a(recent_clears_);
     a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
   }
 

@@ -11,6 +11,7 @@
 #include "golden_file.h"
 #include "host/messages.h"
 #include "net/vpn.h"
+#include "proto/control.pb.h"
 #include "routing/copy_format.h"
 #include "sandbox/control_plane.h"
 
@@ -30,6 +31,21 @@ void add_sandbox(Layout& layout) {
   layout.add<routing::FeedsRecord>("table-feeds");
 }
 
+void add_protocol(const google::protobuf::Descriptor& root, std::set<std::string>& lines) {
+  std::vector<std::pair<std::string, const google::protobuf::Descriptor*>> unlisted{{root.name(), &root}};
+  while (!unlisted.empty()) {
+    const auto [path, message] = unlisted.back();
+    unlisted.pop_back();
+    for (int index = 0; index < message->field_count(); ++index) {
+      const google::protobuf::FieldDescriptor& field = *message->field(index);
+      const std::string inner =
+          fmt::format("{}.{}{}", path, field.number(), field.is_repeated() ? ".[]" : "");
+      lines.insert(fmt::format("{} {}", inner, field.type_name()));
+      if (field.message_type() != nullptr) unlisted.emplace_back(inner, field.message_type());
+    }
+  }
+}
+
 std::set<std::string> present_layout() {
   Layout layout;
   add_sandbox(layout);
@@ -42,7 +58,10 @@ std::set<std::string> present_layout() {
   layout.add<controller::Stored>("etcd");
   layout.add<controller::LeaderRecord>("etcd-leader");
   layout.add<controller::UndoRecord>("etcd-undo");
-  return layout.lines();
+  std::set<std::string> lines = layout.lines();
+  add_protocol(*proto::FromNode::descriptor(), lines);
+  add_protocol(*proto::FromController::descriptor(), lines);
+  return lines;
 }
 
 std::vector<std::string> only_in(const std::set<std::string>& one, const std::set<std::string>& other) {
