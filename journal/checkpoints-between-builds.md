@@ -26,10 +26,37 @@ The first three were argued and not built.
   content and not by their places in the last snapshot, because after a handover the new owner and the shadow have the same bytes, but no last snapshot in common.
 - **Config and policies** go only when they change.
 - **Pace:** one checkpoint is written when a follower has applied the last, so busy hosts write fewer. Inputs that no segment waits for, which are mostly BFD's, share one in 100 ms.
+  A host's snapshots together get a tenth of its time, unless a segment would then wait over 100 ms.
 - **The follower rebuilds everything but the table** from each snapshot, as at the end of a copy. Loading in place would be quicker, but every class would need to get
   its derived state right a second way, and only upgrades would test that.
 
-FIGURES
+## What was measured
+
+`sandbox_bench checkpoints`, CPU time, one run on a shared machine:
+
+| sandbox | a checkpoint | to write | to apply |
+| --- | --- | --- | --- |
+| 5 sessions, idle | 5.5 kB | 35 µs | 44 µs |
+| 31 sessions, idle | 28 kB | 208 µs | 247 µs |
+| 20 sessions and 200,000 routes, idle | 18 kB | 80 µs | 100 µs |
+| the same while it learns them, every 2 ms | 67 kB | 262 µs | 309 µs |
+
+So the cost follows the sessions and not the table. Replay of the second row takes 33 µs a second, which is why hosts of one build still replay.
+
+In the lab, 41 customers with 1,206 sessions and 1,000 changes a second ran on four hosts, two of them of the other build, and one host was drained. All shared four cores of a busy
+machine, so times are rough. No run lost a packet or a session.
+
+| run | hosts' CPU | a change of route, at 99% | first tables |
+| --- | --- | --- | --- |
+| one build | 14.8 s; 19.2 s when the machine was busier | 6 ms; 35 ms | 2.1 s; 6.0 s |
+| two builds, each customer paced by itself | 34.2 s | 82 ms | 9.9 s |
+| two builds, one pace for the host (both on the busier machine) | 31.0 s; 28.1 s | 172 ms; 442 ms | 8.8 s |
+
+The shared pace gains little with ten customers to a host, and costs delay. We kept it for hosts with a hundred, where each could otherwise claim a third of a core. That is argued, not measured.
+The profile is flat: saving and loading byte by byte are its largest parts. The next step would be to leave out the sessions that no input has touched, which needs a mark on each peer.
+
+In the simulator the other build puts a KEEPALIVE in front of all that it writes. With its name disguised its copies diverge at once. Named truly, over 1,000 seeds of
+`--two-builds` passed, with and without borders.
 
 ## What we had overlooked
 
