@@ -67,7 +67,8 @@ class SessionHistory {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(changes_, groups_, seed_, last_sequence_, interrupted_at_);
+    // An earlier release may overlook what it lacks of a history.
+    archive.advisory(changes_, groups_, seed_, last_sequence_, interrupted_at_);
     if constexpr (Archive::kLoading) archive.require(is_sound());
   }
 

@@ -31,6 +31,33 @@ void add_sandbox(Layout& layout) {
   layout.add<routing::FeedsRecord>("table-feeds");
 }
 
+void add_records(Layout& layout) {
+  const controller::Stored stored;
+  layout.add("etcd-catalog", stored.catalog);
+  layout.add("etcd-fenced", stored.fenced);
+  layout.add("etcd-totals", stored.totals);
+  layout.add("etcd-outages", stored.outages);
+  layout.add("etcd-customers", stored.customers);
+  layout.add("etcd-terms", stored.terms);
+  layout.add("etcd-vacated", stored.vacated);
+  layout.add("etcd-nodes", stored.nodes);
+  layout.add("etcd-drains", stored.drains);
+  layout.add("etcd-tokens", stored.tokens);
+  layout.add("etcd-audit", stored.audit);
+  layout.add("etcd-revisions", stored.revisions);
+  layout.add("etcd-deleted", stored.deleted);
+  layout.add("etcd-deletions-since", stored.deletions_since);
+  layout.add("etcd-trial-left-ms", stored.trial_left_ms);
+  layout.add("etcd-receipts", stored.receipts);
+  layout.add("etcd-forgotten-ticket", stored.forgotten_ticket);
+  layout.add("etcd-patch", stored.patch);
+  layout.add("etcd-patch-targets", stored.patch_targets);
+  layout.add("etcd-answered-switches", stored.answered_switches);
+  layout.add("etcd-era", stored.era);
+  layout.add<controller::LeaderRecord>("etcd-leader");
+  layout.add<controller::UndoRecord>("etcd-undo");
+}
+
 void add_protocol(const google::protobuf::Descriptor& root, std::set<std::string>& lines) {
   std::vector<std::pair<std::string, const google::protobuf::Descriptor*>> unlisted{{root.name(), &root}};
   while (!unlisted.empty()) {
@@ -55,9 +82,7 @@ std::set<std::string> present_layout() {
   layout.add<host::Message>("host-message");
   layout.add<fib::Message>("fib-message");
   layout.add<fib::Update>("fib-update");
-  layout.add<controller::Stored>("etcd");
-  layout.add<controller::LeaderRecord>("etcd-leader");
-  layout.add<controller::UndoRecord>("etcd-undo");
+  add_records(layout);
   std::set<std::string> lines = layout.lines();
   add_protocol(*proto::FromNode::descriptor(), lines);
   add_protocol(*proto::FromController::descriptor(), lines);
