@@ -77,3 +77,9 @@ type a reader cannot tell a structure of zeros from a list with one zero. A fiel
 
 A promoted shadow of another build does not know which forwarding entries changed before its last checkpoint, so it sends the gate a whole table; the gate forwards meanwhile.
 A customer whose hosts differ has no reserve. A checkpoint is applied in one step, so its size is bounded by the 40 ms of routing that an owner may run ahead.
+
+## Between real commits
+
+`scripts/upgrade` passed between two neighbouring builds, of which the later had a new field in BGP's history of sessions and another rule for transit: every role both ways, a host
+killed in each direction, 5,487 pings and no reset. The longest handover took 9.7 ms. Those two send the same bytes on the wire; the same run passed with the build whose KEEPALIVEs differ.
+That history had to be made advisory for it. The golden files also caught, in their first hour, a number that had been put into the middle of a path's record, which has no tags for the sake of speed.
