@@ -25,14 +25,14 @@ class Census {
   std::map<std::string_view, uint64_t> counts_;
 };
 
-void measure_customers(const Leader& leader, Metrics& metrics) {
+void measure_customers(const Leader& leader, const WellCustomers& well, Metrics& metrics) {
   const Cell& cell = leader.cell;
   Census states{"unplaced", "starting", "serving", "recovering", "down", "waiting"};
   size_t unprotected = 0;
   size_t behind = leader.catalog.vacated().deletions_not_in_effect().size();
   size_t quarantined = 0;
   Time down_since = cell.now();
-  const auto others = WellCustomers(cell).others();
+  const auto& others = well.others();
   states.count("serving", cell.ids.size() - others.size());
   for (const auto& [name, id] : others) {
     const Customer& customer = cell.customers.at(id);
@@ -69,10 +69,10 @@ void measure_borders(const Cell& cell, Metrics& metrics) {
       sessions_down);
 }
 
-void measure_sessions(const Cell& cell, Metrics& metrics) {
+void measure_sessions(const Cell& cell, const WellCustomers& well, Metrics& metrics) {
   std::map<std::string_view, std::set<std::string>> customers{
       {"reflector_down", {}}, {"sessions_down", {}}, {"gateways_down", {}}, {"host_full", {}}};
-  for (const SessionFault& fault : find_session_faults(cell))
+  for (const SessionFault& fault : find_session_faults(cell, well))
     customers[fault.kind].insert(fault.customers.begin(), fault.customers.end());
   metrics.add(
       {"customers_refusing_routes", "Customers that are offered a stranger's routes by a target of theirs."},
@@ -151,9 +151,10 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
 void measure_site(const Leader& leader, Metrics& metrics) {
   const Cell& cell = leader.cell;
   if (cell.fleet.warming(cell.now())) return;
-  measure_customers(leader, metrics);
+  const WellCustomers well(leader.cell);
+  measure_customers(leader, well, metrics);
   measure_borders(cell, metrics);
-  measure_sessions(cell, metrics);
+  measure_sessions(cell, well, metrics);
   measure_nodes(leader, metrics);
   measure_paths(leader, metrics);
   metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));

@@ -66,9 +66,9 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
 }
 
 // One fault for all, with the first as its example, since a shared service can have thousands of customers.
-void add_refused_routes(const Cell& cell, std::vector<SessionFault>& faults) {
+void add_refused_routes(const Cell& cell, const WellCustomers& well, std::vector<SessionFault>& faults) {
   SessionFault fault{"routes_refused"};
-  for (const auto& [name, id] : WellCustomers(cell).others()) {
+  for (const auto& [name, id] : well.others()) {
     const Customer& customer = cell.customers.at(id);
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions || !sessions->has_refused()) continue;
@@ -99,12 +99,12 @@ std::vector<Ipv4Address> backbone_sessions_down(const Customer& customer, const 
   return peers;
 }
 
-std::vector<SessionFault> find_session_faults(const Cell& cell) {
+std::vector<SessionFault> find_session_faults(const Cell& cell, const WellCustomers& well) {
   std::map<Ipv4Address, std::vector<std::string>> lacking;
   std::vector<std::string> without_gateway;
   SessionFault full{"host_full"};
   size_t without_routers = 0;
-  for (const auto& [name, id] : WellCustomers(cell).others()) {
+  for (const auto& [name, id] : well.others()) {
     const Customer& customer = cell.customers.at(id);
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions) continue;
@@ -140,7 +140,7 @@ std::vector<SessionFault> find_session_faults(const Cell& cell) {
     faults.push_back(std::move(full));
   }
   if (without_routers > 1) add_router_faults(cell, faults);
-  add_refused_routes(cell, faults);
+  add_refused_routes(cell, well, faults);
   return faults;
 }
 

@@ -164,7 +164,7 @@ Json quarantine_problem(const Customer& customer) {
 }
 
 void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
-  const auto others = well.others();
+  const auto& others = well.others();
   Count served{cell.ids.size() - others.size(), cell.ids.size() - others.size()};
   size_t with_shadow = served.ready;
   size_t in_effect = served.ready;
@@ -234,8 +234,8 @@ void add_missing_roles(const Cell& cell, Json& status) {
       {names.begin(), names.end()});
 }
 
-void add_tables(const Cell& cell, Json& status) {
-  for (auto& [node, customers] : find_refused_tables(cell)) {
+void add_tables(const Cell& cell, const WellCustomers& well, Json& status) {
+  for (auto& [node, customers] : find_refused_tables(cell, well)) {
     const std::string message = fmt::format(
         "{} has no room for the forwarding tables of {} {}, so hosts forward their packets while it is their "
         "gate, "
@@ -245,8 +245,8 @@ void add_tables(const Cell& cell, Json& status) {
   }
 }
 
-void add_sessions(const Cell& cell, Json& status) {
-  for (SessionFault& fault : find_session_faults(cell))
+void add_sessions(const Cell& cell, const WellCustomers& well, Json& status) {
+  for (SessionFault& fault : find_session_faults(cell, well))
     status["problems"].push_back(
         customers_problem(fault.kind, fault.message, fault.nodes, std::move(fault.customers)));
 }
@@ -499,8 +499,8 @@ Json status_view(const LeaderState& leader) {
   add_borders(cell, status);
   add_nodes(leader, status);
   add_missing_roles(cell, status);
-  add_sessions(cell, status);
-  add_tables(cell, status);
+  add_sessions(cell, well, status);
+  add_tables(cell, well, status);
   add_deletions(leader, status);
   add_racks(leader, well, status);
   add_hosts_together(cell, well, status);

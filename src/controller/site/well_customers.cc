@@ -15,8 +15,9 @@ WellCustomers::WellCustomers(const Cell& cell)
   }
 }
 
-std::vector<std::pair<std::string, CustomerId>> WellCustomers::others() const {
-  std::vector<std::pair<std::string, CustomerId>> named;
+const WellCustomers::Named& WellCustomers::others() const& {
+  if (named_) return *named_;
+  Named& named = named_.emplace();
   for (const CustomerId id : others_) {
     const Customer& customer = cell_.customers.at(id);
     if (!customer.deleted && !customer.is_border()) named.emplace_back(customer.name(), id);

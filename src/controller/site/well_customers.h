@@ -14,17 +14,21 @@ namespace perch::controller {
 
 class WellCustomers {
  public:
+  using Named = std::vector<std::pair<std::string, CustomerId>>;
+
   explicit WellCustomers(const Cell& cell);
 
   // False says nothing.
   [[nodiscard]] bool contains(const Customer& customer) const { return !others_.contains(customer.id); }
 
   // Those of `Cell::ids` that must be judged, in the same order.
-  [[nodiscard]] std::vector<std::pair<std::string, CustomerId>> others() const;
+  [[nodiscard]] const Named& others() const&;
+  void others() const&& = delete;
 
  private:
   const Cell& cell_;
   absl::flat_hash_set<CustomerId> others_;
+  mutable std::optional<Named> named_;
 };
 
 }  // namespace perch::controller
