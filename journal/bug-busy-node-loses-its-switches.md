@@ -8,7 +8,7 @@ Bug G451. Fixed. Effect: overload.
 
 **Cause.** Replies from a switch that bundles wait behind its data, for up to 750 ms. A node that had not read its socket was excused for 25 retries, which is 500 ms. A socket that overflowed excused a loss, but no silence.
 
-**Fix.** Traffic that flows is evidence. While frames still come from a switch, a node that is behind with its socket, or drops datagrams there, does not call that path slow or down (`io/underlay/switch_path.cc`).
+**Fix.** Traffic that flows is evidence. If a frame has come from a switch in the last second, a node that is behind with its socket, or drops datagrams there, does not call that path slow or down (`io/underlay/switch_path.cc`).
 
 **Test.** `tests/io/reachability_test.cc`: `ANodeThatIsFarBehindWithASwitchsTrafficHasNotLostThatSwitch` and `TrafficFromASwitchHidesNoFaultOfTheWayThere`.
 

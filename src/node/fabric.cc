@@ -192,6 +192,7 @@ void Fabric::send(const ownership::Process& to, CustomerId customer, const owner
   Link& link = *link_to(to);
   if (link.liveness_ == Liveness::gone) return;
   const Buffer bytes = save(signal);
+  if (is_unread(link, customer, bytes)) return;
   std::ranges::copy(bytes, add(link, {wire::RecordKind::signal, customer}, bytes.size()).begin());
   if (link.loss_.grade >= Grade::flapping) repeats_.push_back({link.incarnation(), customer, bytes});
 }
@@ -202,6 +203,7 @@ void Fabric::flush() {
     repeat_signals();
   writing_.erase(writing_.begin(), writing_.end());
   ++round_;
+  notice_at_ = kNever;
   // To seal may have made a key that was missing, and this round may be the last for a while.
   if (std::exchange(has_tended_, false) && notice_readers_.size() < links_.size())
     prepare_busy_notices(network_.now());

@@ -89,6 +89,14 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   void report_links(proto::Report& report) const;
   bool take_new_verdict() { return std::exchange(has_new_verdict_, false); }
 
+  // The node has finished a piece of this round's work. If the round grows long, its peers are told that it
+  // is busy.
+  void note_progress(Time now) {
+    if (notice_at_ == kNever) notice_at_ = now + heartbeat();
+    if (now >= notice_at_) [[unlikely]]
+      send_busy_notices(now);
+  }
+
   // Sends heartbeats and judges silences.
   Time poll(Time now);
 
@@ -182,6 +190,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
 
   // fabric_busy.cc
   void prepare_busy_notices(Time now);
+  void send_busy_notices(Time now);
+  bool is_unread(Link& to, CustomerId customer, Bytes signal);
   void on_busy(Time now, Link& link);
   void on_caught_up(Link& link);
   [[nodiscard]] Duration doubt_after(const Link& link) const;
@@ -227,6 +237,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   uint64_t changes_taken_ = 0;
   CustomerId (*stuck_on_)() = nullptr;
   std::vector<NoticeReader> notice_readers_;
+  std::shared_ptr<const runtime::BusyNotices> notices_;
+  Time notice_at_ = kNever;  // in this round
   std::shared_ptr<std::atomic<uint64_t>> notices_sent_ = std::make_shared<std::atomic<uint64_t>>();
 };
 

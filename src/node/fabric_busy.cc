@@ -13,6 +13,7 @@
 
 #include <atomic>
 
+#include "base/random.h"
 #include "node/fabric.h"
 #include "wire/ip.h"
 
@@ -72,8 +73,28 @@ void Fabric::prepare_busy_notices(Time now) {
   }
   if (readers == notice_readers_) return;
   notice_readers_ = readers;
-  network_.set_busy_notices(
-      std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_, stuck_on_));
+  notices_ = std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_, stuck_on_);
+  network_.set_busy_notices(notices_);
+}
+
+// The deputy cannot tell a long round from a hang, and is silent for both. The thread itself can.
+void Fabric::send_busy_notices(Time now) {
+  notice_at_ = now + runtime::BusyNotices::kInterval;
+  if (notices_)
+    notices_->write([this](const Datagram& notice) { network_.send(runtime::Socket::fabric, {&notice, 1}); });
+}
+
+// Each customer repeats its signals by its own timer. While either end is behind, the repeats would only add
+// to the queue in which the first copy or its answer waits. So the peer's echo paces them, as TCP's ACKs do.
+bool Fabric::is_unread(Link& to, CustomerId customer, Bytes signal) {
+  if (!to.is_busy_ && network_.load().fabric_wait <= heartbeat()) return false;
+  const Time now = network_.now();
+  if (to.echo_ > to.unread_signals_since_ || now >= to.unread_signals_since_ + ownership::kWantedFor / 2) {
+    to.unread_signals_.clear();
+    to.unread_signals_since_ = now;
+  }
+  return !to.unread_signals_.insert(mix(raw(customer)) ^ std::hash<std::string_view>()(text_of(signal)))
+              .second;
 }
 
 void Fabric::name_customers_that_hang(CustomerId (*stuck_on)()) {

@@ -2,6 +2,8 @@
 
 #include <memory>
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/cost.h"
 #include "base/token_bucket.h"
 #include "node/link_verdict.h"
@@ -69,6 +71,9 @@ class Link {
   size_t unread_older_ = 0;
   size_t unread_newer_ = 0;
   Time window_at_{};
+
+  absl::flat_hash_set<uint64_t> unread_signals_;  // digests; see Fabric::is_unread()
+  Time unread_signals_since_{};
 
   ownership::Process peer_;
   ownership::Liveness liveness_ = ownership::Liveness::doubted;

@@ -70,6 +70,7 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
   for (const Datagram& datagram : datagrams) {
     // Read for each one, so that a pause in mid-batch cannot let expired frames out.
     const Time now = network_.now();
+    fabric_.note_progress(now);
     if (socket == runtime::Socket::outside) {
       // What has waited out a long pause was given up by its sender, and may no longer have the same route.
       if (now - polled_at_ <= ownership::kExpiry) on_outside(now, datagram);
@@ -82,6 +83,7 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
 
 void Member::on_message(runtime::StreamId stream, Bytes message) {
   const Time now = network_.now();
+  fabric_.note_progress(now);
   if (!controllers_.owns(stream)) return on_peer_message(now, stream, message);
 
   const auto order = controllers_.on_message(stream, message);

@@ -211,7 +211,7 @@ TEST(Reachability, ANodeThatIsFarBehindWithASwitchsTrafficHasNotLostThatSwitch) 
   path.run_for(3s);
   EXPECT_EQ(path.node.version(), version);
   path.has_traffic = false;
-  path.run_for(500ms);
+  path.run_for(1200ms);
   EXPECT_TRUE(path.is_lost());
 }
 

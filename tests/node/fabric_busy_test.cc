@@ -59,6 +59,36 @@ TEST_F(BusyPeer, IsUpForAHost) {
   }
 }
 
+TEST_F(BusyPeer, ThatMakesProgressInOneLongRoundNeedsNoDeputy) {
+  const Watch its_gate = host.fabric.watch(gate.self);
+  run_for(50ms);
+  for (Duration done{}; done < 500ms; done += 1ms) {
+    host.network.time = gate.network.time += 1ms;
+    gate.fabric.note_progress(gate.network.time);
+    host.hear(gate);
+    host.poll();
+    ASSERT_EQ(host.fabric.liveness(gate.self.incarnation), Liveness::up);
+  }
+}
+
+TEST_F(BusyPeer, IsSentFewRepeatsOfASignalUntilItHasCaughtUp) {
+  const auto copies_sent = [&](CustomerId customer) {
+    gate.network.sent.clear();
+    gate.fabric.send(host.self, customer, ownership::Ready{});
+    gate.fabric.flush();
+    return gate.network.sent.size();
+  };
+  size_t copies = 0;
+  for (int repeat = 0; repeat < 50; ++repeat) {
+    be_busy_for(20ms);
+    copies += copies_sent(CustomerId{1});
+  }
+  EXPECT_EQ(copies, 10U);
+  EXPECT_EQ(copies_sent(CustomerId{2}), 1U);
+  run_for(30ms);
+  EXPECT_EQ(copies_sent(CustomerId{1}) + copies_sent(CustomerId{1}), 2U);
+}
+
 TEST_F(BusyPeer, IsSilentSoonAfterItsLastNotice) {
   be_busy_for(500ms);
   run_for(ownership::kFailOverAfterFalseAlarm, true, false);

@@ -63,13 +63,27 @@ TEST_F(Twin, TheBackboneHearsNothingOfFaultsBehindBorders) {
   EXPECT_THAT(outcomes(play_and_judge("tests/scenarios/files/borders.yaml")), Each("done"));
 }
 
-// At half speed the gates are overloaded before the drain, which would end the site's health by itself.
-TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
-  const lab::Report report =
-      play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 2}, {}, "host");
+void expect_no_health_while_gates_are_slow(const lab::Report& report) {
   EXPECT_GT(report.at("steps").at(0).at("loss_percent"), 5) << "the gates were to be overloaded";
   for (const lab::Report& span : report.at("healthy_s"))
     EXPECT_TRUE(span[1] <= 4 || span[0] >= 35) << "healthy in " << span << ", with slow gates from 1 to 35 s";
+}
+
+// At half speed the gates are overloaded before the drain, which would end the site's health by itself.
+TEST_F(Twin, AnOverloadedSiteIsNotCalledHealthy) {
+  expect_no_health_while_gates_are_slow(
+      play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 2}, {}, "host"));
+}
+
+// It takes slower cores to overload gates that forward by their tables.
+TEST_F(Twin, ASiteWithOverloadedGatesThatForwardIsNotCalledHealthy) {
+  expect_no_health_while_gates_are_slow(
+      play_and_judge("scenarios/overload-is-not-healthy.yaml", {.slowdown = 4}));
+}
+
+TEST_F(Twin, GatesCatchUpAfterAnOverloadByManyLightCustomers) {
+  play_and_judge("tests/scenarios/files/gates-catch-up.yaml", {.slowdown = 31});
+  EXPECT_FALSE(logged("event=overloaded socket=outside").empty());
 }
 
 // At half speed a gate needs longer for the flood's first datagrams than others' may wait (bug Z22).
@@ -89,11 +103,16 @@ TEST_F(Twin, AFloodAtSlowerGatesHarmsNobodyElse) {
   play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2.6}, /*seed=*/1, "host");
 }
 
-// The two loads above do not overload gates that forward by their tables.
 TEST_F(Twin, AFloodAtSlowGatesThatForwardHarmsNobodyElse) {
   const lab::Report report =
       play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2}, /*seed=*/3, "gate");
   EXPECT_GT(report.at("flood_sent"), 12'000'000);
+}
+
+TEST_F(Twin, AFloodThatOverloadsGatesThatForwardHarmsNobodyElse) {
+  EXPECT_GT(play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2.6}).at("flood_sent"),
+            12'000'000);
+  EXPECT_FALSE(logged("event=overloaded socket=outside").empty());
 }
 
 // On so slow a core, nodes wait for longer than their peers would without busy notices.

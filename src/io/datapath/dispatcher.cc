@@ -27,6 +27,9 @@ constexpr Duration kLongestDeferral = 3s;
 
 // While the gate is overloaded.
 constexpr uint32_t kFramesInSpell = 32;
+// To queue a frame costs more than to forward it. In a spell without end every customer's would be queued,
+// and the gate would never catch up.
+constexpr Duration kLongestSpell = 20ms;
 constexpr uint32_t kRoundsPerHeavyTurn = 16;  // while it is behind
 constexpr uint64_t kLongestSurplus = uint64_t{kFramesInSpell} * kRoundsPerHeavyTurn;
 constexpr size_t kLightBytes = 64 << 10;
@@ -442,7 +445,6 @@ void Dispatcher::send_again(Customer& customer, Backlog frames) {
 
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
-  if (!load_.is_behind) ++spell_;
   count_pools();
   release_deferred(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);
@@ -450,6 +452,10 @@ Time Dispatcher::poll(Time now) {
   const Time release_at = release(now);
   egress_.flush();
   finish_reviews(now);
+  if (!load_.is_behind || now >= spell_began_at_ + kLongestSpell) {
+    ++spell_;
+    spell_began_at_ = now;
+  }
   return std::min({release_at, sweep(now), punting_.empty() ? kNever : now + kLongestHold});
 }
 

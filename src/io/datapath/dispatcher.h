@@ -19,10 +19,10 @@
 // gates.
 //
 // An overloaded gate must read on, as its socket would drop blindly. So in each *spell*, which lasts until
-// it has read everything, a customer may pass only a few frames. The rest take turns in the backlogs, for the
-// time that reading leaves. A *heavy* customer, whose backlog is long and is offered more than those few
-// frames in each round, has fewer turns. A customer whose backlog grows although it has its turns is *shed*:
-// it keeps only a short one.
+// it has read everything or for 20 ms, a customer may pass only a few frames. The rest take turns in the
+// backlogs, for the time that reading leaves. A *heavy* customer, whose backlog is long and is offered more
+// than those few frames in each round, has fewer turns. A customer whose backlog grows although it has its
+// turns is *shed*: it keeps only a short one.
 //
 // Of a data frame the owner is sent only the head, as a rule; see parking.h.
 
@@ -172,6 +172,7 @@ class Dispatcher final : private TableForwarder::Listener {
 
   runtime::Load load_;  // as of the last round
   uint32_t spell_ = 0;
+  Time spell_began_at_{};
   uint64_t rounds_behind_ = 0;
 
   std::vector<Customer*> waiting_;  // those with a backlog, in turn

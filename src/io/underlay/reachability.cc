@@ -258,7 +258,10 @@ void Reachability::review_core(Time now) {
     for (const ProbedRouter& router : path.routers()) {
       if (router.target.vni != path.routers().front().target.vni || !router.has_answered()) continue;
       int& count = ways[router.target.router.v4()];
-      if (router.is_responsive() && !is_down) most_ways = std::max(most_ways, ++count);
+      // While all of a path's routers are overdue, its own verdict counts, which allows for this node's
+      // backlog.
+      const bool answers = router.is_responsive() || (router.is_in_use && path.is_overdue());
+      if (answers && !is_down) most_ways = std::max(most_ways, ++count);
     }
   }
   gateways_.set_ways(ways);

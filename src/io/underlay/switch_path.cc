@@ -383,7 +383,7 @@ void SwitchPath::count_retry(Time now, node::SocketWatch& socket) {
   // The replies may lie in this node's socket, or have found it full. If the node were then taken off the
   // switch, its load would go to the next. So it is excused for as long as frames still come from there.
   const auto is_excused = [&](Time until) {
-    return (retries_ < kRetriesWhileBehind || traffic_at_ + kSilenceUntilDown >= now) &&
+    return (retries_ < kRetriesWhileBehind || traffic_at_ + kHoldDown >= now) &&
            (!socket.has_read_up_to(until) || socket.has_overflowed(now));
   };
   if (is_excused(silent_from)) return;
