@@ -1220,6 +1220,7 @@ components:
         rate_kbps: {"type":"integer","format":"int64","minimum":0}
         rate_out_kbps: {"type":"integer","format":"int64","minimum":0}
         priority: {"$ref":"#/components/schemas/PriorityConfig"}
+        shutdown: {"type":"boolean"}
         dhcp_relay: {"type":"array","items":{"type":"string","description":"an IP address"}}
         router_advertisements: {"$ref":"#/components/schemas/RouterAdvertisementsConfig"}
       required: [name, vni, switches, addresses]
@@ -1367,6 +1368,7 @@ components:
         default_originate: {"type":"boolean"}
         passive: {"type":"boolean"}
         shutdown: {"type":"boolean"}
+        shutdown_message: {"type":"string"}
         graceful_restart: {"type":"boolean"}
         graceful_shutdown: {"type":"boolean"}
         blackhole: {"type":"boolean"}

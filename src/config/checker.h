@@ -58,6 +58,7 @@ class Checker {
 
   [[nodiscard]] const std::optional<Problem>& problem() const { return problem_; }
 
+  bool has_templates_filled_in = false;  // until then, a neighbour that names one cannot be judged
   bool allows_copies_of_shared = false;  // as router_of() adds them
 
  private:

@@ -184,7 +184,7 @@ bool is_printed(const T& value, const K& key) {
   static const T kDefaults{};
   if (key.presence != Presence::optional) return true;
   if constexpr (std::same_as<T, Neighbour>) {
-    if (!value.from_template.name.empty())
+    if (!value.from_template.name.empty() && is_inherited(key.name))
       return std::ranges::count(value.from_template.own_keys, key.name) != 0;
   }
   return value.*key.member != kDefaults.*key.member;

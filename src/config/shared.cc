@@ -4,7 +4,6 @@
 #include "config/cost.h"
 #include "config/in_service.h"
 #include "config/schema.h"
-#include "config/validate.h"
 
 namespace perch::config {
 namespace {
@@ -131,7 +130,9 @@ std::optional<Problem> SharedChecker::check(const Customer& customer) {
   add("acls", customer.acls, uses.acls);
   check_uses_of_rpki(uses.check, customer, uses.policies);
   if (uses.check.problem()) return uses.check.problem();
-  if (auto problem = uses_templates(customer) ? validate(customer) : std::nullopt) return problem;
+  uses.check.has_templates_filled_in = true;
+  if (auto problem = uses_templates(customer) ? check_customer(uses.check, customer) : std::nullopt)
+    return problem;
   return cost == 0 ? std::nullopt : check_cost(customer, cost);
 }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
 #include <yaml.h>
 
 #include "base/bytes.h"
@@ -20,6 +22,26 @@ constexpr size_t kMaxMergedKeys = 64;
 
 std::string_view view(const yaml_char_t* text) { return text ? reinterpret_cast<const char*>(text) : ""; }
 uint32_t line_at(const yaml_mark_t& mark) { return static_cast<uint32_t>(mark.line + 1); }
+
+// JSON writes a character beyond U+FFFF as two escapes, and YAML as one. The text is valid JSON.
+std::string with_surrogates_joined(std::string_view json) {
+  constexpr size_t kEscapeBytes = 6;
+  const auto unit_at = [json](size_t at) {
+    return std::stoul(std::string(json.substr(at + 2, 4)), nullptr, 16);
+  };
+  std::string yaml;
+  for (size_t at = 0; at < json.size();) {
+    if (json.substr(at, 2) == "\\u" && unit_at(at) >> 10 == 0xd800 >> 10) {
+      yaml += fmt::format("\\U{:08x}",
+                          0x10000 + ((unit_at(at) & 0x3ff) << 10) + (unit_at(at + kEscapeBytes) & 0x3ff));
+      at += 2 * kEscapeBytes;
+    } else {
+      if (json[at] == '\\') yaml += json[at++];
+      yaml += json[at++];
+    }
+  }
+  return yaml;
+}
 
 class Events {
  public:
@@ -180,6 +202,10 @@ class Tree::Builder {
 };
 
 Result<Tree, Problem> Tree::parse(std::string_view text) {
+  const bool may_have_surrogates = std::min(text.find("\\ud"), text.find("\\uD")) != std::string_view::npos;
+  std::string joined;
+  if (may_have_surrogates && nlohmann::json::accept(text))
+    text = joined = with_surrogates_joined(text.substr(0, text.find('\0')));
   Events events(text);
   Builder builder;
   while (const yaml_event_t* event = events.next()) {

@@ -201,6 +201,10 @@ class CustomerChecker {
   }
 
   void check_neighbour(const Neighbour& neighbour) {
+    if (neighbour.from_template != TemplateUse{}) {
+      check_.name("template", neighbour.from_template.name);
+      if (!check_.has_templates_filled_in) return;
+    }
     const Circuit* circuit = check_ends(neighbour);
     if (!circuit) return;
     const Circuit* scope = neighbour.address.is_link_local() ? circuit : nullptr;
@@ -220,7 +224,6 @@ class CustomerChecker {
     check_session_options(check_, neighbour);
     check_.description(neighbour.description);
     check_.description(neighbour.shutdown_message, "shutdown_message");
-    if (neighbour.from_template != TemplateUse{}) check_.name("template", neighbour.from_template.name);
   }
 
   void check_route(const StaticRoute& route) {

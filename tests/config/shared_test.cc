@@ -74,6 +74,12 @@ TEST(Shared, ANeighbourIsPrintedAsItWasWrittenThoughItsTemplateIsFilledIn) {
   EXPECT_EQ(parsed(to_yaml(document)), parsed(kDocument));
 }
 
+TEST(Shared, ANeighbourWithATemplateIsPrintedAsDisabledOnceAnOperatorHasDisabledIt) {
+  Document document = parsed(kDocument);
+  document.customers[0].neighbours[0].shutdown = true;
+  EXPECT_EQ(parsed(to_yaml(document)), document);
+}
+
 TEST(Shared, MistakesAreNamed) {
   EXPECT_EQ(problem_with("ams", "ams"), "");
   EXPECT_THAT(problem_with("template: managed", "template: other"),
@@ -91,6 +97,18 @@ TEST(Shared, MistakesAreNamed) {
   EXPECT_THAT(problem_with(": all", "\\e[2J"), HasSubstr("no control character"));
   EXPECT_THAT(problem_with("    neighbours:", "    policies: [{name: shared/in}]\n    neighbours:"),
               HasSubstr("policies[0].name: a name is"));
+}
+
+TEST(Shared, ANeighbourIsJudgedWithItsTemplate) {
+  EXPECT_EQ(problem_with("template: managed", "template: managed, send_hold_s: 40"), "");
+  EXPECT_THAT(problem_with("10.0.0.2", "10.9.0.2"), HasSubstr("neighbours[0].address"));
+}
+
+TEST(AsPeopleType, JsonMayHaveAnyCharacter) {
+  const Document document =
+      parsed(R"({"customers": [{"name": "a", "description": "\ud842\udfb7 \\ud842"}]})");
+  EXPECT_EQ(document.customers[0].description, "\U00020bb7 \\ud842");
+  EXPECT_EQ(parsed(to_yaml(document)), document);
 }
 
 TEST(Shared, ItCountsTowardTheSizeOfACustomerThatUsesIt) {
