@@ -2,7 +2,7 @@
 
 Topic: runs. Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time.
 
-Real runs were made once each, unpinned, on 32 cores at a load of 140 to 220. The simulator played seed 1. Gates forwarded.
+Real runs were made once each, unpinned, on 32 cores at a load of 140 to 220. The simulator played seed 1. Gates forwarded. [Later runs](scenarios-behind-borders.md) cover more.
 
 | scenario | simulated, with borders | in real time |
 | --- | --- | --- |
@@ -14,7 +14,7 @@ Real runs were made once each, unpinned, on 32 cores at a load of 140 to 220. Th
 
 ## Packets that followed a withdrawn route
 
-The lab gives that verdict wrongly when a sandbox behind borders is slow: [G352](bug-lab-convicts-a-slow-sandbox-behind-borders.md).
+The lab gave that verdict wrongly when a sandbox behind borders was slow: [G352](bug-lab-convicts-a-slow-sandbox-behind-borders.md).
 
 ## The 237 resets of `partition`
 
