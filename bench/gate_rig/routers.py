@@ -83,8 +83,7 @@ class Perch:
         if is_tagged:
             trunk.add_routers(self._stack, self._wire)
         else:
-            for number in set(numbers) & set(site.LOADED):
-                self._wire.add_router(self._wire.switch, number, 1)  # which answers ARP
+            self._wire.add_routers(self._wire.switch, set(numbers) & set(site.LOADED), 1)  # which answer ARP
         customers = [customer(number, rate_kbps, is_tagged) for number in numbers]
         core = {"vni": 100, "switches": [site.SWITCH], "subnet": "100.64.0.0/16",
                 "sandbox_addresses": "100.64.128.0/17", "mtu": 1550}

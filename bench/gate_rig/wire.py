@@ -5,7 +5,7 @@ import itertools
 import os
 import signal
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -100,14 +100,18 @@ class Wire:
                    f"neigh add {other} lladdr {others_mac} dev {device}")
             end.run(f"ethtool -K {device} gro on")  # a veth takes XDP frames only if it polls
         for side, host in enumerate(self.hosts):
-            self.add_router(host, site.HOSTS_CUSTOMER, side)
+            self.add_routers(host, [site.HOSTS_CUSTOMER], side)
             host.ip(f"route add default via {site.own_address(site.HOSTS_CUSTOMER, side)}")
 
-    def add_router(self, where: Namespace, customer: int, side: int) -> None:
-        vni = site.vni_of(customer, side)
-        self.switch.ip(vxlan(f"vx{vni}", site.ROUTER_MAC, vni, site.SWITCH, site.GATE, where))
-        where.ip(f"addr add {site.router_address(customer, side)}/30 dev vx{vni}", f"link set vx{vni} up",
-                 f"neigh add {site.own_address(customer, side)} lladdr {site.mac_of(customer)} dev vx{vni}")
+    def add_routers(self, where: Namespace, customers: Iterable[int], side: int) -> None:
+        devices, addresses = [], []
+        for customer in customers:
+            vni = site.vni_of(customer, side)
+            devices.append(vxlan(f"vx{vni}", site.ROUTER_MAC, vni, site.SWITCH, site.GATE, where))
+            addresses += [f"addr add {site.router_address(customer, side)}/30 dev vx{vni}", f"link set vx{vni} up",
+                          f"neigh add {site.own_address(customer, side)} lladdr {site.mac_of(customer)} dev vx{vni}"]
+        self.switch.ip(*devices)
+        where.ip(*addresses)
 
     def place_softirqs(self, switch_cores: Sequence[int], gate_cores: Sequence[int]) -> list[int]:
         """Gives each queue's softirq a thread, whose time can be read, and returns the router's.
