@@ -36,7 +36,7 @@ Two tests keep that: `Chaos.AFullSweepEachSecondFindsNothingThatTheChangesHaveMi
 ## Results
 
 In virtual time, a quiet site under changing traffic sends no whole entry, and plans each customer once a minute where it was 60 times (`tests/controller/rest_test.cc`).
-`leader_idle_share` has yet to be measured on a quiet machine; the only figure is the 0.41 above, from before those three changes.
+A lighter copy of the site of `leader_idle_share`, with a hold time of 90 s and on four shared cores, then took 0.15 of a core. Half of that went to the lab's questions and the metrics, which looked for the unwell customers six times in each status. They now do so once.
 
 ## What it costs
 

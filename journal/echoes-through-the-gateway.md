@@ -27,6 +27,12 @@ An echo carries a secret of the node's, since anybody in the backbone can send t
 
 A proven fault now cancels the debts of the probes that proved it. By calculation they took over a minute to repay among 27 nodes, and a second fault in that time could not have been compared.
 
+## Results
+
+In the simulator, with 27 I/O nodes, a gate leaves a core path that is cut one way or both in under 200 ms, six times in a row (`tests/sim/core_path_test.cc`).
+A Linux gateway with strict uRPF returns the echoes, to gates that forward in user space, tc and XDP (`tests/interop/test_core_probes.py`). No hardware router has been tried.
+In `scripts/bench`, the core's router got one ARP probe from 27 nodes in 8 s. The simulator had counted 24 a second before.
+
 ## What it costs
 
 Each gate sends each gateway 10 small packets a second, or 20 for a border with fast BFD, within its budget of 200 for all its switches. A gateway that sends ICMP redirects handles them in its CPU, as it does the packets between two sandboxes.

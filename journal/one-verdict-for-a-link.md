@@ -22,3 +22,6 @@ For the same reason busy notices, `StarvationWatch` and the spells of heavy loss
 | Slower for all | A lease is seven heartbeats and a failover waits for it, so every silent gate would cost as much more. |
 | Slower between a standby and the hosts, which renews no lease | Within a [group](placement-groups.md) every pair also has a customer for which it is gate and host. Only links across groups would gain, two of each customer's five. |
 | None while bundles flow | That is so already. |
+
+An idle I/O node among 27, with 34 hosts, 1,000 switches and `linger_us: 8000`, sends 1,120 datagrams a second, probes included. With 4,000 switches it takes 0.07 of a core. That is one run of 8 s each, on four shared cores.
+The site of twice the size did not start on those, so `watch_growth` has not been measured.

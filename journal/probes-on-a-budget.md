@@ -24,7 +24,7 @@ The standby's replies clock the rounds. So a stalled switch or standby ends no r
 | an idle I/O node's share of a core with 4,000 switches; one run, on a shared machine | 0.99 | 0.06 |
 | delay at the 99th percentile in the twin of `reflector-reboot.yaml`, on cores 55 times slower | 360 ms | 51 ms |
 
-A gate leaves a path that loses half each way after 250 ms on average, as the API shows it. `watch_datagrams_per_s` and `watch_growth` of `scripts/bench` have not been measured yet.
+A gate leaves a path that loses half each way after 250 ms on average, as the API shows it. [A later entry](one-verdict-for-a-link.md) has the datagrams of a whole node.
 
 **The leader discounts what chance alone would show.** It first blamed a node at a fixed evidence of 8, which suits one comparison. But it compares every doubted node, looks again after each sample, and compares with the nodes that are still graded clean, which under shared loss are just the lucky ones.
 With 27 nodes that all lost 10%, the evidence came to 8 with 5 seeds of 150, and to 12.8 at most, so the leader said `path_lossy` and moved gates. Now it subtracts the logarithms of the number of nodes, of the number of ways to choose the clean ones, and of the square root of the samples, and needs 7 beyond that.

@@ -74,10 +74,11 @@ def datagrams_per_s(backbone: Any) -> float:
 
 
 def arp_per_s(backbone: Any, percent_lost: int) -> float:
-    """The probes at the core's router, which every node asks."""
+    """The probes at the core's router, which every node asks. Echoes are lost alike, but do not reach its CPU."""
     router = backbone.reflector.machine
     router.run("nft -f -", stdin=f"""flush ruleset
         table netdev probes {{ chain c {{ type filter hook ingress device vx100 priority 0;
+            udp dport 3785 numgen random mod 100 < {percent_lost} drop;
             ether type arp @ll,48,16 0x0e50 counter numgen random mod 100 < {percent_lost} drop; }}; }}""")
     return counts_per_s(router)[0]
 
