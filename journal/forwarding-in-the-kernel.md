@@ -63,7 +63,7 @@ The three changes of the second row were not told apart. Walks of the trie take 
 which is within the noise and costs the verifier more, so it was left out. Open vSwitch took 2,760 ns in another run.
 
 On the real `perchd`, in one run on that machine: a ping took 30 µs by tc, 27 by Linux and 105 without privileges. One TCP flow got 7.4 Gbit/s by tc and 5.0 by Linux
-with offloads, and 0.43 and 0.36 without. `scripts/bench --only gate` measures all of these on the real `perchd`, but has not yet been run to its end.
+with offloads, and 0.43 and 0.36 without. `scripts/bench --only gate` measures all of these on the real `perchd`; [its figures](ten-million.md) are lower.
 
 ## What it costs
 

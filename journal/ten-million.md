@@ -28,11 +28,15 @@ So `full-site-plain` got worse, and we do not know which commit did that.
 **`ten-million`.** A packet takes a receive queue's core about 1 µs, of which half is the gate's program and half the veth and the lab's. With one I/O node drained, nine cores are left.
 
 **`full-site-plain`.** An I/O node has one core. In a profile of the first seconds all six were full: half with the queue, and half with the process, for which each BGP segment is a datagram of its own.
-The lab's eight shards were full too. Sessions then expire, and their tables are sent again through the same cores, so it does not recover. Only `full-site`'s bundles had hidden that cost.
+The lab's eight shards were full too. Sessions then expire, and their tables are sent again through the same cores, so it does not recover. In that state half of an I/O node's time is sending those datagrams,
+and the hosts' is BGP and its replay, not forwarding. `full-site`'s bundles had hidden that cost.
 
 ## The gate's program
 
-It waits for memory. Ten loads have over half of the samples, and the trie's branches a quarter. A packet follows about ten records, each named by the last. XDP cannot overlap one packet's misses with the next one's,
+In the benchmark's first run to its end, on a shared machine, a packet took 925 ns of softirq, against the mirror's 85 and the spike's 310. So all four `gate_*` keys [miss their goals](../docs/performance.md#packets-in-the-kernel).
+Linux too was nearly twice as slow as beside the spike.
+
+The program waits for memory. Ten loads have over half of the samples, and the trie's branches a quarter. A packet follows about ten records, each named by the last. XDP cannot overlap one packet's misses with the next one's,
 as user space does, and a mapped BPF array has only small pages. A layout with fewer steps is what is left to try.
 
 | tried, in turns on a busy machine | ns of softirq, as it is | changed |
