@@ -75,6 +75,8 @@ type a reader cannot tell a structure of zeros from a list with one zero. A fiel
 
 ## Costs
 
+With a tag on every field a border's snapshot took 1,065 bytes a client, over its test's bound of 1,000. So zeros are now left out, and `kNever` is saved as one. The sizes above are from before that.
+
 A promoted shadow of another build does not know which forwarding entries changed before its last checkpoint, so it sends the gate a whole table; the gate forwards meanwhile.
 A customer whose hosts differ has no reserve. A checkpoint is applied in one step, so its size is bounded by the 40 ms of routing that an owner may run ahead.
 

@@ -3,16 +3,17 @@
 // Saves and loads the same plain data as archive.h, in a form that earlier and later releases can read: the
 // wire format of protocol buffers. A field's tag is its place in its structure, counted from 1.
 //
-// The loader skips fields that it does not know, and leaves those that are missing at their initial values.
-// So once a structure is released, its fields keep their places and new ones go last. A new field that an
-// earlier release may not overlook is marked with `since`; see TaggedSaver::needed().
+// The loader skips fields that it does not know, and leaves those that the saver lacked at their initial
+// values. So once a structure is released, its fields keep their places and new ones go last. A new field
+// that an earlier release may not overlook is marked with `since`; see TaggedSaver::needed().
 //
 // A sandbox's state needs no such marks. Each of its fields is *critical* unless it is blank (zero, empty or
 // kNever), or is listed as `a.advisory(field_)`. One bit of the key says so, and a loader refuses a critical
 // field that it does not know.
 //
 // A range or an optional is a message whose field 1 repeats, and a variant is one with only the field of its
-// alternative. journal/tagged-records.md has the reasons.
+// alternative. A field that would be a single zero byte is left out, unless it is the last of its structure:
+// that one shows how many the saver had. journal/tagged-records.md has the reasons.
 
 #include <typeinfo>
 
@@ -38,6 +39,12 @@ concept AddressList = std::same_as<T, std::vector<Ipv4Address>>;
 template <class T>
 inline constexpr WireType kWireType = Number<T> ? WireType::varint : WireType::length_delimited;
 
+// Zigzag, as for any signed number, but turned by two so that kNever takes one byte and not ten.
+constexpr uint64_t encode_ticks(int64_t ticks) {
+  return (static_cast<uint64_t>(ticks) << 1 ^ static_cast<uint64_t>(ticks >> 63)) + 2;
+}
+constexpr int64_t decode_ticks(uint64_t code) { return static_cast<int64_t>((code - 2) >> 1 ^ -(code & 1)); }
+
 // What attach() saves: short content itself, or else its place among the attachments.
 using Attached = std::variant<Bytes, uint64_t>;
 
@@ -54,7 +61,7 @@ class TaggedSaver {
 
   explicit TaggedSaver(Buffer& out, Fields fields = Fields::advisory) : out_(out), fields_(fields) {}
 
-  void operator()(const auto&... values) { (save_field(++last_tag_, values), ...); }
+  void operator()(const auto&... values) { (save_next(values), ...); }
   void require(bool /*condition*/) {}
   [[nodiscard]] static Format format() { return kFormats.newest; }
 
@@ -84,16 +91,28 @@ class TaggedSaver {
   [[nodiscard]] Format needed() const { return needed_; }
 
  private:
+  void save_next(const auto& value) {
+    if (zero_field_at_ != kNoField) out_.resize(zero_field_at_);
+    zero_field_at_ = kNoField;
+    const size_t key_at = out_.size();
+    const size_t value_at = save_field(++last_tag_, value);
+    if (out_[value_at] == 0) zero_field_at_ = key_at;
+  }
+
+  // Returns where the number or the length begins.
   template <class T>
-  void save_field(uint64_t tag, const T& value) {
+  size_t save_field(uint64_t tag, const T& value) {
     using namespace archive_detail;
     const size_t key_at = out_.size();
     Appender(out_).varint(field_key(tag, kWireType<T>));
+    const size_t value_at = out_.size();
     bool is_blank = false;
-    if constexpr (Number<T>) {
+    if constexpr (Temporal<T>) {
+      Appender(out_).varint(encode_ticks((value - T{}).count()));
+      is_blank = value == T{} || value == T::max();
+    } else if constexpr (Number<T>) {
       Saver{out_}(value);
       is_blank = value == T{};
-      if constexpr (Temporal<T>) is_blank |= value == T::max();
     } else {
       Appender(out_).u8(0);
       const size_t start = out_.size();
@@ -101,11 +120,13 @@ class TaggedSaver {
       const size_t critical_before = critical_fields_;
       is_blank = !save_content(value) && critical_fields_ == critical_before;
       last_tag_ = outer_tag;
+      zero_field_at_ = kNoField;
       write_length_before(start);
     }
-    if (is_blank || fields_ == Fields::advisory) return;
+    if (is_blank || fields_ == Fields::advisory) return value_at;
     out_[key_at] |= kCriticalBit;
     ++critical_fields_;
+    return value_at;
   }
 
   // Returns whether the value holds something, even if all its fields are blank.
@@ -159,10 +180,13 @@ class TaggedSaver {
     if (!rest.empty()) out_.insert(out_.begin() + static_cast<ptrdiff_t>(start), rest.begin(), rest.end());
   }
 
+  static constexpr size_t kNoField = SIZE_MAX;
+
   Buffer& out_;
   Fields fields_;
   Attachments* attachments_ = nullptr;
   uint64_t last_tag_ = 0;
+  size_t zero_field_at_ = kNoField;  // if that is the last so far of the present structure
   size_t critical_fields_ = 0;
   Format needed_ = kTenantFormat;  // the first with tags
 };
@@ -180,7 +204,7 @@ class TaggedLoader {
   explicit TaggedLoader(Bytes message, const Attachments* attachments = nullptr)
       : in_(message), attachments_(attachments) {}
 
-  void operator()(auto&... values) { (load_field(++last_tag_, values), ...); }
+  void operator()(auto&... values) { (load_next(values), ...); }
   void require(bool condition) { in_.require(condition); }
   [[nodiscard]] bool ok() const { return in_.ok(); }
   [[nodiscard]] static Format format() { return kFormats.newest; }
@@ -227,12 +251,28 @@ class TaggedLoader {
  private:
   [[nodiscard]] uint64_t next_tag() { return Reader(in_.in()).varint() >> 3; }
 
+  void load_next(auto& value) {
+    if (next_tag() <= ++last_tag_) return load_field(last_tag_, value);
+    static constexpr std::array<uint8_t, 1> kZero{};
+    TaggedLoader left_out(kZero);
+    left_out.load_value(value);
+    require(left_out.ok());
+  }
+
   template <class T>
   void load_field(uint64_t tag, T& value) {
     using namespace archive_detail;
     if (next_tag() != tag) return;
     require((in_.get<uint64_t>() & ~uint64_t{kCriticalBit}) == field_key(tag, kWireType<T>));
-    if constexpr (Number<T>) {
+    load_value(value);
+  }
+
+  template <class T>
+  void load_value(T& value) {
+    using namespace archive_detail;
+    if constexpr (Temporal<T>) {
+      value = T(decltype(value - T{})(decode_ticks(in_.get<uint64_t>())));
+    } else if constexpr (Number<T>) {
       in_(value);
     } else if constexpr (std::same_as<T, Bytes>) {
       in_(value);  // a view into the input

@@ -69,6 +69,12 @@ TEST(TaggedArchive, ALaterReleaseLeavesMissingFieldsAtTheirInitialValues) {
             router_with(LaterPeer{"a", 5, 90, {}}));
 }
 
+TEST(TaggedArchive, AZeroThatIsLeftOutIsNotTakenForAMissingField) {
+  const LaterPeer zeros{"", 0, /*hold_s=*/0, {}};
+  EXPECT_THAT(save_tagged(zeros), testing::ElementsAre(0x0a, 2, 0x22, 0));
+  EXPECT_EQ(load_tagged<LaterPeer>(save_tagged(zeros)), zeros);
+}
+
 TEST(TaggedArchive, AMarkedFieldAsksForItsFormatOnlyWhileItIsUsed) {
   Buffer out;
   TaggedSaver saver(out);
