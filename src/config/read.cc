@@ -95,7 +95,7 @@ class TreeReader {
   void note_own_keys(std::span<const Node> entries, TemplateUse& use) const {
     if (!has_key(entries, "template")) return;
     for (size_t i = 0; i < entries.size(); i += 2) use.own_keys.emplace_back(tree_.key(entries[i]));
-    std::erase_if(use.own_keys, std::not_fn(is_inherited));
+    std::erase_if(use.own_keys, [](const auto& key) { return key != "template" && !is_inherited(key); });
     std::ranges::sort(use.own_keys);
   }
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import ssl
@@ -53,6 +54,9 @@ class Node:
         if self.process and self.process.poll() is None:
             os.killpg(self.process.pid, signal.SIGKILL)
             self.process.wait()
+            # Its etcd keeps its ports until its last thread has ended.
+            threads = ["ps", "-e", "-L", "-o", "pgid=,state="]
+            eventually(lambda: not re.search(rf"\b{self.process.pid} [^Z]", subprocess.check_output(threads, text=True)))
 
 
 class Controller(Node):

@@ -30,9 +30,10 @@ def lose_power_when_idle(site):
     """The database then has every write, though the log does not say that the last is committed."""
     for controller in site:
         controller.process.send_signal(signal.SIGSTOP)  # not its member
-    site.write(site[0])
-    last_key = f"test/{site.writes}".encode()
-    eventually(lambda: last_key in (site[0].data / "etcd/member/snap/db").read_bytes())
+    for _ in range(2):  # a key shows in the file before its transaction is whole, but after the one before it
+        site.write(site[0])
+        last_key = f"test/{site.writes}".encode()
+        eventually(lambda: last_key in (site[0].data / "etcd/member/snap/db").read_bytes())
     kill(*site)
 
 

@@ -78,6 +78,10 @@ def test_a_circuit_is_billed_exactly_through_a_whole_patch(world):
             assert value_of(series) == pytest.approx(delivered(), rel=0.001)
 
         eventually(is_billed)
+        # The margin would hide the probes, which far outnumber ARP and neighbour discovery.
+        frames = json.loads(east.run(f"ip -s -j link show {east.device}"))[0]["stats64"]["rx"]["packets"]
+        datagrams = delivered() // FRAME_BYTES
+        assert value_of(series.replace("bytes", "packets")) - datagrams < (frames - datagrams) / 2
         print(f"sent {len(sent)} frames; delivered {delivered()} bytes, billed {value_of(series)}")
         assert value_of(f"resets({series}[1h])") == 0
         assert "placed" in site.perch("events --customer acme")
