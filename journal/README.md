@@ -26,9 +26,13 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [asking-once-for-all](asking-once-for-all.md) | A gate lets out about one ARP request a second for a core router that answers none, however many of its sandboxes ask. |
 | [borders-and-the-120-seconds](borders-and-the-120-seconds.md) | Border A waits 70 s for a lost sandbox and offers 40 s, and B waits 25 and offers 85. A replacement is told whom to wait for, and since when. |
 | [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
+| [echoes-through-the-gateway](echoes-through-the-gateway.md) | A gate tests its path to the core with packets that the gateway merely forwards back. They take nothing from the router's budget for ARP, so a fault is found as fast among 27 I/O nodes as among two. |
 | [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
+| [one-verdict-for-a-link](one-verdict-for-a-link.md) | A node tells the leader one verdict for each link, in the words that are used for switches, and tells it at once only when that changes. Heartbeats keep their rate, as groups have already bounded their number. |
+| [overload-that-feeds-on-itself](overload-that-feeds-on-itself.md) | A node that makes progress says that it is busy, signals are repeated at the pace of the peer's reading, a backlog is no dead gateway, and an overloaded gate queues only its heavy customers' frames. Each of these had turned a brief overload into a lasting one. |
 | [overload](overload.md) | Hosts that stall together set off no failover, and a full host takes in no new table. |
 | [path-mtu](path-mtu.md) | Nodes measure the underlay's MTU with padded probes. Hosts answer with ICMP, and the fabric splits its own bundles. |
 | [probes-on-a-budget](probes-on-a-budget.md) | Each router and each node has a budget of probes. A gate leaves a path only when a standby has matched its probes and done better beyond chance, and the leader has all nodes look again before it blames one. |
@@ -44,6 +48,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-borders-share-of-its-host](a-borders-share-of-its-host.md) | A host gives a border as much of its long work as all its customers together, for each of replay, copying and routing. |
 | [a-borders-table](a-borders-table.md) | Each RD's routes are a log in which every peer has a cursor, so a border keeps no Adj-RIB-Out and no queue of announcements. |
 | [a-faster-drain](a-faster-drain.md) | A table's pools are copied in the order in which they lie in memory, and copies are bounded by a window that they share, not by a fixed pace. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
@@ -52,9 +57,12 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
+| [floating-statics](floating-statics.md) | A static route has a distance, which travels over the backbone as a local preference. A new BFD session counts as up for its first 5 s. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
 | [internet-access](internet-access.md) | Public prefixes are copies of a customer's UPDATEs under a second RD and label, and two checks on packets keep its private addresses private. |
+| [multihop-ebgp](multihop-ebgp.md) | A multihop peer and its next hops are resolved by connected and static routes only, when a route is imported. A link-local address that several circuits have comes with its circuit's name. |
 | [next-hop-tracking](next-hop-tracking.md) | When a next hop on a circuit counts as dead, and why the routing table acts on that and not the forwarder. |
+| [origin-validation](origin-validation.md) | Each host loads the RPKI's data itself, on a second thread. An owner writes its verdicts into the journal, and routes keep them while there is no data. |
 | [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
@@ -69,18 +77,23 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
 | [counting-at-the-gate](counting-at-the-gate.md) | The gate keeps the counters of `perch show circuits`, and the leader relays them to the next gate. If a gate's counts are lost, they start again under a new time of discontinuity. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
+| [evpn](evpn.md) | With `site.evpn`, each I/O node announces its sandboxes' MAC addresses by BGP, with the epoch as the mobility sequence. A virtual VTEP address, and routes placed beforehand by the standby, were measured and lost. |
 | [forwarding-in-the-kernel](forwarding-in-the-kernel.md) | An I/O node runs the one text of its fast path in XDP or at tc ingress, on tables that it maps together with the kernel. It takes the fastest hook that it may use and that suits its device, and says why. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
+| [hosts-on-circuits](hosts-on-circuits.md) | The DHCP relay keeps no state and belongs to the data plane. Router advertisements have timers, and are journalled. |
 | [outer-headers](outer-headers.md) | Tunnels copy the traffic class outward and congestion marks inward, and plain VXLAN uses 16 source ports, which costs a gate a sixth to a third of its rate. |
 | [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
 | [parking-stays](parking-stays.md) | A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none. |
 | [parking](parking.md) | A gate keeps the payload and sends its host the headers. A host that needs more has the frames sent again, in order. |
+| [rates-and-priority](rates-and-priority.md) | Circuits are policed and not shaped, with a burst of 500 ms so that TCP fills the rate. Voice within its share always passes and is charged to the rate, and kernels charge fast buckets by samples. |
 | [shortcuts](shortcuts.md) | Packets are looked up 32 at a time, and ordinary ones take a fast way through the forwarder, which is tested against the full one. |
 | [small-machines](small-machines.md) | On one-core VMs nodes linger longer and copy in longer turns. The goals there are missed. |
 | [stalls-in-a-move](stalls-in-a-move.md) | A move turned a gate's stall of 450 ms, which loses nothing, into a loss of 830 ms. |
 | [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
 | [table-stream](table-stream.md) | The owner sends the keys that changed, with their present values, as records of the fabric; it holds its segments until the gate has applied them; and tables are known by journal positions, so a move of hosts needs no whole table. |
 | [tables-at-the-gate](tables-at-the-gate.md) | A gate keeps its customers' tables in one flat block of memory, in tries that store each prefix once, and one text decides a packet by them in the kernel and in user space. |
+| [ten-million](ten-million.md) | The lab now offers 10 million packets a second, and a site delivers 8.7 million of them. `ten-million` and `full-site-plain` still fail, because their I/O nodes' cores are full. |
+| [vlan-tags](vlan-tags.md) | A circuit's key is one 64-bit number that holds its VNI and tags. Only the gate sees tags in a frame, and a customer owns every tag within its circuit. |
 | [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 
 ## Controllers
@@ -112,17 +125,22 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-short-manual](a-short-manual.md) | `docs/` holds only what an operator needs. Runs are in the journal, developers' detail is beside the code, and the lists of entries and bugs are generated. |
 | [bmp](bmp.md) | Each sandbox has its own connection to the collector, with a bounded queue. |
 | [bounded-queries](bounded-queries.md) | Pages are cut by bytes, made as the customer's own long work, and cancelled; each token has a rate limit. Every assertion was checked against outside sizes. |
+| [checkpoints-between-builds](checkpoints-between-builds.md) | A follower of another build than its owner's is sent checkpoints, which are the changed routes and a tagged snapshot of the rest, in place of the journal. So any two hosts can be a pair, and an upgrade needs no rule in the planner or in the ownership protocol. |
 | [config-as-text](config-as-text.md) | libyaml's events go into a tree of our own, for speed and for a line with each mistake. |
+| [customer-counters](customer-counters.md) | Prometheus scrapes the API. The leader pulls short pages from the gates or owners and passes them unread to the client's thread, so counters cost nothing between scrapes. |
 | [late-retries](late-retries.md) | Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time. |
 | [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
+| [operator-commands](operator-commands.md) | A clear is a numbered input of the sandbox's journal, which the leader offers to each owner in turn. Disabling a peer or a circuit is a revision of the config that an operator may make. |
 | [patching-by-rack](patching-by-rack.md) | `perch patch --by rack` takes every role of a rack in one wave, after asking whether the rest could lose another. It waits out failures that it cannot have caused, and goes on past resets that routers chose. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
+| [session-history](session-history.md) | Each sandbox keeps the history of its own sessions as journalled state, and tells the leader a short digest of it again whenever either changes. Only the leader's own events go to etcd. |
+| [shared-config](shared-config.md) | Policies, prefix lists, ACLs and neighbour templates are stored once, in the site's record, and the leader copies into each customer's config what that one uses as it sends it. |
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
 | [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
 | [upgrade-from-the-first-release](upgrade-from-the-first-release.md) | Controllers are restarted first, and then all other nodes together. Sessions restart gracefully, and forwarding stops for 1 to 3 s. |
@@ -171,6 +189,8 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
+| [scenarios-behind-borders](scenarios-behind-borders.md) | With `--backbone borders`, 14 scenarios have passed in real time and 12 more only in the simulator. Five have no pass, and the largest were not played. |
+| [small-machines-with-tables-at-the-gate](small-machines-with-tables-at-the-gate.md) | `site-small-machines` on 85 one-core machines, once gates forward by table and probes have a budget. |
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
 
 ## Bugs
@@ -200,6 +220,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G392 | [An Internet gateway that is given a VPN's target opens that VPN to the Internet](bug-gateway-imports-a-vpn.md) | fixed |
 | G393 | [A customer that fills the borders keeps the others' public prefixes off the Internet](bug-public-prefixes-share-a-borders-memory.md) | fixed |
 | G396 | [A customer in another site can be given a stranger's public prefix, and `perch check` finds nothing](bug-internet-collisions-between-sites.md) | fixed |
+| G461 | [An upstream's more specific route drew packets out of a customer's VPN](bug-internet-route-inside-a-vpn.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
 | H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
 | H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
@@ -406,9 +427,13 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G349 | [A blackhole route with NO_EXPORT never reached the upstream router](bug-blackhole-stops-at-the-gateway.md) | fixed |
 | G351 | [A hand-written RD that a stranger has too hides routes at FRR and GoBGP](bug-shared-rd-hides-routes-at-frr-and-gobgp.md) | fixed |
 | G361 | [Routes were withdrawn because Perch's own limit dropped their next hops' ARP replies](bug-policed-replies-kill-next-hops.md) | fixed |
-| G383 | [With no host left, traffic stops after half a minute, though the gate has the routes](bug-no-host-answers-arp.md) | open |
+| G383 | [With no host left, traffic stopped after half a minute, though the gate had the routes](bug-no-host-answers-arp.md) | fixed |
 | G395 | [A border's peer that is shut down keeps the site's routes if it has BFD](bug-shut-down-peer-keeps-routes.md) | fixed |
-| G397 | [A drained Internet gateway gets traffic from a sandbox that starts afterwards](bug-drained-gateway-gets-traffic-again.md) | open |
+| G397 | [A drained Internet gateway got traffic from a sandbox that started afterwards](bug-drained-gateway-gets-traffic-again.md) | fixed |
+| G413 | [A gate whose process stalls for over 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | limit |
+| G420 | [A sandbox passed on packets from a PE whose routes it had all filtered, and its gate did not](bug-filtered-routes-allow-transit.md) | fixed |
+| G462 | [A customer's router with BFD kept its routes after its neighbour was removed](bug-router-with-bfd-keeps-routes-after-removal.md) | fixed |
+| G463 | [A border's session flapped after a long partition had healed](bug-border-session-flaps-after-a-long-cut.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
@@ -489,6 +514,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F37 | [Nodes without a rack were taken to fail apart, and nothing said so](bug-no-rack-is-taken-for-its-own.md) | fixed |
 | G371 | [An I/O node was called safe to switch off while a switch still sent a customer's packets to it](bug-drained-while-a-switch-still-sends-there.md) | fixed |
 | G394 | [The status says healthy while the borders drop routes for lack of memory](bug-full-border-is-called-healthy.md) | fixed |
+| G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
@@ -564,6 +590,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C12 | [A resumed patch did not wait for the restart that an earlier command had asked for](bug-resumed-patch-forgets-a-due-restart.md) | fixed |
 | C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
+| G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
@@ -642,6 +669,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
 | G384 | [If one router stayed away after the loss of both hosts, the gate stopped forwarding at 108 s](bug-live-table-dropped-at-the-deadline.md) | fixed |
 | G385 | [On a site that was short of CPU, a new customer failed over as it started](bug-owner-leaves-gate-it-has-just-met.md) | fixed |
+| G410 | [On Linux 6.12 an I/O node fell back to user space, and did not say why](bug-newer-kernels-refuse-the-gate.md) | fixed |
+| G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
@@ -678,7 +707,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C10 | [The audit took a session for ended when a replacement drew its predecessor's port](bug-audit-misreads-a-reused-port.md) | fixed |
 | C16 | [The audit played only a part of a blackout](bug-audit-plays-half-a-blackout.md) | fixed |
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
-| G352 | [Behind borders, the lab takes a slow sandbox for a second owner](bug-lab-convicts-a-slow-sandbox-behind-borders.md) | open |
+| G352 | [Behind borders, the lab took a slow sandbox for a second owner](bug-lab-convicts-a-slow-sandbox-behind-borders.md) | fixed |
+| G412 | [On a saturated machine the lab reported packets that followed withdrawn routes](bug-lab-convicts-unread-changes.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
