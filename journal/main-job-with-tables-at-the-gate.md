@@ -1,6 +1,6 @@
 # The main job, with tables at the gate
 
-Topic: runs. Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` still failed one run in three.
+Topic: runs. Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` failed whenever a gate fell behind once, until diverted senders got its spare time.
 
 a1e777d and e2c92d8 ran alternately on an otherwise idle 32-core virtual machine, with seeds 61241 to 61243 and gates in user space.
 e2c92d8 has tables at the gate, the faster copy and placement groups, but not yet the probes' budget. The figures are of all those together.
@@ -26,12 +26,36 @@ e2c92d8 has tables at the gate, the faster copy and placement groups, but not ye
 
 `crash-80` passed once on e2c92d8, with no loss and a worst stall of 10 ms.
 
-## What is not understood
+## Why `full-site` failed
 
-- **The failed run** lost packets from 0.26 s, before any step, and its last losses were around moves at 4.5 s.
-  That fits heavy customers who began on one gate, before the leader knew their traffic. A replay of that seed on ab9aca8 bore out a part: 15 of the 25 full tables began
-  on one of six gates, and the leader had to move 17. Another gate was marked as overloaded for 24 s. That run lost nothing at the start, but failed too: it lost 159,978
-  packets at 12.6 s, while other work ran on the machine.
-- **Hosts still take three quarters of their CPU,** though no packet visits them. They have not been profiled at this size.
-- **Reordering is new.** Packets that wait for a neighbour can be overtaken now; whether that is all of it was not checked.
-- **`full-site-plain` did not start** on that machine, whose gates could not have XDP. The reason was cut from the output. It starts on another.
+**The first guess was placement.** In a replay on ab9aca8, 15 of the 25 full tables began on one of six gates, and that run lost 159,978 packets beside other work.
+55afc87 then lost 6.2% with seed 83117 beside one stray process, and 0.26% with that seed on a nearly quiet machine. But in that last run the leader had
+evened the gates out 7 s before the first loss.
+
+**Its logs showed a fault that fed on itself.** As the drain filled the machine, one gate's queue stood. It diverted its heaviest senders, as it would a flood's,
+and stayed overloaded for 8.5 s. Diverted traffic was read 8 kB a round, and only once in 16 rounds if a timer was due. A customer with 150,000 packets/s would need
+7,500 rounds a second. That pace was chosen when each packet made later work at a host. Now the diverted get a whole slice whenever the other queues are empty.
+`tests/runtime/excess_test.cc` has the rule.
+
+55afc87 and e20b3b0 ran alternately on an idle machine, with seeds 83117 to 83119. They differ in no other way that touches packets.
+
+| `full-site` | 55afc87 | e20b3b0 |
+| --- | --- | --- |
+| passed, with no packet lost | 3 | 3 |
+| the worst stall, ms | 22.6, 24.4, 16.5 | 15.4, 11.4, 11.2 |
+| delay at 99%, ms | 4.4, 2.0, 1.9 | 3.5, 1.5, 1.5 |
+| the drain, s | 1.35, 1.25, 1.41 | 1.48, 1.12, 1.17 |
+
+So an idle machine does not show the loss, and **these runs do not prove the cure.** One run of the later commit beside several other sites, where a node waited for a
+core for 40 of 50 s, still lost 3.1%.
+
+## Where the time goes
+
+One profile of 55afc87, of 6 s at peak.
+
+- **Hosts** take 37% of a core each, though no packet visits them: 10,000 route changes a second go to 30 peers each. BGP and TCP are 30% of that, over half of it in shadows, and system calls 23%.
+- **I/O nodes** take 75%. Half is system calls, and 18% alone is the datagram that each round sends to each of 33 hosts. Deciding packets is 17%.
+- Each I/O node stood still for 10 ms a second while it read 25,000 circuits' counters. It now reads only those that have counted.
+- **Reordering is new,** and not traced. Packets that wait for a neighbour can be overtaken now.
+
+`full-site-plain` did not start on the first machine because its kernel's verifier [gave up on the gate's program](forwarding-in-the-kernel.md#the-verifier).
