@@ -1,9 +1,14 @@
 """Takes a site with borders from one perchd to another and back, while BIRDs change routes and ping each other."""
 
+import http.client
+import json
 import re
+import socket
+import ssl
 import threading
 from contextlib import closing, contextmanager
 
+import yaml
 from borders import BehindBorders
 from hosts import Ping
 from routers import Route
@@ -16,6 +21,18 @@ FLAPPING = [f"172.31.{number}.0/24" for number in range(50)]
 
 def table_of(number):
     return [f"{20 + number}.{index // 256}.{index % 256}.0/24" for index in range(ROUTES)]
+
+
+def copies_diverged(site):
+    """The leader's count, which no command shows."""
+    admin = yaml.safe_load((site.world.folder / site.folder / "admin.yaml").read_text())["sites"][0]
+    with closing(http.client.HTTPConnection(site.addresses["controller-0"], 7480)) as connection:
+        plain = site.world.socket(socket.AF_INET, socket.SOCK_STREAM)
+        plain.connect((connection.host, connection.port))
+        trust = ssl.create_default_context(cadata=admin["ca"])
+        connection.sock = trust.wrap_socket(plain, server_hostname=connection.host)
+        connection.request("GET", "/v1/moves", headers={"Authorization": f"Bearer {admin['token']}"})
+        return json.load(connection.getresponse())["copies_diverged"]
 
 
 @contextmanager
@@ -99,5 +116,6 @@ def there_and_back(world, earlier, later, roles, **shape):
         backbone.assert_no_reset()
         listing = backbone.site.json("get customers")
         assert [each["resets"] for each in listing["customers"] + listing["borders"]] == [0] * 4
+        assert copies_diverged(backbone.site) == 0
         for host in backbone.site.names("host"):
             assert not re.findall("event=(?:copy|replay)_failed.*", log_of(backbone.site, host))

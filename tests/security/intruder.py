@@ -129,11 +129,25 @@ def tls_context(pem=None, side=ssl.PROTOCOL_TLS_CLIENT):
     return context
 
 
+def varint(number):
+    return bytes([number & 0x7f | 0x80]) + varint(number >> 7) if number > 0x7f else bytes([number])
+
+
+def structure(*values):
+    """As src/base/tagged_archive.h saves one."""
+    return b"".join(field(tag, value) for tag, value in enumerate(values, 1))
+
+
+def alternative(index, *values):
+    """A variant that holds a structure."""
+    return field(index + 1, structure(*values))
+
+
 def field(number, value):
-    """Of a protobuf message: a small number, bytes or a message."""
+    """Of a protobuf message: a number, bytes or a message."""
     if isinstance(value, int):
-        return bytes([number << 3, value])
-    return bytes([number << 3 | 2, len(value)]) + value
+        return varint(number << 3) + varint(value)
+    return varint(number << 3 | 2) + varint(len(value)) + value
 
 
 def message(body):

@@ -16,7 +16,7 @@ from backbone import CORE_VNI
 from hosts import Ping
 from intruder import (FABRIC_PORT, FRAME, GONE, HEAD, HEADER, REFUSAL, RELAYED, SIGNAL, SPLICE, VERSION, FabricPeer, Tap, dribble,
                       echo_request, ethernet, field, header_of, hello, labelled, message, record, reply_to, tls_context,
-                      udp_packet, udp_socket)
+                      udp_packet, udp_socket, alternative, structure)
 from target import shared_target, target  # noqa: F401
 from world import eventually
 
@@ -191,7 +191,8 @@ def test_a_bystander_cannot_speak_at_the_owners_epoch(target, claims, reason):
 def test_a_host_cannot_act_as_a_gate(target, what):
     owner, (name, address) = Owner(target, target.victim), target.rogue()
     header, listener = owner.next_header(sender=random.getrandbits(64)), owner.gate
-    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, bytes([1, 100, 102, 1, 1]) + bytes(10))
+    leave_request = structure(alternative(1, 100, 102, True, 1))
+    records = owner.frame(kind=RELAYED) if what == "relays a frame" else record(SIGNAL, owner.id, 0, 0, leave_request)
     if what == "tells the owner what to do":
         header, listener = header._replace(receiver=owner.next_header().sender), owner.name
     rogue = FabricPeer(target.world, address, target.key_of(name), target.site.addresses[listener])
