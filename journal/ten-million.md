@@ -31,6 +31,10 @@ So `full-site-plain` got worse, and we do not know which commit did that.
 The lab's eight shards were full too. Sessions then expire, and their tables are sent again through the same cores, so it does not recover. In that state half of an I/O node's time is sending those datagrams,
 and the hosts' is BGP and its replay, not forwarding. `full-site`'s bundles had hidden that cost.
 
+**One customer.** Five lanes offered 2.7 of 3.3 million packets/s, on a shared machine. Its gate moved twice, and 3,847 of 33.7 million packets were lost, some away from any move. That was not traced.
+
+**Tags and both rates** left 0.92, 0.92 and 0.91 of a plain circuit's speed with skewed customers, and 0.97 and 0.99 with every prefix alike.
+
 ## The gate's program
 
 In the benchmark's first run to its end, on a shared machine, a packet took 925 ns of softirq, against the mirror's 85 and the spike's 310. So all four `gate_*` keys [miss their goals](../docs/performance.md#packets-in-the-kernel).

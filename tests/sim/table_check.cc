@@ -3,6 +3,7 @@
 #include "base/archive.h"
 #include "fib/stream.h"
 #include "kernel.h"
+#include "wire/arp.h"
 #include "wire/bfd.h"
 #include "wire/ip_frame.h"
 
@@ -11,6 +12,13 @@ namespace {
 
 // Promise 4, whatever the product's own timers are.
 constexpr Duration kRoutesDeadline = 120s;
+
+// A gate answers for an absent owner, under the same lease. It may neither ask nor announce.
+bool is_arp_answer(const auto& ethernet) {
+  const auto arp = ethernet.type == wire::EtherType::arp ? wire::parse_arp(ethernet.payload) : std::nullopt;
+  return arp && arp->operation == wire::ArpOperation::reply && arp->sender_mac == ethernet.source &&
+         !ethernet.destination.is_multicast();
+}
 
 }  // namespace
 
@@ -100,8 +108,9 @@ bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
-  if (!packet || packet->protocol == wire::Protocol::tcp || wire::parse_bfd(*packet) ||
-      gate.kernel() == nullptr || !gate.kernel()->has_table(ethernet->source))
+  const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
+  if (!ethernet || (!is_data && !is_arp_answer(*ethernet)) || gate.kernel() == nullptr ||
+      !gate.kernel()->has_table(ethernet->source))
     return false;
   for (auto& [id, customer] : customers_) {
     if (customer.mac != ethernet->source) continue;
