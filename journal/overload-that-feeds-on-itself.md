@@ -8,7 +8,7 @@ A real run of `reflector-reboot.yaml` shows only that everything is late. So its
 
 | | loop | now |
 | --- | --- | --- |
-| 1 | The deputy is silent for a thread that has its core and does not end its round, as that may be a hang. So a gate with 50 ms of work was replaced, and its standby then had more. | The thread sends the notices itself, between two datagrams. A round attends to 256 customers at most. |
+| 1 | The deputy is silent for a thread that has its core and does not end its round, as that may be a hang. So a gate with 50 ms of work was replaced, and its standby then had more. | The thread sends the notices itself, between two datagrams. |
 | 2 | Each customer repeats its signals every 5 to 50 ms, however long the queue in which they wait. | While either end is behind, a repeat waits for the peer's echo, or for 100 ms. |
 | 3 | Replies that lay in a gate's socket counted as a gateway's misses. The gate told every sandbox, and each asked and published anew. | While a whole path is overdue its own verdict counts, which allows for the backlog. |
 | 4 | An overloaded gate let each customer pass 32 frames until it had caught up. So soon every frame was queued first, which costs more than to forward it. `Backlog::push` and its allocations led a real gate's profile. | The 32 frames are for 20 ms. |
@@ -25,7 +25,7 @@ The twin at 70 times slower, one deterministic run each. 350 resets are the refl
 | 1 and 2 | 0 | 61,000 | 1,293 | yes |
 | all four | 0 | not counted | 557 | yes |
 
-The limit of 256 has no part in this, as the twin's gates have too few customers. Its gain has not been measured.
+**A limit of 256 customers to a round was tried too, and crashed hosts.** A host must have written every customer's journal before its turn of long work, or a copy breaks an invariant of `sandbox/copy.cc`. That showed with 10,000 customers on four cores. No test has so many due at once, and the limit had no measured gain.
 
 The fourth alone is shown by `tests/scenarios/files/gates-catch-up.yaml`, in which gates are slowed for 2 s. On cores 33 times slower they lost 54% of the packets around that, and 18% from 3 s after its end. Now it is 32%, and none.
 A new spell in every round did no better than one in 20 ms.

@@ -11,16 +11,10 @@
 namespace perch::node {
 
 // When each customer next needs attention, so that a round costs nothing for those that need none.
-//
-// One event can concern thousands of customers. They take their turns over several rounds, so that packets
-// and heartbeats leave in between: a node that fell silent for the work would be replaced, which makes more.
 class Agenda {
  public:
-  static constexpr size_t kMostInRound = 256;
-
   void set(CustomerId customer, Time at) {
     Time& current = deadlines_.try_emplace(customer, kNever).first->second;
-    if (at <= back_of_line_) at = std::min(current, back_of_line_);
     if (current == at) return;
     order_.erase({current, customer});
     current = at;
@@ -39,11 +33,10 @@ class Agenda {
   // Takes them off the agenda.
   std::vector<CustomerId> take_due(Time now) {
     std::vector<CustomerId> due;
-    for (; next() <= now && due.size() < kMostInRound; order_.erase(order_.begin())) {
+    for (; next() <= now; order_.erase(order_.begin())) {
       due.push_back(order_.begin()->second);
       deadlines_.erase(due.back());
     }
-    back_of_line_ = next() <= now ? now : Time{};
     return due;
   }
 
@@ -52,7 +45,6 @@ class Agenda {
  private:
   absl::flat_hash_map<CustomerId, Time> deadlines_;
   std::set<std::pair<Time, CustomerId>> order_;
-  Time back_of_line_{};  // while some are left waiting
 };
 
 }  // namespace perch::node
