@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/unknown_caches.h"
 #include "controller/catalog/rollback.h"
 #include "controller/planning/copy_queue.h"
 #include "controller/planning/planner.h"
@@ -93,6 +94,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     for (const config::RpkiCache& cache : cell.site->rpki_caches)
       lead.add_rpki_caches(to_string(Endpoint{cache.address, cache.port}));
   }
+  if (hello.role() == proto::ROLE_HOST && !cell.site) lead.add_rpki_caches(config::kUnknownRpkiCaches);
   tokens.tell_of_revocations(lead, ticks_ / (kLeadInterval / kTick));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());

@@ -1,5 +1,7 @@
 #include "forwarding/router_advertiser.h"
 
+#include "forwarding/final_advertisements.h"
+
 namespace perch::forwarding {
 namespace {
 
@@ -55,6 +57,10 @@ wire::RouterAdvertisement advertisement_on(const Interface& interface,
   return advertisement;
 }
 
+wire::Hop to_all_nodes(const Interface& on, const MacAddress& from) {
+  return {{on.vni}, from, wire::multicast_mac(wire::kAllNodes)};
+}
+
 // RFC 4861, 6.2.4.
 Duration random_interval(const Interface& interface, Random& random) {
   const Duration longest = config_of(interface).interval_s * 1s;
@@ -63,6 +69,15 @@ Duration random_interval(const Interface& interface, Random& random) {
 }
 
 }  // namespace
+
+void send_final_advertisements(const Interfaces& before, const Interfaces& after, wire::FrameSink& out) {
+  for (const Interface& interface : before.all()) {
+    const auto source = source_on(interface, before.mac());
+    if (!source || after.find(interface.vni) != nullptr) continue;
+    wire::add_router_advertisement(out, to_all_nodes(interface, before.mac()), *source, wire::kAllNodes,
+                                   {.mtu = interface.mtu});
+  }
+}
 
 void RouterAdvertiser::configure(Time now, const Interfaces& before, const Interfaces& after) {
   std::vector<Link> links;
@@ -127,7 +142,7 @@ void RouterAdvertiser::poll(Time now, const Interfaces& interfaces, wire::FrameS
 
 void RouterAdvertiser::multicast(const Link& link, const Interface& on, const MacAddress& mac,
                                  wire::FrameSink& out) {
-  const wire::Hop everywhere{{on.vni}, mac, wire::multicast_mac(wire::kAllNodes)};
+  const wire::Hop everywhere = to_all_nodes(on, mac);
   if (link.former_source)  // RFC 4861, 6.2.5 and 6.2.8
     wire::add_router_advertisement(out, everywhere, *link.former_source, wire::kAllNodes, {.mtu = on.mtu});
   if (link.source)

@@ -1,11 +1,14 @@
 #include "host/rpki_data.h"
 
+#include "config/unknown_caches.h"
+
 namespace perch::host {
 
 void RpkiData::follow_lead(const proto::Lead& lead) {
   if (!source_) return;
   std::vector<Endpoint> caches;
   for (const std::string& text : lead.rpki_caches()) {
+    if (text == config::kUnknownRpkiCaches) return;
     if (const auto cache = Endpoint::parse(text)) caches.push_back(*cache);
   }
   has_caches_ = !caches.empty();

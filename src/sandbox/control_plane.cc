@@ -1,7 +1,10 @@
 #include "sandbox/control_plane.h"
 
+#include <map>
+
 #include <xxhash.h>
 
+#include "forwarding/final_advertisements.h"
 #include "sandbox/verdicts.h"
 
 namespace perch::sandbox {
@@ -56,12 +59,26 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   void on(const input::Configure& change) {
+    const auto former_interfaces = links_.interfaces();
+    former_first_hops_ = first_hops_to_multihop_peers();
     plane_.config_ = change.config;
     plane_.table_.configure(change.router()->customer);
     with_bgp([&](auto& bgp) { bgp.configure(now_, change.config); });
     speaker_.poll_retired_peers(now_, *this);  // their circuits may be about to go
+    former_first_hops_.clear();
     links_.configure(now_, change.config);
+    forwarding::send_final_advertisements(*former_interfaces, *links_.interfaces(), *this);
     poll();
+  }
+
+  [[nodiscard]] std::map<IpAddress, routing::Adjacency> first_hops_to_multihop_peers() const {
+    std::map<IpAddress, routing::Adjacency> hops;
+    for (size_t index = 0; index < plane_.config_->neighbour_count(); ++index) {
+      const config::Neighbour peer = plane_.config_->neighbour(index);
+      if (peer.multihop == 0) continue;
+      if (const auto hop = plane_.table_.first_hop_to(peer.address)) hops.emplace(peer.address, *hop);
+    }
+    return hops;
   }
 
   void on(const input::Restart& restart) {
@@ -150,6 +167,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   [[nodiscard]] std::optional<routing::Adjacency> first_hop_to(
       const IpAddress& multihop_peer) const override {
+    const auto former = former_first_hops_.find(multihop_peer);
+    if (former != former_first_hops_.end()) return former->second;
     return plane_.table_.first_hop_to(multihop_peer);
   }
 
@@ -223,6 +242,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   Time now_;
   Output out_;
   routing::OriginValidator* validator_;
+  // While a config is applied. It may remove a multihop peer together with the route that its Cease needs.
+  std::map<IpAddress, routing::Adjacency> former_first_hops_;
   MutableBytes last_frame_;
   uint32_t backbone_prefixes_ = 0;
 };

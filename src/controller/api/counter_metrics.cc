@@ -36,11 +36,17 @@ std::string escaped(const std::string& value) {
   return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
 }
 
+// The way to the backbone has no name, and a customer's own circuit may be named "core".
+std::string label_of(const proto::Counts::Circuit& circuit) {
+  if (circuit.name().empty()) return "core";
+  return circuit.name() == "core" ? "customer:core" : escaped(circuit.name());
+}
+
 class CircuitFamilies {
  public:
   void add(const std::string& customer, const proto::Counts::Circuit& circuit) {
-    const std::string labels = absl::StrCat("customer=\"", customer, "\",circuit=\"",
-                                            circuit.name().empty() ? "core" : escaped(circuit.name()), "\"");
+    const std::string labels =
+        absl::StrCat("customer=\"", customer, "\",circuit=\"", label_of(circuit), "\"");
     received_bytes_.add(labels, circuit.received_bytes());
     received_packets_.add(labels, circuit.received_packets());
     sent_bytes_.add(labels, circuit.sent_bytes());

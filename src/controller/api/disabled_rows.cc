@@ -1,7 +1,10 @@
 #include "controller/api/disabled_rows.h"
 
+#include <set>
+
 #include "config/circuit_key_text.h"
 #include "config/in_service.h"
+#include "config/subnets.h"
 #include "controller/api/responses.h"
 
 namespace perch::controller {
@@ -20,9 +23,27 @@ void add_circuits(const config::Customer& customer, Json& rows) {
   }
 }
 
+// For a neighbour that is out of service. A multihop one may be so for its route or for our own address.
+const config::Circuit* circuit_to_blame(const config::Customer& customer,
+                                        const config::Neighbour& neighbour) {
+  if (const auto* circuit = shut_circuit_of(customer, neighbour.address, neighbour.circuit)) return circuit;
+  for (const config::StaticRoute& route : customer.static_routes) {
+    if (!route.prefix.contains(neighbour.address)) continue;
+    for (const IpAddress& via : route.via) {
+      if (const auto* circuit = shut_circuit_of(customer, via, route.circuit)) return circuit;
+    }
+  }
+  const auto subnet = config::Subnets(customer.circuits).of_session(neighbour);
+  return subnet ? subnet->circuit : nullptr;
+}
+
 void add_peers(const config::Customer& customer, const std::optional<IpAddress>& only, Json& rows) {
+  const config::Customer served = in_service(customer);
+  std::set<std::pair<IpAddress, std::string>> listed;
+  for (const config::Neighbour& each : served.neighbours) listed.emplace(each.address, each.circuit);
   for (const config::Neighbour& neighbour : customer.neighbours) {
-    const config::Circuit* circuit = shut_circuit_of(customer, neighbour.address, neighbour.circuit);
+    if (listed.contains({neighbour.address, neighbour.circuit})) continue;
+    const config::Circuit* circuit = circuit_to_blame(customer, neighbour);
     if (circuit == nullptr || only.value_or(neighbour.address) != neighbour.address) continue;
     rows.push_back({{"peer", to_string(neighbour.address)},
                     {"role", "customer"},

@@ -253,6 +253,9 @@ bool dispatch(Cell& cell, Customer& customer) {
 }
 
 void send_switches(Cell& cell) {
+  // The controllers may have lost their disks. The nodes keep their switches and EVPN peers until the
+  // restore.
+  if (!cell.site) return;
   const uint64_t version = cell.switches.version();
   if (std::exchange(cell.committed_switches.next_version, version) != version) {
     cell.ledger.then([&cell, version, switches = cell.switches.to_proto()](Outcome outcome) {

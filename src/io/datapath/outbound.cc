@@ -3,6 +3,7 @@
 #include "io/datapath/outer_header.h"
 #include "io/underlay/path_probe.h"
 #include "wire/ethernet.h"
+#include "wire/nd.h"
 #include "wire/vxlan.h"
 
 namespace perch::io {
@@ -31,6 +32,14 @@ const Circuit* removed_way(const Outbound::Leaver& leaver) {
       return &removed;
   }
   return nullptr;
+}
+
+// What a circuit carries after its removal: a Cease, and the final router advertisement.
+bool may_use_removed_way(const Outbound::Leaver& leaver, Bytes frame) {
+  if (wire::is_segment(leaver.record.header.kind)) return true;
+  if (leaver.circuit != nullptr) return false;
+  const auto ethernet = wire::parse_ethernet(frame);
+  return ethernet && ethernet->destination == wire::multicast_mac(wire::kAllNodes);
 }
 
 bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
@@ -96,7 +105,8 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
     customer.sessions.note_sent(customer.attachment, {header.port, frame});
   if (wire::is_segment(header.kind) && customer.attachment.is_border())
     customer.sessions.note_border_segment({header.port, frame});
-  if (const Circuit* removed = wire::is_segment(header.kind) ? removed_way(leaver) : nullptr) [[unlikely]] {
+  if (const Circuit* removed = may_use_removed_way(leaver, frame) ? removed_way(leaver) : nullptr)
+      [[unlikely]] {
     send(now, {record, &customer, removed}, frame);
     if (leaver.circuit == nullptr) return;  // or else its router may be behind another switch by now
   }
