@@ -28,3 +28,5 @@ overloads account for the loss is likely, and was not traced customer by custome
 **What was changed for it.** The leader now notes the load at which an I/O node's overload began, and keeps that node an eighth below it. It forgets that
 once the node has carried more. Weighing nodes by their CPU time would miss what the network takes outside the process. When all gates are overloaded,
 none is a target, so nothing moves. `tests/controller/overload_test.cc` has both cases.
+
+**The next question** is whether that ends the loss. One machine cannot say, as its cores are alike.

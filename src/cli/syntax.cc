@@ -315,7 +315,8 @@ class Syntax : public CommandLine {
     auto* out =
         add_choice(clearing, "--soft-out", "kind", "Only send it our routes again")->excludes(message, in);
     add_choice(clearing, "--prefix-limit", "kind", "Only let back a session that a limit has closed")
-        ->excludes(message, in, out);
+        ->excludes(message, in)
+        ->excludes(out);
 
     auto& disabling = add("disable", disable, "Shut down a peer or a circuit, as a revision of the config",
                           "disable acme 10.0.0.2 -m 'back at 03:00'");

@@ -32,7 +32,8 @@ def test_a_patch_stops_at_a_node_that_returns_with_an_incompatible_build(world, 
 
         with closing(Machines(site)) as machines, monkeypatch.context() as patched:
             patched.setattr(site, "start", start_other_build)
-            for version, name in (f"$({BIN.parent}/tests/incompatible_perchd --version)", "9.0.0+0"), ("perchd 0.1.0", "0.1.0"):
+            later = f"$({BIN.parent}/tests/incompatible_perchd --version)"
+            for version, name in (later, "9.0.0+0"), ("perchd 0.1.0", "0.1.0"):
                 code, said = patch(site, f'--only host --to "{version}"')
                 assert code == 1 and f"build {name} " in said and "nothing was touched" in said, said
             assert not machines.names() and "drain" not in site.perch("events")
