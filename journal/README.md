@@ -333,6 +333,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
 | F21 | [Probes made a booting router give up its address](bug-probes-look-like-a-conflict.md) | fixed |
 | G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
+| G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
@@ -433,6 +434,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G397 | [A drained Internet gateway got traffic from a sandbox that started afterwards](bug-drained-gateway-gets-traffic-again.md) | fixed |
 | G413 | [A gate whose process stalls for over 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | limit |
 | G420 | [A sandbox passed on packets from a PE whose routes it had all filtered, and its gate did not](bug-filtered-routes-allow-transit.md) | fixed |
+| G430 | [A static route whose BFD is down is used for 5 s after a double crash](bug-failed-static-route-returns-after-a-crash.md) | open |
+| G431 | [A multihop router behind a disabled circuit was neither told nor listed](bug-multihop-peer-of-a-disabled-circuit.md) | fixed |
+| G432 | [Hosts kept their default router on a disabled circuit](bug-no-final-router-advertisement.md) | fixed |
 | G462 | [A customer's router with BFD kept its routes after its neighbour was removed](bug-router-with-bfd-keeps-routes-after-removal.md) | fixed |
 | G463 | [A border's session flapped after a long partition had healed](bug-border-session-flaps-after-a-long-cut.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
@@ -515,6 +519,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F37 | [Nodes without a rack were taken to fail apart, and nothing said so](bug-no-rack-is-taken-for-its-own.md) | fixed |
 | G371 | [An I/O node was called safe to switch off while a switch still sent a customer's packets to it](bug-drained-while-a-switch-still-sends-there.md) | fixed |
 | G394 | [The status says healthy while the borders drop routes for lack of memory](bug-full-border-is-called-healthy.md) | fixed |
+| G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |

@@ -25,8 +25,23 @@ No session was reset, no route was wrong, and no packet was misdelivered.
 Four of the 27 had 20 of the 29 overloads, one of which lasted 42 s. The leader balanced packets a second alone, so it saw nothing to mend. That these
 overloads account for the loss is likely, and was not traced customer by customer.
 
-**What was changed for it.** The leader now notes the load at which an I/O node's overload began, and keeps that node an eighth below it. It forgets that
-once the node has carried more. Weighing nodes by their CPU time would miss what the network takes outside the process. When all gates are overloaded,
-none is a target, so nothing moves. `tests/controller/overload_test.cc` has both cases.
+## Relieving slow gates, which was taken out again
 
-**The next question** is whether that ends the loss. One machine cannot say, as its cores are alike.
+The leader noted the load at which an I/O node's overload began, and kept that node an eighth below it. In scripted tests one slow gate was relieved, and
+when all were overloaded at once, nothing moved. **The question** was whether that ends the loss. One machine cannot say, as its cores are alike.
+
+22a11f2 ran with seed 80418 on another 85 machines, whose median was 83% busy.
+
+| | |
+| --- | --- |
+| lost before the first fault | 0.04% |
+| lost by 166 s, with the patch under way | 0.3% |
+| lost by 366 s, when the run was stopped with the patch unfinished | **7.8%** |
+| sessions reset, all after 300 s | **2,983** |
+| moves, against 2,963 in the first run | 7,318 |
+| overloads, against 29 | 159, at 26 of the 27 gates |
+
+No node crashed. Our reading is that the relief fed on itself. With every gate near its limit, they are overloaded in turn and not at once. Each sheds onto those that
+have yet to fail, and an overloaded gate counts only the packets that it reads, so its limit is learned too low. The leader's log was not fetched, so that is not proved,
+and that build also had [other changes for overload](overload-that-feeds-on-itself.md). The code is `experiments/relieving-slow-gates.patch`.
+Balancing cannot make room that the site lacks; fewer datagrams can.

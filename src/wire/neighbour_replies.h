@@ -15,12 +15,12 @@ inline void add_arp_reply(FrameSink& out, Port port, const MacAddress& own, cons
 }
 
 // RFC 4861, 7.2.4. A solicitation from the unspecified address asks whether the target is free.
-inline void add_nd_reply(FrameSink& out, const Hop& back, const IpAddress& source, const IpAddress& target) {
+inline void add_nd_reply(FrameSink& out, const Hop& back, const IpAddress& asker, const IpAddress& target) {
   NdMessage reply{NdType::advertisement, kNdRouter | kNdOverride, target, back.from};
-  if (source.is_unspecified())
+  if (asker.is_unspecified())
     return add_nd_frame(out, {back.port, back.from, multicast_mac(kAllNodes)}, target, kAllNodes, reply);
   reply.flags |= kNdSolicited;
-  add_nd_frame(out, back, target, source, reply);
+  add_nd_frame(out, back, target, asker, reply);
 }
 
 }  // namespace perch::wire

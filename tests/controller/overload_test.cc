@@ -45,31 +45,6 @@ TEST(Overload, ADrainWaitsForAGateThatCanCarryItsCustomers) {
   EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
 }
 
-TEST(Overload, AGateThatIsTooSlowForItsShareIsRelievedAndNotFilledAgain) {
-  TestSite site({.io_nodes = 4});
-  site.provision("acme", 64);
-  for (const Json& customer : site.customers()) site.stage.packets_per_s[customer["name"]] = 10'000;
-  site.run_for(10s);
-  const int share = count_on(site, "gate", "io-1");
-  overload(site, {"io-1"});
-  EXPECT_TRUE(site.within(20s, [&] { return count_on(site, "gate", "io-1") <= share * 3 / 4; }));
-  overload(site, {});
-  site.run_for(30s);
-  EXPECT_LT(count_on(site, "gate", "io-1"), share);
-}
-
-TEST(Overload, GatesThatAreAllOverloadedKeepTheirCustomers) {
-  TestSite site({.io_nodes = 4});
-  site.provision("acme", 64);
-  for (const Json& customer : site.customers()) site.stage.packets_per_s[customer["name"]] = 10'000;
-  site.run_for(10s);
-  const Json before = site.customers();
-  overload(site, {"io-0", "io-1", "io-2", "io-3"});
-  site.run_for(15s);
-  for (size_t i = 0; const Json& customer : site.customers())
-    EXPECT_EQ(customer["gate"], before[i++]["gate"]);
-}
-
 TEST(Overload, ADrainPassesOverAnOverloadedHost) {
   TestSite site;
   site.provision("acme", 16);

@@ -21,8 +21,6 @@ bool is_pinned(const Customer& customer, const Node& node) {
          (node.record.role == Role::io ? customer.record.chosen_gate : customer.config().preferred_host);
 }
 
-bool is_too_slow(const Node& node) { return node.overloaded && node.overloaded_at_pps != 0; }
-
 int64_t mean_load_without(const std::string& rack, Role role, const Fleet& fleet) {
   int64_t total = 0;
   int64_t survivors = 0;
@@ -58,27 +56,11 @@ void Balance::tick() {
   review_at_ = cell_.now() + kReviewInterval;
   peak_.tick(cell_);
   withdraw_requests();
-  note_overloads();
   review(Seat::gate);
   if (hosts_are_copying()) {
     busy_since_.erase(Seat::owner);
   } else {
     review(Seat::owner);
-  }
-}
-
-// Machines differ, so one may be overloaded with no more than its share. If it still is after it has been
-// relieved, it can carry less again. A node with next to no traffic is overloaded by something else.
-void Balance::note_overloads() {
-  for (auto& [name, node] : cell_.fleet.nodes()) {
-    if (node.record.role != Role::io) continue;
-    const int64_t load = node.usage.load;
-    int64_t& known = node.overloaded_at_pps;
-    if (!node.overloaded) {
-      if (load > known) known = 0;
-    } else if (LoadSpread{}.is_excessive(load) && (known == 0 || load <= with_margin(known))) {
-      known = load;
-    }
   }
 }
 
@@ -117,8 +99,7 @@ void Balance::review(Seat seat) {
 std::vector<Balance::Strain> Balance::strains_of(const Node& node, const LoadSpread& spread) const {
   std::vector<Strain> strains;
   const int64_t own = node.usage.load;
-  int64_t bearable = own - excess_after_worst_loss(node);
-  if (is_too_slow(node)) bearable = std::min(bearable, with_margin(node.overloaded_at_pps));
+  const int64_t bearable = own - excess_after_worst_loss(node);
   const int64_t goal = spread.is_excessive(own) ? std::min(spread.mean, bearable) : bearable;
   if (goal < own) strains.push_back({"", own, goal});
   for (const auto& [rack, inherited] : node.usage.inherited) {
@@ -146,7 +127,7 @@ void Balance::relieve(const Node& node, const Strain& strain, const LoadSpread& 
   std::ranges::stable_sort(charged, std::greater(), load_of);
 
   const bool is_own = strain.lost_rack.empty();
-  const bool is_over_capacity = excess_after_worst_loss(node) > 0 || (is_own && is_too_slow(node));
+  const bool is_over_capacity = excess_after_worst_loss(node) > 0;
   int64_t load = strain.load;
   for (Customer* customer : std::span(charged).subspan(is_own && !charged.empty() ? 1 : 0)) {
     const int64_t moved = load_of(customer);

@@ -28,7 +28,6 @@ class Balance {
   };
 
   void withdraw_requests();
-  void note_overloads();
   [[nodiscard]] bool hosts_are_copying() const;
   void review(Seat seat);
   [[nodiscard]] std::vector<Strain> strains_of(const Node& node, const LoadSpread& spread) const;

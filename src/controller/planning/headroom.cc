@@ -34,13 +34,8 @@ int64_t excess_after_worst_loss(const Node& node) {
   return node.capacity_pps == 0 ? 0 : std::max<int64_t>(load_after_worst_loss(node) - node.capacity_pps, 0);
 }
 
-int64_t with_margin(int64_t load) { return load - load / 8; }
-
 bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary) {
   if (node.table_capacity_bytes != 0 && node.usage.tables + customer.table_bytes() > table_capacity(node))
-    return true;
-  if (primary == nullptr && node.overloaded_at_pps != 0 &&
-      node.usage.load + customer.load(Role::io) > with_margin(node.overloaded_at_pps))
     return true;
   if (node.capacity_pps == 0) return false;
   const int64_t load = primary != nullptr ? load_after_loss(node, *primary) : load_after_worst_loss(node);

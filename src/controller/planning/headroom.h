@@ -18,9 +18,6 @@ int64_t load_after_loss(const Node& node, const Node& lost, int64_t least = 0);
 // known.
 int64_t excess_after_worst_loss(const Node& node);
 
-// What an I/O node may carry if it was overloaded with `load`.
-int64_t with_margin(int64_t load);
-
 // With the customer, which is discharged: as its owner or gate, or else as the shadow or standby of
 // `primary`.
 bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary);

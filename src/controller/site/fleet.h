@@ -110,11 +110,10 @@ struct Node {
   std::vector<uint32_t> reserves;  // as reported
   Usage usage;
   absl::flat_hash_map<uint32_t, uint32_t>
-      switches;                   // of the customers whose gate it is: how many have each address
-  int64_t capacity_pps = 0;       // by its latest hello to this leader; zero if it is not known
-  int64_t overloaded_at_pps = 0;  // of an I/O node, as its last overload began; zero once it has carried more
-  uint32_t group = 0;             // see groups.h
-  Wave wave = Wave::none;         // a hint, like `favoured`
+      switches;              // of the customers whose gate it is: how many have each address
+  int64_t capacity_pps = 0;  // by its latest hello to this leader; zero if it is not known
+  uint32_t group = 0;        // see groups.h
+  Wave wave = Wave::none;    // a hint, like `favoured`
 
   proto::HostMemory memory;              // by its latest hello to this leader
   std::optional<uint64_t> memory_share;  // see memory_shares.h
