@@ -32,6 +32,7 @@ std::vector<Prefix> routers_on(const config::Circuit& circuit, const Routers& ro
         if (name.empty() || !routers.contains({{}, router->second}))
           found.push_back({router->second, subnet.length});
       }
+      if (circuit.name.empty()) break;
     }
   }
   return found;
