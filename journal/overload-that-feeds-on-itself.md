@@ -29,6 +29,7 @@ The twin at 70 times slower, one deterministic run each. 350 resets are the refl
 
 The fourth alone is shown by `tests/scenarios/files/gates-catch-up.yaml`, in which gates are slowed for 2 s. On cores 33 times slower they lost 54% of the packets around that, and 18% from 3 s after its end. Now it is 32%, and none.
 A new spell in every round did no better than one in 20 ms.
+It first applied under `forwarding: host` too, where one twin of `flood-at-slow-gates.yaml` then lost 0.14% of the light customers' packets, and may lose 0.1%. Two unrelated changes also made that twin pass, so its margin is thin: see [Z22b](bug-light-loss-as-flood-begins.md).
 
 ## On real processes
 

@@ -452,7 +452,10 @@ Time Dispatcher::poll(Time now) {
   const Time release_at = release(now);
   egress_.flush();
   finish_reviews(now);
-  if (!load_.is_behind || now >= spell_began_at_ + kLongestSpell) {
+  // A frame that goes by its host costs more than one that is queued, so such a spell may last.
+  const auto goes_by_table = [](const Customer* customer) { return customer->goes_by_table; };
+  if (!load_.is_behind ||
+      (now >= spell_began_at_ + kLongestSpell && std::ranges::any_of(waiting_, goes_by_table))) {
     ++spell_;
     spell_began_at_ = now;
   }
