@@ -43,5 +43,5 @@ when all were overloaded at once, nothing moved. **The question** was whether th
 
 No node crashed. Our reading is that the relief fed on itself. With every gate near its limit, they are overloaded in turn and not at once. Each sheds onto those that
 have yet to fail, and an overloaded gate counts only the packets that it reads, so its limit is learned too low. The leader's log was not fetched, so that is not proved,
-and that build also had [other changes for overload](overload-that-feeds-on-itself.md). The code is `experiments/relieving-slow-gates.patch`.
+and that build also had [other changes for overload](overload-that-feeds-on-itself.md). The code is in `experiments/slow_gates`.
 Balancing cannot make room that the site lacks; fewer datagrams can.
