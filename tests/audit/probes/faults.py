@@ -8,6 +8,7 @@ import pytest
 from routers import Route
 from world import eventually
 
+ETCD_PEER_PORT = 7478
 FAST_BFD = {"neighbour": {"bfd": {"interval_ms": 100}, "session": {"bfd": True, "bfd_ms": 100}}}
 BFD = {"neighbour": {"bfd": {"interval_ms": 300}, "session": {"bfd": True}}}
 
@@ -95,3 +96,27 @@ def test_p128_nodes_do_not_hear_of_a_change_that_is_not_stored(probe, change):
         assert status == 504, answer
         time.sleep(8)
         probe.assert_unharmed(since)
+
+
+def test_p186_a_controller_that_gave_up_joining_counts_for_no_disk(probe):
+    """It has lost its disk, and reaches the others at every port but that of etcd's peers."""
+    site = probe.site
+    leader = site.status()["leader"]
+    joiner, other = (name for name in site.names("controller") if name != leader)
+    with probe.cut([joiner], [leader, other], f"tcp dport {ETCD_PEER_PORT}"):
+        for _ in range(2):
+            site.kill(joiner)
+            probe.world.run(f"find /run/{joiner} -mindepth 1 -delete")
+            site.start(joiner)
+            time.sleep(12)
+        assert probe.store({"name": "on-two-disks"})[0] == 0
+        with probe.powered_off(other):
+            began = time.monotonic()
+            while time.monotonic() < began + 20:
+                assert probe.store({"name": "on-one-disk"})[0] != 0
+            site.kill(leader)
+    time.sleep(5)
+    site.start(leader)
+    eventually(lambda: site.status().get("controllers", {}).get("ready") == 3, 90)
+    assert site.customer("on-two-disks")
+    assert probe.resets() == []
