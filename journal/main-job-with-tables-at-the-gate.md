@@ -49,6 +49,24 @@ and stayed overloaded for 8.5 s. Diverted traffic was read 8 kB a round, and onl
 So an idle machine does not show the loss, and **these runs do not prove the cure.** One run of the later commit beside several other sites, where a node waited for a
 core for 40 of 50 s, still lost 3.1%.
 
+## With circuits, history and tagged messages
+
+a1e777d and f09039e ran alternately on an idle machine, with seeds 90351 to 90353. All twelve runs passed, with no packet lost. f09039e still had
+[the relief of slow gates](small-machines-with-tables-at-the-gate.md), and a limit on the customers that one round attends to.
+
+| | a1e777d | f09039e |
+| --- | --- | --- |
+| **`drain-150`:** the drain, s | 2.70, 2.35, 2.31 | 2.03, 1.91, 1.40 |
+| the worst stall, ms | 15.1, 20.8, 15.7 | 7.7, 4.7, 7.2 |
+| bytes a route | 222, 256, 225 | 206, 189, 215 |
+| hosts' CPU, s | 152, 151, 151 | 122, 124, 118 |
+| **`full-site`:** the drain, s | 3.09, 2.22, 3.58 | 1.48, 1.74, 1.28 |
+| the worst stall, ms | 55, 37, 53 | 27, 13, 13 |
+| delay at 99%, ms | 5.9, 8.2, 7.2 | 1.4, 1.5, 1.3 |
+| packets reordered | 0, 0, 0 | 80, 38, 106 |
+
+**So `drain-150` has given back half of its gain:** it takes 0.81 of a1e777d's time, where e2c92d8 took 0.59. Copies are now tagged, and sandboxes carry their sessions' history. Which of those costs it was not measured.
+
 ## Where the time goes
 
 One profile of 55afc87, of 6 s at peak.

@@ -45,3 +45,9 @@ No node crashed. Our reading is that the relief fed on itself. With every gate n
 have yet to fail, and an overloaded gate counts only the packets that it reads, so its limit is learned too low. The leader's log was not fetched, so that is not proved,
 and that build also had [other changes for overload](overload-that-feeds-on-itself.md). The code is in `experiments/slow_gates`.
 Balancing cannot make room that the site lacks; fewer datagrams can.
+
+## Without the relief
+
+**The question** was whether the site is steady again without it, and with those other changes. fda59ef ran with seed 80418 on a third set of machines, 78% busy at the median.
+It reset no session, made 2,954 moves, had 54 overloads, and patched every host in 120 s. That fits the reading above. But **it still failed:** it lost 0.65% of 469 million packets,
+and one customer lost packets for 5.9 s around a move. Whether that is worse than the first run for the code, the seed or the machines is not known.

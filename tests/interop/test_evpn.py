@@ -191,8 +191,15 @@ def test_the_leaf_s_own_routes_are_heeded(world):
     eventually(lambda: site.perch("show neighbours acme").count("02:bb:00:00:00:01") == 2)
 
     # A loop shows the leaf the sandbox's own address on a port.
-    fabric.leaf.run(f"bridge fdb replace {fabric.mac_of('acme')} dev port1001 master dynamic")
-    eventually(lambda: f"{fabric.leaf.address} has taken the MAC address of acme" in str(fabric.problems()))
+    mac = fabric.mac_of("acme")
+
+    def is_reported():
+        """FRR may put its remote entry back before it has seen the local one. A real loop would go on, too."""
+        if mac not in fabric.leaf.run("bridge fdb show dev port1001"):
+            fabric.leaf.run(f"bridge fdb replace {mac} dev port1001 master dynamic")
+        return f"{fabric.leaf.address} has taken the MAC address of acme" in str(fabric.problems())
+
+    eventually(is_reported)
     site.move("acme", "gate")
     eventually(lambda: "evpn_mac_conflict" not in fabric.problems())
     reach(host, "10.1.1.1")

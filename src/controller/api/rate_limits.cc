@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kBytesPerRequest = 64 << 10;
 
 Rate rate_of(Access access) {
-  constexpr std::array<uint64_t, 3> kRequestsPerS{50, 500, 5000};  // by Access
-  return {kRequestsPerS[raw(access)], 2s};
+  constexpr std::array<uint64_t, 4> kRequestsPerS{50, 500, 5000, 5000};  // by Access
+  return {kRequestsPerS.at(raw(access)), 2s};
 }
 
 }  // namespace
