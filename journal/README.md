@@ -439,6 +439,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G432 | [Hosts kept their default router on a disabled circuit](bug-no-final-router-advertisement.md) | fixed |
 | G462 | [A customer's router with BFD kept its routes after its neighbour was removed](bug-router-with-bfd-keeps-routes-after-removal.md) | fixed |
 | G463 | [A border's session flapped after a long partition had healed](bug-border-session-flaps-after-a-long-cut.md) | fixed |
+| G490 | [A reflector running FRR that is short of CPU can drop a restarted sandbox's routes for a few seconds](bug-slow-frr-drops-a-restarted-sandbox.md) | open |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |

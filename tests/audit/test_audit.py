@@ -16,6 +16,7 @@ from .checker.verdict import Verdict
 from .doctor import Doctor
 
 pytestmark = pytest.mark.alone
+FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had lost [^\n]*kill_forwarders"
 
 
 def audit(*arguments):
@@ -45,6 +46,7 @@ def is_missed(folder, doctoring):
     return doctoring.split("__")[0] not in {violation.check for violation in found}
 
 
+@pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': \d}}")
 def test_every_check_fails_on_a_doctored_record(tmp_path):
     audit("--minutes", "0.6", "--keep", tmp_path)
     real, doctorings = record_in(tmp_path), [name for name in vars(Doctor) if "__" in name.strip("_")]
