@@ -9,7 +9,7 @@ hosts' CPU, against 11% for encoding and 5% for cryptography. Behind that stood 
 
 ## Rebuilding less
 
-The first two rows are from the attempt in `experiments/unfinished`, on older code.
+The first two rows are from the attempt in `experiments/first_attempts`, on older code.
 
 | design | result |
 | --- | --- |

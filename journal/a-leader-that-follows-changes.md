@@ -10,7 +10,7 @@ With 10,000 customers the leader took a whole core while nothing happened. Each 
 
 | | |
 | --- | --- |
-| A planner over a snapshot of the site, as in `experiments/unfinished` | It reached 2.6% of a core, but grew the planner from 1,686 to 2,300 lines, and a snapshot still costs a pass over all customers. A hundred fixes since then are in the rules that it would replace. Not ported. |
+| A planner over a snapshot of the site, as in `experiments/first_attempts` | It reached 2.6% of a core, but grew the planner from 1,686 to 2,300 lines, and a snapshot still costs a pass over all customers. A hundred fixes since then are in the rules that it would replace. Not ported. |
 | A deadline for each of the planner's timers | There are about thirty, many of them in the nodes' silences and not the leader's clock. One that is forgotten stops a repair. Argued only. |
 | **Sweep only the unsettled** | Whoever waits for anything is planned each second, as before, so no rule or timer changed. Only rest has to be recognised, and a doubt costs time, not a repair. |
 

@@ -8,7 +8,7 @@ Topic: routes. A sandbox's sessions to its site's two borders cross the core cir
 
 | option | verdict |
 | --- | --- |
-| A learning bridge between the gates, over the fabric | The first attempt, in `experiments/unfinished`. A partition between I/O nodes reset these sessions, and a sandbox that was cut off from both borders was withdrawn though its packets still flowed. Every I/O node also had to watch every other. |
+| A learning bridge between the gates, over the fabric | The first attempt, in `experiments/first_attempts`. A partition between I/O nodes reset these sessions, and a sandbox that was cut off from both borders was withdrawn though its packets still flowed. Every I/O node also had to watch every other. |
 | The bridge, and the core circuit when that fails | As strong as direct peering, but it has two ways, a judgment of when to change, and a second way that is hardly ever used. Not built. |
 | To the border's MAC, through the core's switch | A VTEP does not send a frame back into the tunnels that it came from. Not built. |
 | **Through a gateway, always** | Packets between two sandboxes already go that way. It is 50 lines, and adds nothing to the fabric. |

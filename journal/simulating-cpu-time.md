@@ -8,7 +8,7 @@ depended on the machine. CI failed twice for that, and no failure could be repla
 | option | verdict |
 | --- | --- |
 | Charge the CPU time that a node really uses, or its instructions | Rejected on paper. A seed would not replay, or only with one compiler. |
-| The model in `experiments/unfinished`: a round runs at one instant, and its costs delay the next | Its charges were kept. But what a round sent left at its start, and nothing arrived during it. Nodes could not share a core. And it had queues of its own in place of `runtime::Intake`, so undoing L1's fix would have changed nothing. |
+| An earlier model (in the unfinished patches that c0158eb still has): a round runs at one instant, and its costs delay the next | Its charges were kept. But what a round sent left at its start, and nothing arrived during it. Nodes could not share a core. And it had queues of its own in place of `runtime::Intake`, so undoing L1's fix would have changed nothing. |
 | New, smaller cases in C++ | Rejected on paper. Each limit and excuse of the lab's judge would be written twice, and "as strict" would be an opinion. |
 | **Each node a fiber on a simulated core; the original file, conducted and judged by the lab's own code** | Chosen. |
 
