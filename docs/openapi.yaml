@@ -5,7 +5,7 @@ info:
   description: >
     The API of one site. Any controller takes any request and passes it to the leader. A change without a
     `ticket` is refused with 428, and one is safe to repeat if each try has the same.
-    api.md gives the meaning of each field, and config.md the
+    api.md has the rules that all requests share, and config.md the
     keys of a site and a customer. `x-role` is the least role that may ask.
 servers:
   - url: https://{controller}:7480
@@ -23,6 +23,15 @@ paths:
   /v1/events:
     get:
       summary: What has happened lately
+      description: >
+        The latest `limit` (1,000), the oldest first. `skip` leaves out the latest so many, and `earlier` counts the rest. To
+        follow them, pass the answer's `last` as `after`, with its `generation`; `wait_s` (up to 10) then waits for one. Besides
+        those of sessions (sessions.md), the kinds are leading, era, node, format, config, placed, promoted, failed_over,
+        repaired, recovered, deleted, drain, undrain, drained, packing, refill, refilled, fenced, cloned, pardoned, patch,
+        path_lost, path_lossy, path_restored, switch_silent, not_in_flood_list, path_mtu, diverged, copying, handover, moved and
+        move_failed. A move's `cause` is requested, drain, refill, unprotected, crowded, preferred, racks, idle_gate, load, room,
+        standby, lagging or cut_link. Only a move of the owner alone has `pause_s`, and a follower may get the event before that
+        is known.
       x-role: operator
       parameters:
         - {name: after, in: query, schema: &count {type: integer, minimum: 0}}
@@ -61,6 +70,9 @@ paths:
   /v1/moves:
     get:
       summary: Moves under way, and totals
+      description: >
+        The totals outlive a leader. It is cheap enough to poll every few milliseconds. Each of `copies_diverged` is a replica
+        that could not replay its owner's journal, which is a bug in Perch, or that refused the state of another build.
       x-role: operator
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Moves"}}}}
@@ -144,6 +156,8 @@ paths:
   /v1/rollback:
     post:
       summary: Makes the config what it was at a revision
+      description: >
+        With `based_on`, 409 unless that is the latest revision.
       x-role: admin
       parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
       requestBody:
@@ -155,6 +169,8 @@ paths:
   /v1/confirm:
     post:
       summary: Keeps a revision that awaits confirmation
+      description: >
+        409 if it is too late.
       x-role: provisioner
       parameters: [*ticket]
       requestBody:
@@ -172,6 +188,8 @@ paths:
   /v1/restore:
     post:
       summary: Puts a backup in place
+      description: >
+        409 if the site has customers, unless `replace` is true.
       x-role: admin
       parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
       requestBody:
@@ -184,6 +202,8 @@ paths:
   /v1/customers:
     get:
       summary: Customers by name, without their config
+      description: >
+        `deleting` lists deleted customers that may still be routing. The borders are apart, as `borders`.
       x-role: operator
       parameters:
         - {name: node, in: query, schema: *text, description: With any part on this node}
@@ -204,6 +224,8 @@ paths:
   /v1/placements:
     get:
       summary: Where the customers are; cheap enough to follow closely
+      description: >
+        With `since`, only those that have changed, unless `whole` is true.
       x-role: operator
       parameters:
         - {name: since, in: query, schema: *text, description: The `cursor` of the last answer}
@@ -229,6 +251,10 @@ paths:
     parameters: [*name]
     post:
       summary: Moves the owner to a host, or the gate to an I/O node
+      description: >
+        Without `to`, the controller chooses a host. It answers once the request is stored. The move is over when the customer has
+        no `move`, and worked if `owner` or `gate` is then `to`. A customer takes one requested move at a time. Once moved, it is
+        no longer drawn back to its `preferred_host`, until that key changes.
       x-role: operator
       parameters: [*ticket]
       requestBody:
@@ -255,6 +281,8 @@ paths:
     parameters: [*name]
     post:
       summary: Resets BGP sessions, or has their routes sent again
+      description: >
+        `peer` is an address or `all`. It answers once the shadow has the command too.
       x-role: operator
       parameters: [*ticket]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Clear"}}}}
@@ -288,6 +316,13 @@ paths:
     parameters: [*name]
     get:
       summary: BGP sessions
+      description: >
+        `since_s` is the time since the session entered or left Established, and `resets` how often it left. `last_error` says why
+        it cannot come up, or else why it last left; `why_down` gives the likeliest cause, from ARP upward, and `held_down`
+        whether a limit keeps it down. `unexplained_reset_s` is the age of the last reset that no operator ordered, and that the
+        peer did not choose or earn. `counters` and `resets` may fall when `discontinuity_id` changes, at a failover or a
+        replacement. `stale_timer_s` runs until stale routes are tagged or removed, and `retry_in_s` until a session that broke a
+        limit is tried again.
       x-role: customer
       parameters:
         - {name: peer, in: query, schema: *text}
@@ -300,6 +335,9 @@ paths:
     parameters: [*name]
     get:
       summary: Every path of each prefix, and why it won, lost or was filtered
+      description: >
+        The view `table` (the default) shows attributes after import, `received` as the peer sent them, and `advertised` as `peer`
+        is sent them. A page can end among the paths of one prefix, and the next then begins with the rest.
       x-role: customer
       parameters:
         - &prefix {name: prefix, in: query, schema: *text, description: "A prefix, for all within it, or an address"}
@@ -406,6 +444,10 @@ paths:
     parameters: [*name]
     post:
       summary: Starts or prolongs a capture, and reads a page of it from one gate
+      description: >
+        With `{}` it names the gates to read from, and with `{gate, from}` it gives frames in base64. Leave out `from` to start
+        now, and then give the last `next`; read a gate that appears later from 0. A capture lasts while somebody asks at least
+        every 5 s.
       x-role: operator
       requestBody:
         content: {application/json: {schema: {type: object, properties: {gate: *text, from: *count}}}}
@@ -436,6 +478,12 @@ paths:
   /v1/drain:
     post:
       summary: Marks hosts or I/O nodes to be emptied
+      description: >
+        It answers at once, and the mark outlives restarts. `unprotected` lets customers give up shadows or standbys that no other
+        node can take. `toward` names nodes to fill first. While a patch holds the site, `next` has the large tables of those
+        nodes copied ahead, once this drain is done. A dry run only says what would block it. That, and a new drain that is not
+        `for_patch`, also list in `short` what the rest would lack at the peak with one more node or rack `lost`, and in `unrated`
+        the nodes without `capacity_pps`.
       x-role: operator
       parameters: [*ticket, *dry_run]
       requestBody:
@@ -452,6 +500,9 @@ paths:
   /v1/undrain:
     post:
       summary: Returns nodes to service
+      description: >
+        It calls off their moves. With `for_patch`, it removes only the marks that a drain with that key has set. Without it, 409
+        for a node that a patch is restarting.
       x-role: operator
       parameters: [*ticket]
       requestBody:
@@ -461,11 +512,18 @@ paths:
   /v1/drains:
     get:
       summary: The progress of every marked node
+      description: >
+        A drain is `blocked` if nothing can move; moves have kept failing for a minute at every node that fits; a second copy is
+        too slow; the node has stopped reporting; a switch still sends a customer's frames to it; or, unless it is `unprotected`
+        or `for_patch`, it would leave an owner and its shadow on one machine. It is `done` when the node holds nothing, and its
+        former customers are as protected as before.
       x-role: operator
       responses: *drains
   /v1/refill:
     post:
       summary: Gives hosts that have come back their share of customers
+      description: >
+        Each host has `refilling` until no more will come.
       x-role: operator
       parameters: [*ticket]
       requestBody: &nodes
@@ -479,6 +537,8 @@ paths:
   /v1/fence:
     post:
       summary: Declares the present processes of nodes gone. Switch them off first
+      description: >
+        409 for a node that is reporting. Fencing a node that still serves can give a customer two owners.
       x-role: operator
       parameters: [*ticket]
       requestBody: *nodes
@@ -492,6 +552,9 @@ paths:
     parameters: [*name]
     post:
       summary: Claims the site for the patch of this name, unless another has it
+      description: >
+        409 while another has it. A claim keeps out other claims, and nothing else. It lapses after 30 s, which a new leader
+        begins afresh.
       x-role: operator
       parameters: [*ticket]
       requestBody: {content: {application/json: {schema: {type: object, properties: {note: *text}}}}}
@@ -500,6 +563,8 @@ paths:
         default: *error
     delete:
       summary: Gives the claim back
+      description: >
+        `deleted` is false if it was not yours, or if a command may yet restart a controller.
       x-role: operator
       parameters: [*ticket, {name: force, in: query, schema: *flag, description: Even if a command may yet restart a controller}]
       responses: *deleted
@@ -507,6 +572,8 @@ paths:
     parameters: [*name]
     post:
       summary: Keeps the claim from lapsing until these nodes have restarted
+      description: >
+        Send it before you start what restarts them.
       x-role: operator
       parameters: [*ticket]
       requestBody: *nodes
@@ -515,6 +582,8 @@ paths:
     parameters: [*name]
     post:
       summary: Keeps the claim from lapsing
+      description: >
+        409 once it has lapsed. Renew it before each step.
       x-role: operator
       responses: *claim
 
@@ -553,6 +622,8 @@ paths:
     parameters: [*name]
     delete:
       summary: Revokes a token
+      description: >
+        409 for the last admin. `in_node_file` says that `admin_token_sha256` names it.
       x-role: admin
       parameters: [*ticket]
       responses: *deleted

@@ -18,6 +18,10 @@ index had changed in 122 of 526 commits, so changes collided there.
 | the package's links | `packaging/relink_docs.py` turns a link that leaves the manual into text that names the file. | Shipping the journal, which itself links to the code. Links to the web: the project has no address. |
 | the tutorial | One shell script, which opens a shell inside its own namespaces. It needs no root, and ships in the package. | Attaching routers to `perch-lab up`, whose nodes are on the machine's own loopback: a router's namespace cannot reach that without root, and changes to the machine's network. |
 
+By release 0.2.0 new features had taken the pages to 295 kB. A second pass left 240 kB, not the 200 that we wanted. Most of the difference was moved, not deleted:
+the walks through the code, the full rules of ownership and the lab's keys went beside the code, and each request's rules into the OpenAPI file, where a generated
+client shows them. The rest is guides, config keys, guarantees and their fine print. Moving those would take them from a reader who has only the package.
+
 These were argued, and the rejected ones were not built.
 
 ## What the tests show
