@@ -27,6 +27,8 @@ foreach(folder
 endforeach()
 
 if(PERCH_TESTS)
+  add_library(test_main STATIC tests/main.cc)
+  target_link_libraries(test_main PUBLIC GTest::gmock PRIVATE spdlog::spdlog)
   file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt experiments/CMakeLists.txt)
   foreach(suite ${suites})
     get_filename_component(folder ${suite} DIRECTORY)

@@ -49,7 +49,7 @@ function(perch_tests name)
   set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
   add_executable(${name}_test ${sources})
-  target_link_libraries(${name}_test PRIVATE ${arg_USES} GTest::gmock GTest::gtest_main)
+  target_link_libraries(${name}_test PRIVATE ${arg_USES} test_main)
   perch_precompile(${name}_test test)
   if(arg_SHARDS)
     perch_add_shards(${name} ${arg_SHARDS})

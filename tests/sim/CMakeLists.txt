@@ -17,7 +17,7 @@ target_link_libraries(perch-sim PRIVATE sim CLI11::CLI11)
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
 add_executable(sim_test ${tests})
-target_link_libraries(sim_test PRIVATE sim GTest::gmock GTest::gtest_main)
+target_link_libraries(sim_test PRIVATE sim test_main)
 perch_precompile(sim_test test)
 set_target_properties(sim_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 perch_add_shards(sim 12)
