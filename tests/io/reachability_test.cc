@@ -119,6 +119,7 @@ class Path final : public runtime::Network, wire::FrameSink {
     if (random_.chance(loss_out) || random_.chance(loss_back)) return;
     EXPECT_TRUE(wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes bytes) {
       const wire::EthernetFrame frame = wire::parse_ethernet(bytes).value();
+      if (parse_echo(bytes)) return Writer(add_frame({vni, kSwitch}, bytes.size())).bytes(bytes);
       const bool is_too_long = router_mtus.contains(vni) && frame.payload.size() > router_mtus[vni];
       if (router_losses.contains(vni) && random_.chance(router_losses[vni])) return;
       if (!dead_routers.contains(vni) && !is_too_long) answer({vni, kSwitch}, frame);
@@ -509,6 +510,20 @@ TEST(PathMtu, ALimitThatAffectsOnlyOneCustomerNeedsNoOtherToConfirmIt) {
   path.underlay_mtu = 1500;
   path.run_for(10s);
   EXPECT_EQ(path.mtu(), 1450);
+}
+
+// Bug G530.
+TEST(Reachability, AnswersAGateByArpInTheRoundInWhichItsLastCustomerLeft) {
+  Path path;
+  path.node.gateways().configure(Revision{1}, {.gateways = {kRouter}});
+  path.node.set_echo_address(CustomerId{1}, Ipv4Address{0x0a000064});
+  path.run_for(1s);
+  ASSERT_TRUE(path.node.find(kSwitch)->routers().front().is_echoed);
+  path.node.set_echo_address(CustomerId{1}, std::nullopt);
+  const Time asked_at = static_cast<runtime::Network&>(path).now();
+  path.node.update(kSwitch, [&](SwitchPath& asked) { asked.probe_for_gate(asked_at, 0, /*credit=*/1); });
+  path.run_for(2ms);
+  EXPECT_GT(path.node.find(kSwitch)->answered_at(), asked_at);
 }
 
 }  // namespace

@@ -441,6 +441,8 @@ void SwitchPath::probe_for_gate(Time now, uint32_t router_digest, int credit) {
   const auto named = std::ranges::find(routers_, router_digest,
                                        [](const ProbedRouter& router) { return router.target.digest(); });
   ProbedRouter& router = named != routers_.end() && named->is_in_use ? *named : next_router(now);
+  // The node may have lost its last customer since the poll that set the share.
+  router.is_echoed &= echoes_.has_address();
   const Duration gap =
       router.is_echoed ? share_.extra_echo_gap() : share_.extra_gap(routers_in_use_, /*is_for_gate=*/true);
   if (credit >= kCreditOfProof) extra_for_gates_ = extra_echoes_ = {};
