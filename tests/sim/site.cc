@@ -6,6 +6,7 @@
 #include "host/host.h"
 #include "io/io_node.h"
 #include "kernel.h"
+#include "seeded_tokens.h"
 
 namespace perch::sim {
 namespace {
@@ -57,6 +58,7 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
       random_{seed},
       etcd_([&timeline](Duration delay, support::Task task) { timeline.after(delay, std::move(task)); },
             mix(seed)) {
+  seed_tokens(seed);
   const auto address_of = [&](uint32_t role, int index) {
     return Ipv4Address{shape.first_address.value + (role << 8) + static_cast<uint32_t>(index)};
   };

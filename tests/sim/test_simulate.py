@@ -55,6 +55,11 @@ def test_sites_half_way_through_an_upgrade_keep_the_same_promises(backbone):
     assert done.stdout.endswith("50 passed, 0 failed\n"), done.stdout + done.stderr
 
 
+def test_a_seed_with_borders_gives_the_same_run_in_every_process():
+    first, second = (simulate("--replay", "604", "--backbone", "borders").stdout.splitlines()[-1] for _ in range(2))
+    assert "digest=" in first and first == second
+
+
 def test_sites_whose_hosts_forward():
     done = simulate("--forwarding", "host", "--seeds", "100")
     assert done.stdout.endswith("100 passed, 0 failed\n"), done.stdout + done.stderr
