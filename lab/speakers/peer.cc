@@ -49,7 +49,7 @@ Peer::Peer(ShardContext& context, Customer& customer, PeerIndex index)
   if (reflector_ == nullptr) return;
   reflector_->add(plan_, *this);
   client_ = std::make_unique<ClientWatch>(std::chrono::seconds(plan_.hold_s));
-  relayed_ = std::make_unique<RelayedChanges>();
+  relayed_ = std::make_unique<RelayedChanges>(std::chrono::seconds(plan_.hold_s));
 }
 
 bool Peer::has_address(const IpAddress& address) const {
@@ -124,7 +124,8 @@ void Peer::on_client_segment(Time now, ClientWatch::Sender sender, const wire::I
   if (!segment) return;
   if (client_->on_segment(now, sender, *segment)) context_.schedule.wake(*this);
   if (!client_->is_current(sender, *segment)) return;
-  if (established()) relayed_->on_read_by_border(session_.acknowledged() - session_.tcp().unread_by_peer());
+  if (established())
+    relayed_->on_read_by_border(now, session_.acknowledged() - session_.tcp().unread_by_peer());
   if (sender == ClientWatch::Sender::border) {
     relayed_->on_border_segment(*segment);
   } else {

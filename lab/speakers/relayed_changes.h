@@ -5,7 +5,8 @@
 //
 // That session's UPDATEs are not decoded. A change is taken to lie just behind what the border had sent when
 // it had both the change and room in the sandbox's window. So only a sandbox that has yet to read those bytes
-// gains time, and a border that keeps a change to itself gains none.
+// gains time, and a border that keeps a change to itself gains none. Bytes that the sandbox does not
+// acknowledge excuse it for a hold time at most, after which a session to the reflector would have ended.
 
 #include <deque>
 
@@ -16,6 +17,8 @@ namespace perch::lab {
 
 class RelayedChanges {
  public:
+  explicit RelayedChanges(Duration hold_time) : hold_time_(hold_time) {}
+
   void add(Time sent, RouteIndex route) { at_border_.push_back({route, sent}); }
   void clear() {
     at_border_.clear();
@@ -28,12 +31,13 @@ class RelayedChanges {
     for (auto it = at_border_.rbegin(); it != at_border_.rend() && it->end == kUnwritten; ++it) it->end = end;
   }
 
-  void on_read_by_border(uint64_t end) {
+  void on_read_by_border(Time now, uint64_t end) {
     const size_t waiting = static_cast<size_t>(sent_ - acknowledged_) + largest_window_ - window_;
     for (; !at_border_.empty() && at_border_.front().end <= end; at_border_.pop_front()) {
       Change change = at_border_.front();
       unread_.add(change.sent, change.route);
       change.end = sent_;
+      change.due = std::min(now + hold_time_, change.sent + UnreadChanges::kLongestExcuse);
       undelivered_.push_back(change);
     }
     unread_.on_written(0, /*with_all=*/waiting < largest_window_ / 2);
@@ -51,7 +55,7 @@ class RelayedChanges {
 
   void on_client_segment(const tcp::Segment& segment) {
     if (segment.opens()) {
-      *this = {};
+      *this = RelayedChanges(hold_time_);
       window_scale_ = segment.header.window_scale.value_or(0);
     }
     if (!segment.header.has(tcp::kAck) || segment.header.ack > end_) return;
@@ -65,23 +69,26 @@ class RelayedChanges {
   // As UnreadChanges::look().
   std::optional<RouteIndex> look(Time now, Routes& routes) {
     while (!undelivered_.empty() && undelivered_.front().end <= acknowledged_) undelivered_.pop_front();
-    if (!undelivered_.empty() && now >= put_off_at_ + kPutOffGap) {
+    if (!undelivered_.empty() && now >= put_off_at_ + UnreadChanges::kPutOffGap) {
       put_off_at_ = now;
-      for (const Change& change : undelivered_) routes.note_unread(now, change.route);
+      for (const Change& change : undelivered_) {
+        if (now + kUnobserved <= change.due) routes.note_unread(now, change.route);
+      }
     }
     return unread_.look(now, sent_ - acknowledged_, largest_window_ - window_, routes);
   }
 
  private:
   static constexpr uint64_t kUnwritten = UINT64_MAX;
-  static constexpr Duration kPutOffGap = 100ms;
 
   struct Change {
     RouteIndex route = 0;
     Time sent{};
     uint64_t end = kUnwritten;  // in the reflector's stream, and then in the border's
+    Time due = kNever;          // even if it is still undelivered
   };
 
+  Duration hold_time_;
   std::deque<Change> at_border_;
   std::deque<Change> undelivered_;  // behind bytes that the sandbox has not acknowledged
   UnreadChanges unread_;

@@ -13,6 +13,9 @@ namespace perch::lab {
 
 class UnreadChanges {
  public:
+  static constexpr Duration kPutOffGap = 100ms;
+  static constexpr Duration kLongestExcuse = 120s;
+
   void add(Time now, RouteIndex route) { changes_.push_back({route, now}); }
   void clear() { changes_.clear(); }
 
@@ -56,9 +59,7 @@ class UnreadChanges {
  private:
   static constexpr int64_t kUnwritten = INT64_MAX;
   static constexpr int64_t kWindowRounding = 16;  // less than any message
-  static constexpr Duration kPutOffGap = 100ms;
-  static constexpr Duration kStuckAfter = 9s;  // the usual hold time
-  static constexpr Duration kLongestExcuse = 120s;
+  static constexpr Duration kStuckAfter = 9s;     // the usual hold time
 
   struct Change {
     RouteIndex route = 0;

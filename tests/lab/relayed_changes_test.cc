@@ -10,6 +10,7 @@ namespace {
 class RelayedChangesTest : public testing::Test {
  protected:
   static constexpr uint16_t kWindow = 60'000;
+  static constexpr Duration kHoldTime = 9s;
 
   RelayedChangesTest() {
     relayed.on_client_segment({.header = {.flags = tcp::kSyn}});
@@ -19,11 +20,11 @@ class RelayedChangesTest : public testing::Test {
   }
 
   // The reflector withdraws a route, and the border reads that.
-  void withdraw() {
+  void withdraw(Duration read_after = 0s) {
     routes.change(start, 0, routes.state_of(0).gone(), true);
     relayed.add(start, 0);
     relayed.on_all_written(50);
-    relayed.on_read_by_border(50);
+    relayed.on_read_by_border(start + read_after, 50);
   }
 
   void send(uint32_t bytes) {
@@ -38,13 +39,21 @@ class RelayedChangesTest : public testing::Test {
     relayed.look(start + after, routes);
   }
 
+  // Once a second the border sends more, which the sandbox does not acknowledge.
+  void send_unacknowledged(Duration from, Duration until) {
+    for (Duration after = from; after <= until; after += 1s) {
+      send(19);
+      relayed.look(start + after, routes);
+    }
+  }
+
   bool is_due(Duration after) { return !routes.last_change(0)->under_way(start + after); }
 
   Rig rig{"[{group: a, count: 1, routes: 200}]"};
   Routes routes{rig.plan().customer(0)};
   Time start = rig.now();
   tcp::Sequence next{9000};
-  RelayedChanges relayed;
+  RelayedChanges relayed{kHoldTime};
 };
 
 TEST_F(RelayedChangesTest, AreDueWhenASlowSandboxHasReadThem) {
@@ -74,6 +83,29 @@ TEST_F(RelayedChangesTest, ExcuseNoSandboxThatHasStoppedReading) {
     acknowledge(second * 1s, 10'000 + 100 * second);
   }
   EXPECT_TRUE(is_due(13s));
+}
+
+TEST_F(RelayedChangesTest, WaitForBytesThatAreLostOnTheWayToTheSandbox) {
+  send(100);
+  withdraw();
+  send_unacknowledged(1s, 5s);
+  EXPECT_FALSE(is_due(6s));
+  acknowledge(6s, 0);
+  EXPECT_TRUE(is_due(5s + kUnobserved));
+}
+
+TEST_F(RelayedChangesTest, ExcuseUnacknowledgedBytesForAHoldTimeAtMost) {
+  send(100);
+  withdraw();
+  send_unacknowledged(1s, 30s);
+  EXPECT_TRUE(is_due(kHoldTime));
+}
+
+TEST_F(RelayedChangesTest, ExcuseNothingForLongerThanADeadRouteMayLive) {
+  send(100);
+  withdraw(115s);
+  send_unacknowledged(115s, 130s);
+  EXPECT_TRUE(is_due(120s));
 }
 
 }  // namespace
