@@ -213,10 +213,21 @@ void View::unexplained(Time now, const Destination& destination, const Path* pat
   recorder_.unexplained_updates(customer_.index, self_.peer, now, 1, path == nullptr);
   recorder_.incident(Incident::Kind::unexplained_update, customer_.index, now, [&] {
     const Prefix prefix = destination.prefix.widen();
-    if (path == nullptr) return fmt::format("{} was sent a withdrawal of {}", peer_name(self_.peer), prefix);
-    return fmt::format("{} was sent {} via {}, {}", peer_name(self_.peer), prefix, path->next_hop,
-                       to_string(path->attributes));
+    const std::string update =
+        path == nullptr ? fmt::format("a withdrawal of {}", prefix)
+                        : fmt::format("{} via {}, {}", prefix, path->next_hop, to_string(path->attributes));
+    return fmt::format("{} was sent {}{}", peer_name(self_.peer), update,
+                       describe_last_change(now, destination.prefix));
   });
+}
+
+std::string View::describe_last_change(Time now, const ShortPrefix& prefix) const {
+  const auto route = routes_.table().find(prefix);
+  const RouteChange* change = route ? routes_.last_change(*route) : nullptr;
+  if (change == nullptr) return "";
+  return fmt::format("; {} had {} it {:.3f} s before",
+                     routes_.is_own(routes_.table().set_of(*route).origin) ? "its router" : "the reflectors",
+                     change->withdrawn ? "withdrawn" : "announced", to_seconds(now - change->sent));
 }
 
 // --- When the session ends.

@@ -72,6 +72,7 @@ class View {
   bool store(Time now, RouteIndex slot, bool held, bool exact);
 
   void unexplained(Time now, const Destination& destination, const Path* path);
+  [[nodiscard]] std::string describe_last_change(Time now, const ShortPrefix& prefix) const;
 
   const CustomerPlan& customer_;
   Routes& routes_;

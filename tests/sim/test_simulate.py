@@ -43,6 +43,12 @@ def test_changes_that_a_slow_sandbox_has_yet_to_read_are_not_held_against_it(bac
     assert done.returncode == 0, done.stdout + done.stderr
 
 
+@pytest.mark.parametrize("backbone", ["direct", "borders"])
+def test_a_new_customer_is_sent_no_unexplained_update_beside_a_slow_host(backbone):
+    done = simulate("--replay", "1", "--scenario", "tests/scenarios/files/arrivals.yaml", "--backbone", backbone)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
 @pytest.mark.parametrize("ordeal", ["paused_gate", "long_stall", "chaos"])
 def test_kernels_that_forward_while_their_process_does_not_run(ordeal):
     done = simulate("--ordeal", ordeal, "--forwarding", "gate", "--plain", "--seeds", "25")
