@@ -216,7 +216,8 @@ int node(const Scenario& scenario, const Options& options, const NodeOptions& no
   if (!machines) return give_up(machines.error(), kBadInput);
   if (node_options.index >= machines->size())
     return give_up(fail("there is no machine {} in the list", node_options.index), kBadInput);
-  Result<Layout> layout = Layout::on_machines(scenario.fleet, *machines);
+  // A plan applies `with_borders`.
+  Result<Layout> layout = Layout::on_machines(Plan(scenario, 1).scenario().fleet, *machines);
   if (!layout) return give_up(layout.error(), kBadInput);
   if (std::ranges::none_of(scenario.steps, singles_out_peers)) layout->join_switches();
   const Plan plan(scenario, layout->shards());

@@ -145,7 +145,7 @@ int run(const Scenario& scenario, const Options& options) {
     if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
   }
   const Plan plan = plan_for(scenario, options);
-  Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
+  Layout layout = Layout::on_loopback(plan.scenario().fleet, plan.shards(), venue.block);
   if (plan.shards() > kFewShards && !venue.separate_controllers) layout.join_switches();
   return play_and_judge(plan, layout, std::move(venue), options, {options.sample});
 }
@@ -162,7 +162,7 @@ int up(Scenario scenario, const Options& options) {
   Venue venue{choose_cores(scenario.fleet, options)};
   if (const Result<> claimed = claim_block(venue); !claimed) return give_up(claimed.error());
   const Plan plan = plan_for(scenario, options);
-  const Layout layout = Layout::on_loopback(scenario.fleet, plan.shards(), venue.block);
+  const Layout layout = Layout::on_loopback(plan.scenario().fleet, plan.shards(), venue.block);
   return play_and_judge(plan, layout, std::move(venue), options,
                         {.sample = std::max(options.sample, kProbedWhileUp), .leave_running = true});
 }
