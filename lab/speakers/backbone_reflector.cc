@@ -64,12 +64,24 @@ void BackboneReflector::set_running(Time now, Running running) {
 
 size_t BackboneReflector::poll(Time now) {
   size_t bytes = session_.poll(now);
-  for (; !unacknowledged_.empty() && unacknowledged_.front().first <= session_.acknowledged();
-       unacknowledged_.pop_front())
-    context_.schedule.wake(*unacknowledged_.front().second);
+  follow_acknowledgements(now);
   if (session_.running() == Running::yes) bytes += write(now);
   session_.flush(now);
   return bytes;
+}
+
+// A peer looks at the border's window until its changes have been read, as it would on a session of its own.
+void BackboneReflector::follow_acknowledgements(Time now) {
+  for (; !unacknowledged_.empty() && unacknowledged_.front().first <= session_.acknowledged();
+       unacknowledged_.pop_front()) {
+    context_.schedule.wake(*unacknowledged_.front().second);
+    unread_.push_back(unacknowledged_.front());
+  }
+  if (unread_.empty() || now < looked_at_ + UnreadChanges::kPutOffGap) return;
+  looked_at_ = now;
+  const uint64_t read = session_.acknowledged() - session_.tcp().unread_by_peer();
+  for (const auto& [end, peer] : unread_) context_.schedule.wake(*peer);
+  while (!unread_.empty() && unread_.front().first <= read) unread_.pop_front();
 }
 
 size_t BackboneReflector::write(Time now) {
@@ -188,6 +200,7 @@ void BackboneReflector::on_down(Time now, Ending ending, std::string_view why) {
   turns_.clear();
   waiting_.clear();
   unacknowledged_.clear();
+  unread_.clear();
   has_all_memberships_ = owes_end_of_rib_ = false;
   spokesman().count_reset(now, number_, fmt::format("toward its border, {}", why));
   for_each_peer([&](Peer& peer) { peer.on_down(now, ending, why); });

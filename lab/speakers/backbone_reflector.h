@@ -48,6 +48,7 @@ class BackboneReflector final : public Scheduled, SessionUser {
   void for_each_peer(const auto& action);
   Result<> hand_out(std::span<const Destination> routes, const auto& action);
   [[nodiscard]] Customer& spokesman() const;
+  void follow_acknowledgements(Time now);
   size_t write(Time now);
 
   ShardContext& context_;
@@ -64,6 +65,8 @@ class BackboneReflector final : public Scheduled, SessionUser {
   std::deque<Peer*> turns_;
   std::set<const Peer*> waiting_;                          // in `turns_`
   std::deque<std::pair<uint64_t, Peer*>> unacknowledged_;  // with the end of what each wrote
+  std::deque<std::pair<uint64_t, Peer*>> unread_;          // the same, once it is acknowledged
+  Time looked_at_ = Time::min();
   bool has_all_memberships_ = false;
   bool owes_end_of_rib_ = false;
 };
