@@ -15,6 +15,12 @@ void keep_in(std::set<Ipv4Address>& set, Ipv4Address address, bool was_in, bool 
   if (was_in && !belongs) set.erase(address);
 }
 
+bool is_half_unread(const bgp::Session& session) {
+  const bgp::Channel* channel = session.established();
+  return channel != nullptr && 2 * channel->tcp().readable().size() > size_t{session.settings().buffer_kb}
+                                                                          << 10;
+}
+
 }  // namespace
 
 Border::Border(std::shared_ptr<const config::Packed> config, uint64_t seed)
@@ -397,6 +403,7 @@ void Border::update_status(Ipv4Address address) {
               .is_in_step = !peer.is_client() && peer.is_in_step(),
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = session.has_input(),
+              .is_backlogged = peer.is_client() && is_half_unread(session),
               .can_write = can_send_updates(peer) || peer.can_send_end_of_rib(rib_, restart_),
               .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address)});
 }
@@ -412,6 +419,7 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
     if (status.stale_since != kNever) stale_since_.insert(status.stale_since);
   }
   keep_in(readers_, address, before.can_read, status.can_read);
+  keep_in(backlogged_, address, before.is_backlogged, status.is_backlogged);
   keep_in(writers_, address, before.can_write, status.can_write);
   keep_in(incomplete_, address, before.is_incomplete, status.is_incomplete);
   buffered_bytes_ += uint64_t{status.buffered_bytes} - before.buffered_bytes;

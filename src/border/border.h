@@ -69,6 +69,7 @@ class Border {
     bool is_in_step = false;
     bool is_stale = false;
     bool can_read = false;
+    bool is_backlogged = false;  // a client, over half of whose receive buffer is unread
     bool can_write = false;
     bool is_incomplete = false;
   };
@@ -120,6 +121,7 @@ class Border {
 
   // border_work.cc
   void take_turns(const std::set<Ipv4Address>& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
+  void read_backlogged_client(PeerContext& context);
   void write(PeerContext& context, Peer& peer, Cost allowance);
   void advance_restart(Time now);
   [[nodiscard]] bool is_paced(const Peer& peer) const { return restart_.active() && peer.is_reflector(); }
@@ -151,6 +153,7 @@ class Border {
   std::set<std::pair<Time, Ipv4Address>> timers_;
   std::multiset<Time> stale_since_;
   std::set<Ipv4Address> readers_;
+  std::set<Ipv4Address> backlogged_;
   std::set<Ipv4Address> writers_;
   std::set<Ipv4Address> incomplete_;  // peers that are up, and some of whose wanted routes were not kept
   uint64_t buffered_bytes_ = 0;

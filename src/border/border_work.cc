@@ -16,6 +16,7 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   PeerContext context = context_at(now);
   rib_.sweep(bgp::kPhaseCost);
   take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) { peer.read(context, allowance); });
+  read_backlogged_client(context);
   conclude(now);
   take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
   poll(now, out);
@@ -37,6 +38,17 @@ void Border::take_turns(const std::set<Ipv4Address>& ready, Turns& turns,
   };
   serve(outside_, turns.outside);
   serve(ready, turns.any);
+}
+
+// On a border that is short of CPU, one round of all the clients can outlast a hold time. A client whose
+// window has closed could not even send a KEEPALIVE meanwhile, so one such client is read out of turn in each
+// slice.
+void Border::read_backlogged_client(PeerContext& context) {
+  if (backlogged_.empty()) return;
+  const auto drawn = static_cast<ptrdiff_t>(random_.below(backlogged_.size()));
+  const Ipv4Address address = *std::next(backlogged_.begin(), drawn);
+  peers_.at(address).peer.read(context, kTurnCost);
+  update_status(address);
 }
 
 void Border::write(PeerContext& context, Peer& peer, Cost allowance) {

@@ -102,6 +102,13 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     }
   }
 
+  // As on a host that is short of CPU.
+  void run_one_slice() {
+    slices_left_ = 1;
+    run_for(1ns, 1ns);
+    slices_left_ = SIZE_MAX;
+  }
+
   // Replaces the border by a copy. Returns the bytes that had to be written in one step.
   size_t move() {
     Buffer state;
@@ -146,7 +153,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     }
     const bool is_busy = !in_flight_.empty();
     for (; !in_flight_.empty(); in_flight_.pop_front()) deliver(in_flight_.front());
-    while (border_->has_work(true)) border_->work(now_, *this);
+    for (; slices_left_ > 0 && border_->has_work(true); --slices_left_) border_->work(now_, *this);
     while (border_->next_deadline() <= now_) border_->poll(now_, *this);
     return is_busy || !in_flight_.empty();
   }
@@ -176,6 +183,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
   Time now_{1h};
   Random random_;
   size_t segments_sent_ = 0;
+  size_t slices_left_ = SIZE_MAX;
 };
 
 }  // namespace perch::border

@@ -30,6 +30,24 @@ TEST(Crowd, AmongFiveThousandClientsARouteAndAMoveCostWhatTheyDoAmongTwo) {
   EXPECT_EQ(cost_among(5000), cost_among(2));
 }
 
+TEST(Crowd, AClientWhoseWindowHasClosedDoesNotWaitForARoundOfAllTheOthers) {
+  constexpr uint32_t kClients = 400;
+  Crowd crowd;
+  for (uint32_t number = 0; number < kClients; ++number) crowd.add(Crowd::client(number));
+  crowd.run_for(1ms, 1ms);
+  for (uint32_t number = 0; number < kClients; ++number) {
+    const uint32_t routes = number == 0 ? 20'000 : 200;
+    for (uint32_t route = 1; route <= routes; ++route)
+      crowd.announce(Crowd::client(number), number, {{target(1)}}, route);
+  }
+  const tcp::Connection& busiest = crowd.at(Crowd::client(0)).session.established()->tcp();
+  for (int stretch = 0; stretch < 10; ++stretch) {
+    const size_t before = busiest.unacknowledged();
+    for (int slice = 0; slice < 10; ++slice) crowd.run_one_slice();
+    ASSERT_LT(busiest.unacknowledged(), before) << "in stretch " << stretch;
+  }
+}
+
 TEST(Crowd, AReflectorsCopyOfAPeerSitesRouteIsDiscarded) {
   Crowd crowd;
   for (const Ipv4Address address : {Crowd::kReflector, Crowd::client(1)}) crowd.add(address);
