@@ -30,6 +30,7 @@ const std::filesystem::path kScenarios = SCENARIO_DIRECTORY;
 
 TEST(ScenarioConfigs, AreAllAccepted) {
   for (const auto& file : std::filesystem::directory_iterator(kScenarios)) {
+    if (file.path().extension() != ".yaml") continue;
     const auto scenario = load_scenario(file);
     ASSERT_TRUE(scenario) << scenario.error().message;
     EXPECT_EQ(refusal_of(*scenario), "") << file;
