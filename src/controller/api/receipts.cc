@@ -38,8 +38,7 @@ std::string outline_of(const Request& request) {
   return fmt::format("{} {} {}", request.method, request.path, request.body.size());
 }
 
-// A receipt keeps this inside its answer. An older release compares all the rest, and must still know a
-// repeat.
+// A stored answer carries its request's digest under this key, which is removed before it is given again.
 constexpr char kDigestKey[] = "request_digest";
 
 std::string digest_of(const Request& request) {

@@ -27,27 +27,13 @@ void from_json(const nlohmann::json& json, Record& record) {
   json.at("remembered").get_to(record.remembered);
   json.at("moved").get_to(record.moved);
   json.at("outdated").get_to(record.outdated);
+  json.at("certificates").get_to(record.certificates);
+  // A disk of 0.1.0 lacks `is_voter`. It has `forcing` if its log was being made into a cluster of one voter.
   record.is_voter = json.value("is_voter", false);
-  if (json.contains("certificates"))
-    json.at("certificates").get_to(record.certificates);  // not in older releases
-  // An older release was cut short while it made this log into a cluster of one voter.
   if (json.value("forcing", false)) record.outdated = true;
 }
 
-void to_json(nlohmann::json& json, const Standing& standing) {
-  json = {{"name", standing.name},       {"state", standing.state},
-          {"reason", standing.reason},   {"record", standing.record},
-          {"has_log", standing.has_log}, {"revocation_list", standing.revocation_list}};
-}
-
-void from_json(const nlohmann::json& json, Standing& standing) {
-  json.at("name").get_to(standing.name);
-  json.at("state").get_to(standing.state);
-  json.at("reason").get_to(standing.reason);
-  json.at("record").get_to(standing.record);
-  json.at("has_log").get_to(standing.has_log);
-  standing.revocation_list = json.value("revocation_list", "");
-}
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log, revocation_list)
 
 namespace {
 

@@ -374,9 +374,8 @@ void Supervisor::expel_revoked(Client& member, const std::vector<Member>& member
   if (trust_.revoked() == 0) return;
   for (const Member& other : members) {
     if (is_trusted(other)) continue;
-    // It may be a new machine, whose certificate has not come round yet, or an older release, which tells
-    // none, or one to which the thief has given another URL. Only a controller that is not revoked can
-    // answer.
+    // It may be a new machine, whose certificate has not come round yet, or one to which the thief has given
+    // another URL. Only a controller that is not revoked can answer.
     const auto standing = others_.standing_at(other.address);
     if (standing) trust_.learn(standing->record.certificates);
     const std::string url = peer_url(config_, other.address);
