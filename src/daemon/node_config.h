@@ -54,11 +54,15 @@ struct NodeConfig {
   uint32_t newest_format = raw(kFormats.newest);
   uint32_t bundle_bytes = 8900;
   uint32_t linger_us = 300;
-  uint32_t memory_mb = 0;  // zero is all that the machine has
+  uint32_t memory_mb = 0;  // zero is its share of the machine's
+  // Keeps copies from filling a link that others share. Off (zero), as they pace themselves, and a limit
+  // lengthens drains. Set it if they disturb other traffic. See journal/a-faster-drain.md.
   uint32_t copy_mb_per_s = 0;
   std::optional<offload::Hook> fast_path;  // nothing is the fastest that suits
   uint32_t fast_path_mb = 0;               // zero follows the machine's memory
-  uint32_t capacity_pps = 0;               // zero if it is not known
+  // Lets placement and drains keep room for the loss of a rack. Off (zero), as Perch cannot measure it. Set
+  // it once you have. See journal/planning-for-the-failure.md.
+  uint32_t capacity_pps = 0;
   uint32_t drain_timeout_s = 240;
   std::filesystem::path data_dir = "/var/lib/perch";
   // Lets the leader fence a dead machine itself, where its customers would wait for `perch fence`. Off, as
