@@ -6,6 +6,7 @@ KEYS = {
     "drain_packets_reordered": at_most(0),
     "drain_extra_stall_ms": at_most(5),
     "drain_route_delay_p99_ms": at_most(100),
+    "drain_bytes_per_route": at_most(200),
     "drain_s": None,
 }
 
@@ -34,10 +35,12 @@ def measure(run):
         "drain_packets_reordered": drained["packets_reordered"],
         "drain_extra_stall_ms": drained["worst_stall_ms"] - undrained["worst_stall_ms"],
         "drain_route_delay_p99_ms": route_delay_p99_ms(drained),
+        "drain_bytes_per_route": drained["bytes_per_route"],
         "drain_s": drained["drain_s"],
         "drain_stall_ms": drained["worst_stall_ms"],
         "no_drain_stall_ms": undrained["worst_stall_ms"],
         "drain_route_delay_max_ms": drained["route_delay_max_ms"],
         "drain_lab_lateness_ms": drained["lab"]["worst_lateness_ms"],
+        "drain_delay_p50_us": drained["delay_p50_us"],
         "drain_delay_p99_us": drained["delay_p99_us"],
     }

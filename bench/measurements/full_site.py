@@ -9,5 +9,6 @@ SHARDS = 8
 
 def measure(run):
     report = lab.play(run, lab.scenario(run, "full-site"), "--shards", SHARDS, must_pass=False)
-    shown = ("delay_p50_us", "delay_p99_us", "pps_offered", "pps_delivered", "packets_lost", "drain_s", "start_sessions_s")
+    shown = ("delay_p50_us", "delay_p99_us", "pps_offered", "pps_delivered", "packets_lost", "packets_reordered",
+             "worst_stall_ms", "drain_s", "start_sessions_s")
     return {"full_site_passes": int(report["ok"])} | {f"full_site_{key}": report[key] for key in shown}

@@ -1,4 +1,4 @@
-"""The highest rate that one host forwards on one core, in bundles.
+"""The highest rate that one host forwards on one core, in bundles, in a site with `forwarding: host`.
 
 It owns 75 customers, five of them with full tables. Those get half the packets, to destinations drawn evenly
 from all their routes. Routes churn, and another host has the shadows.
@@ -14,7 +14,7 @@ def scenario(name, pps, owners):
     placed = {"sessions": 30, "start_on": [f"host-{n}" for n in range(owners)]}
     return {
         "name": f"{name}-{pps}",
-        "fleet": {"controllers": 1, "io_nodes": 5, "hosts": owners + 1},
+        "fleet": {"controllers": 1, "io_nodes": 5, "hosts": owners + 1, "forwarding": "host"},
         "customers": [
             {"group": "branch", "count": 70, "routes": {"min": 50, "max": 50_000, "skew": 0.7}} | placed,
             {"group": "full", "count": 5, "routes": 900_000, "from_backbone": 0.5, "weight": 14} | placed,

@@ -1,7 +1,7 @@
 """A full table goes in from one peer, into the forwarding table and the shadow, and out to another."""
 from harness import at_most, passage
 
-KEYS = {"table_vs_bird": at_most(0.5)}
+KEYS = {"table_vs_bird": at_most(0.3)}
 
 
 def measure(run):
