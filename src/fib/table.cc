@@ -1,5 +1,6 @@
 #include "fib/table.h"
 
+#include "base/prefetch.h"
 #include "fib/filters.h"
 
 namespace perch::fib {
@@ -8,6 +9,8 @@ namespace {
 using Kind = NextHop::Kind;
 
 static_assert(kMaxNextHops == kMaxPaths);
+
+constexpr size_t kRoutesAtOnce = 32;
 
 bool is_sound(const IpAddress& address) {
   return address.family == Family::ipv4 || address.family == Family::ipv6;
@@ -44,6 +47,31 @@ Result<> check(const Update& update) {
   return Ok{};
 }
 
+// An update's routes lie all over the table. So the branches that the next few will change are fetched side
+// by side, a level at a time, and the last of each whole, since a change copies it.
+void prefetch_branches(Memory memory, const TableRecord& table, std::span<const Route> routes) {
+  std::array<Walk, kRoutesAtOnce> walks;
+  size_t walking = 0;
+  const auto go_on = [&](const Walk& walk) {
+    if (walk.link == 0) return;
+    const uint8_t* node = memory.base + node_of(walk.link);
+    prefetch_between(node, node + sizeof(Branch));
+    walks[walking++] = walk;
+  };
+  for (const auto& [prefix, group] : routes.first(std::min(routes.size(), kRoutesAtOnce)))
+    go_on(Walk::from(table.routes[raw(prefix.family())], KeyPrefix::of(prefix).key, prefix.length));
+  while (walking != 0) {
+    for (Walk& walk : std::span(walks).first(std::exchange(walking, 0))) {
+      walk.step(memory);
+      if (const Ref branch = node_of(walk.last); branch != 0) {
+        const Ref end = slot_of(memory, branch, 64 * Branch::kWords - 1);
+        prefetch_between(memory.base + branch + sizeof(Branch), memory.base + end);
+      }
+      go_on(walk);
+    }
+  }
+}
+
 }  // namespace
 
 Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> has_room) {
@@ -62,7 +90,9 @@ Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> 
     if (!has_room()) return no_room();
     set_group(group);
   }
-  for (const Route& route : update.routes) {
+  for (size_t i = 0; i < update.routes.size(); ++i) {
+    if (i % kRoutesAtOnce == 0) prefetch_branches(account_, *record_, std::span(update.routes).subspan(i));
+    const Route& route = update.routes[i];
     if (route.group != kNoGroup && !has_room()) return no_room();
     if (!set_route(route))
       return fail("{} has next-hop group {}, which is not defined", route.prefix, raw(route.group));
