@@ -86,12 +86,13 @@ void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
 }
 
 void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
-  if (witness_.overtaken(entry, std::min(now, entry.at + kPacketPatience))) {
+  const bool is_by_change = witness_.changes_lead_to(entry, arrival.exit);
+  if (is_by_change && witness_.overtaken(entry, std::min(now, entry.at + kPacketPatience))) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }
   // It is too late to be anything but lost, and its route has changed while it was on its way.
-  if (witness_.overtaken(entry, now))
+  if (is_by_change && witness_.overtaken(entry, now))
     return recorder_.note(arrival.customer, now, [](Figures& figures) { ++figures.packets_late; });
   Suspect suspect{entry, arrival, witness_.detours_of(entry, arrival.exit)};
   if (judge(suspect, false)) return;
@@ -110,7 +111,9 @@ bool Ledger::judge(const Suspect& suspect, bool last_chance) {
     return std::ranges::all_of(detour.unless_lapsed,
                                [&](Exit exit) { return witness_.lapsed(packet, exit); });
   };
-  if (std::ranges::any_of(suspect.detours, holds) || (last_chance && witness_.overtaken(packet, packet.at))) {
+  const bool missed_unread_change = last_chance && witness_.overtaken(packet, packet.at) &&
+                                    witness_.changes_lead_to(packet, suspect.arrival.exit);
+  if (std::ranges::any_of(suspect.detours, holds) || missed_unread_change) {
     recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });
     return true;
   }

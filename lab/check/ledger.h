@@ -68,6 +68,8 @@ class Witness {
 
   // Its route changed between its sending and `until`.
   [[nodiscard]] virtual bool overtaken(const SentPacket& packet, Time until) const = 0;
+  // The longest match led there at some moment, as such changes took effect.
+  [[nodiscard]] virtual bool changes_lead_to(const SentPacket& packet, Exit taken) const = 0;
   // One for each route that holds its destination and leads there, or once did.
   [[nodiscard]] virtual std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const = 0;
   // The session that brings that exit's routes was lost about when the packet was sent.

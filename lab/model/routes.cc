@@ -94,6 +94,11 @@ bool Routes::was_unread(RouteIndex route, Time at) const {
                      [at](const auto& span) { return span.second.first <= at && at <= span.second.second; });
 }
 
+bool Routes::is_in_doubt_since(RouteIndex route, Time sent) const {
+  const RouteChange* change = last_change(route);
+  return change != nullptr && (change->came_or_went(sent, kNever) || was_unread(route, sent));
+}
+
 bool Routes::overtaken(Time sent, Time until, const ShortPrefix& address) const {
   bool overtaken = false;
   table_.covering(address, [&](RouteIndex route) {

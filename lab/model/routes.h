@@ -94,6 +94,8 @@ class Routes {
   // at `sent` do not count. The routes may have changed again since `until`. A change that the sandbox has
   // since been shown not to have read by `sent` counts too.
   [[nodiscard]] bool overtaken(Time sent, Time until, const ShortPrefix& address) const;
+  // The same for one route, and until now.
+  [[nodiscard]] bool is_in_doubt_since(RouteIndex route, Time sent) const;
 
  private:
   [[nodiscard]] bool was_unread(RouteIndex route, Time at) const;

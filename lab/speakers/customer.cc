@@ -77,6 +77,14 @@ void Customer::on_session_lost(Time now, PeerIndex peer) {
   }
 }
 
+// The sandbox's connection repeats its older segments for a while as it closes, and those put off the peer's
+// own hold timer. A packet that was sent before may have waited for the gate until then.
+void Customer::on_unheard(Time at, PeerIndex peer) {
+  constexpr Duration kClosing = 10s;
+  forget_old_lapses(at);
+  lapses_.insert(lapses_.begin(), {peer, at - 1s, at + kClosing});
+}
+
 // A slow reader's backlog keeps its session up for longer than any hold time.
 void Customer::on_caller_refused(Time now, PeerIndex peer) {
   forget_old_lapses(now);

@@ -44,6 +44,7 @@ class Customer {
   void count_reset(Time now, PeerIndex peer, std::string_view why);
   void on_session_lost(Time now, PeerIndex peer);
   void on_hold_expired() { ++hold_expiries_; }
+  void on_unheard(Time at, PeerIndex peer);  // see SessionUser
   // So the sandbox has given up a session that the peer has not.
   void on_caller_refused(Time now, PeerIndex peer);
   // So the sandbox has given up every session. Only the simulator can know that before the peers do.

@@ -33,6 +33,20 @@ size_t Session::poll(Time now) {
   return bytes;
 }
 
+void Session::flush(Time now) {
+  if (established() && hold_time_ > 0s) follow_their_hold_timer(now);
+  listener_.poll(now);
+}
+
+void Session::follow_their_hold_timer(Time now) {
+  if (now >= their_hold_deadline_) user_.on_unheard(std::exchange(their_hold_deadline_, kNever));
+  const auto rest = std::ranges::upper_bound(unacknowledged_, std::pair(acknowledged(), kNever));
+  if (rest != unacknowledged_.begin()) their_hold_deadline_ = std::prev(rest)->second + hold_time_;
+  unacknowledged_.erase(unacknowledged_.begin(), rest);
+  if (written_ > (unacknowledged_.empty() ? acknowledged() : unacknowledged_.back().first))
+    unacknowledged_.emplace_back(written_, now);
+}
+
 Time Session::next_deadline() const {
   const Time tcp = listener_.next_deadline();
   if (running_ != Running::yes) return tcp;
@@ -175,7 +189,8 @@ void Session::notify(Time now, Notification notification, Ending ending, std::st
 
 void Session::leave(Time now, Ending ending, std::string_view why) {
   const State left = std::exchange(state_, State::idle);
-  hold_deadline_ = keepalive_at_ = kNever;
+  hold_deadline_ = keepalive_at_ = their_hold_deadline_ = kNever;
+  unacknowledged_.clear();
   if (left != State::idle) last_ending_ = why;
   if (left == State::established) user_.on_down(now, ending, why);
 }

@@ -24,6 +24,8 @@ class SessionUser {
   virtual void on_route_refresh() = 0;
   virtual void on_silence_ended(Time since, Time now) = 0;
   virtual void on_hold_expired() = 0;  // at either end
+  // The sandbox has acknowledged nothing that would have kept its hold timer from running out at that time.
+  virtual void on_unheard(Time /*at*/) {}
   virtual void on_caller_refused(Time now) = 0;
   virtual void on_down(Time now, Ending ending, std::string_view why) = 0;
 };
@@ -45,7 +47,7 @@ class Session {
 
   // Reads, and runs the timers. Returns the bytes read. The user then writes, and calls flush().
   size_t poll(Time now);
-  void flush(Time now) { listener_.poll(now); }
+  void flush(Time now);
   [[nodiscard]] Time next_deadline() const;
 
   void write(Bytes messages);
@@ -74,6 +76,7 @@ class Session {
   void on_update(Time now, Bytes body);
   void heard(Time now);
   void run_timers(Time now);
+  void follow_their_hold_timer(Time now);
   void send_keepalive(Time now);
   void leave(Time now, Ending ending, std::string_view why);
   [[nodiscard]] Duration jittered(Duration time) { return time * (750 + random_.below(251)) / 1000; }
@@ -93,6 +96,8 @@ class Session {
   Time hold_deadline_ = kNever;
   Time keepalive_at_ = kNever;
   Time last_heard_{};
+  std::vector<std::pair<uint64_t, Time>> unacknowledged_;  // where each write ends, and when it was made
+  Time their_hold_deadline_ = kNever;                      // at the earliest
   TokenBucket reading_;
   std::string last_ending_;
 };

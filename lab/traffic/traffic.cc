@@ -197,6 +197,21 @@ bool Traffic::overtaken(const SentPacket& packet, Time until) const {
   return !customer.present() || routes.arriving() || routes.overtaken(packet.at, until, packet.destination);
 }
 
+bool Traffic::changes_lead_to(const SentPacket& packet, Exit taken) const {
+  Customer& customer = *customers_[packet.customer];
+  const Routes& routes = customer.routes();
+  bool leads_there = !customer.present() || routes.arriving();
+  routes.table().covering(packet.destination, [&](RouteIndex route) {
+    const AttributeSet set = routes.table().set_of(route);
+    if (!routes.table().import_policy().accepts(set.tag)) return false;
+    const bool is_in_doubt = routes.is_in_doubt_since(route, packet.at);
+    if (!is_in_doubt && routes.state_of(route).withdrawn) return false;
+    leads_there |= exit_of(customer.plan(), set.origin) == taken;
+    return !is_in_doubt;
+  });
+  return leads_there;
+}
+
 std::vector<Detour> Traffic::detours_of(const SentPacket& packet, Exit taken) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();

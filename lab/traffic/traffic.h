@@ -39,6 +39,7 @@ class Traffic final : private Witness {
   };
 
   [[nodiscard]] bool overtaken(const SentPacket& packet, Time until) const override;
+  [[nodiscard]] bool changes_lead_to(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
   [[nodiscard]] std::string describe_routes(const SentPacket& packet) const override;

@@ -575,6 +575,7 @@ TEST(LatePacket, IsLostAndNotMisdeliveredIfItsRouteChangedMeanwhile) {
     [[nodiscard]] bool overtaken(const SentPacket& packet, Time until) const override {
       return until > packet.at + 2100ms;
     }
+    [[nodiscard]] bool changes_lead_to(const SentPacket&, Exit) const override { return true; }
     [[nodiscard]] std::vector<Detour> detours_of(const SentPacket&, Exit) const override { return {}; }
     [[nodiscard]] bool lapsed(const SentPacket&, Exit) const override { return false; }
     [[nodiscard]] std::string describe_routes(const SentPacket&) const override { return ""; }
@@ -591,6 +592,59 @@ TEST(LatePacket, IsLostAndNotMisdeliveredIfItsRouteChangedMeanwhile) {
   const Figures total = recorder.take().total();
   EXPECT_EQ(total.packets_lost, 2);
   EXPECT_EQ(total.packets_misdelivered, 1);
+}
+
+// Of ten routers, each packet is handed to one that has no route for it at all.
+TEST(ChangedRoutes, ExcuseNoExitThatTheyCouldNotHaveLedTo) {
+  Rig rig("[{group: a, count: 1, routes: 100, from_backbone: 0, sessions: 12}]",
+          "{pps: 4000, churn_per_s: 100}");
+  rig.begin();
+  const CustomerPlan& plan = rig.plan().customer(0);
+  const Table table(plan);
+  std::vector<Frame> held;
+  rig.doctor = [&](const Frame& frame) { frame.is_data() ? held.push_back(frame) : rig.deliver(frame); };
+  rig.run_for(9ms);  // the first change comes after 10
+  rig.doctor = nullptr;
+  rig.run_for(kOvertaking - 10ms);
+  for (Frame& frame : held) {
+    std::set<PeerIndex> origins;
+    table.covering(shorten(wire::parse_ip(*wire::parse_ethernet(frame.bytes))->destination),
+                   [&](RouteIndex route) {
+                     origins.insert(table.set_of(route).origin.peer);
+                     return false;
+                   });
+    PeerIndex stranger = kReflectors;
+    while (origins.contains(stranger) || vni_of(plan, stranger) == frame.port.vni) ++stranger;
+    frame.port.vni = vni_of(plan, stranger);
+    std::ranges::copy(peer_mac(stranger).octets, frame.bytes.begin());
+    rig.deliver(frame);
+  }
+  EXPECT_GT(held.size(), 30);
+  EXPECT_EQ(rig.finish().total().packets_misdelivered, held.size());
+}
+
+// As behind an overloaded gate: the routers are not heard, and hear late keepalives but no NOTIFICATION.
+TEST(UnheardRouters, LoseTheirRoutesWithoutAMisdeliveryThoughTheyNoticeLate) {
+  constexpr size_t kKeepaliveBytes = 19;
+  Rig rig("[{group: a, count: 1, routes: 4000, from_backbone: 0.5, sessions: 30, hold_s: 9}]");
+  rig.begin();
+  const Time start = rig.now();
+  const auto is_routers = [](const Frame& frame) { return frame.port.vni != kCoreVni && frame.segment(); };
+  rig.loses = is_routers;
+  std::deque<std::pair<Time, Frame>> late;
+  rig.doctor = [&](const Frame& frame) {
+    if (!is_routers(frame)) return rig.deliver(frame);
+    const size_t bytes = frame.segment()->payload.size();
+    if (bytes != 0 && bytes % kKeepaliveBytes == 0) late.emplace_back(rig.now() + (rig.now() - start), frame);
+  };
+  while (rig.now() < start + 30s) {
+    rig.run_for(10ms);
+    for (; !late.empty() && late.front().first <= rig.now(); late.pop_front())
+      rig.deliver(late.front().second);
+  }
+  const Record record = rig.finish();
+  EXPECT_GT(record.total().packets_detoured, 0);
+  EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
 }
 
 TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
