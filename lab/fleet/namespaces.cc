@@ -6,6 +6,7 @@
 #include <fcntl.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
+#include <sys/mount.h>
 
 #include "lab/fleet/process.h"
 #include "runtime/system.h"
@@ -51,6 +52,28 @@ Result<> configure(const std::string& script, const Workspace& workspace, int ne
   return run_tool({"ip", "-batch", file}, workspace, network);
 }
 
+// In groups of 32 bits, as sysfs wants it.
+std::string mask_of(long cpu) {
+  std::string mask = fmt::format("{:x}", 1U << cpu % 32);
+  for (long group = 0; group < cpu / 32; ++group) mask += ",00000000";
+  return mask;
+}
+
+// XDP's frames take the veth's queue of their CPU, and this has datagrams do the same (XPS). By a hash, they
+// would draw a card's frames to their sender's core, which may be too busy for them. Without XPS only that is
+// lost.
+void give_each_cpu_a_queue(const std::string& device, int network) {
+  std::thread([&] {
+    if (network >= 0 && ::setns(network, CLONE_NEWNET) != 0) return;
+    const runtime::Descriptor sysfs(::fsopen("sysfs", FSOPEN_CLOEXEC));
+    ::fsconfig(sysfs.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0);
+    const runtime::Descriptor root(::fsmount(sysfs.get(), FSMOUNT_CLOEXEC, 0));
+    for (long cpu = 0; root && cpu < ::sysconf(_SC_NPROCESSORS_CONF); ++cpu)
+      write_text(fmt::format("/proc/self/fd/{}/class/net/{}/queues/tx-{}/xps_cpus", root.get(), device, cpu),
+                 mask_of(cpu));
+  }).join();
+}
+
 }  // namespace
 
 Result<> enter_own_network() {
@@ -90,6 +113,10 @@ Result<runtime::Descriptor> make_network_for(Ipv4Address address, const Workspac
       address, kGateway);
   if (Result<> done = configure(ours, workspace, -1); !done) return done.error();
   if (Result<> done = configure(theirs, workspace, network.get()); !done) return done.error();
+  if (kind == VethKind::for_xdp) {
+    give_each_cpu_a_queue(device_toward(address), -1);
+    give_each_cpu_a_queue("eth0", network.get());
+  }
   return network;
 }
 

@@ -65,6 +65,12 @@ double pps_per_thread(const Scenario& scenario) {
   return scenario.fleet.port == IoPort::xdp ? 700'000 : 60'000;
 }
 
+// Each segment that crosses a card's veth is a datagram of its own, and its sender runs the gate's program
+// too.
+double sessions_per_thread(const Scenario& scenario) {
+  return scenario.fleet.port == IoPort::xdp && scenario.load.framing == LoadFraming::plain ? 15'000 : 40'000;
+}
+
 // Roughly what share of all customers a step has probed at once. Each has two hosts and a gate.
 double share_probed(const Step& step, const FleetSpec& fleet) {
   const auto share_on = [&](Role role) {
@@ -101,8 +107,8 @@ double threads_for_packets(const CustomerPlan& customer, const Scenario& scenari
 // The part of a shard that a customer keeps busy, by its packets and by its BGP.
 double effort(const CustomerPlan& customer, const Scenario& scenario) {
   const double threads = threads_for_packets(customer, scenario);
-  return (threads > 1 && may_have_lanes(scenario) ? 1 : threads) + customer.peers() / 40'000.0 +
-         customer.routes / 10'000'000.0;
+  return (threads > 1 && may_have_lanes(scenario) ? 1 : threads) +
+         customer.peers() / sessions_per_thread(scenario) + customer.routes / 10'000'000.0;
 }
 
 }  // namespace

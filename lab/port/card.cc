@@ -24,11 +24,11 @@ using namespace card;
 constexpr uint32_t kSlotsEachWay = 32768;
 
 // As a real card's interrupt moderation.
-constexpr Duration kModeration = 100us;
+constexpr Duration kModeration = 250us;
 
 // A blank frame costs as much as several packets, but the kernel's rounds are cheaper with more under way.
-constexpr uint32_t kPacketsForEachBlank = 8;
-constexpr uint32_t kMostBlanks = 16;
+constexpr uint32_t kPacketsForEachBlank = 16;
+constexpr uint32_t kMostBlanks = 8;
 constexpr uint32_t kBlankBytes = kMostDatagramBytes + kLabelledBytes;
 
 constexpr uint32_t kFirstFlowPort = 0xc000;
@@ -214,9 +214,8 @@ bool Card::receive(uint32_t shard, size_t most, absl::FunctionRef<void(const Arr
 void Card::serve(const std::stop_token& stop, uint32_t queue) {
   pthread_setname_np(pthread_self(), "card");
   prctl(PR_SET_TIMERSLACK, 1);
-  // As the node's own thread does, with which this one shares a core.
+  // It keeps the usual share of a core, as does ksoftirqd, which polls a real card's full queue.
   runtime::ask_for_short_turns();
-  runtime::ask_for_larger_share();
   std::atomic<uint32_t>& doorbell = queues_[queue].doorbell;
   for (uint32_t rung = doorbell; !stop.stop_requested(); rung = doorbell) {
     const Time began = runtime::monotonic_now();
