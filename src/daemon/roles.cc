@@ -214,10 +214,16 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   settings.fast_path_reason = offloaded->reason();
   spdlog::info("event=fast_path hook={} cause=\"{}\"", settings.fast_path, settings.fast_path_reason);
 
+  std::function<void()> on_control_round;
+  if (tables) {
+    on_control_round = [&loop] { loop.let_control_gather(); };
+    settings.linger = std::max(settings.linger, runtime::kControlLinger);
+  }
   // All the work of its hosts passes through it. With an equal share each, they would make more than it can
   // pass, and then send it again.
   runtime::ask_for_larger_share();
-  return MetricsServer::run(config, loop, *io::make_io_node(settings, loop, std::move(tables)));
+  return MetricsServer::run(config, loop,
+                            *io::make_io_node(settings, loop, std::move(tables), on_control_round));
 }
 
 EtcdCluster cluster_of_controllers(const NodeConfig& config) {

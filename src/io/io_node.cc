@@ -45,9 +45,11 @@ constexpr Duration kTimeForCease = 1s;
 
 class IoNode final : public node::Member {
  public:
-  IoNode(const node::Settings& settings, runtime::Network& network, fib::Fib& fib)
+  IoNode(const node::Settings& settings, runtime::Network& network, fib::Fib& fib,
+         std::function<void()> on_control_round)
       : Member(settings, proto::ROLE_IO, network),
         fib_(fib),
+        on_control_round_(std::move(on_control_round)),
         egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {}
 
  private:
@@ -94,6 +96,7 @@ class IoNode final : public node::Member {
   Drops drops_;
   Classifier classifier_;
   fib::Fib& fib_;
+  std::function<void()> on_control_round_;
   Reachability reachability_{settings().self.node, network(), mix(raw(settings().self.incarnation)),
                              settings().linger};
   PathUsers path_users_{reachability_, fabric()};
@@ -448,6 +451,7 @@ void IoNode::on_earlier_counts(const proto::EarlierCounts& order) {
 }
 
 Time IoNode::work(Time now, bool liveness_changed) {
+  if (inbound_.take_mostly_control() && on_control_round_) on_control_round_();
   grantors_.poll(now);
   const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
@@ -696,11 +700,14 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
 }  // namespace
 
 std::unique_ptr<runtime::Node> make_io_node(const node::Settings& settings, runtime::Network& network,
-                                            std::shared_ptr<fib::Fib> fib) {
+                                            std::shared_ptr<fib::Fib> fib,
+                                            std::function<void()> on_control_round) {
   if (!fib) fib = std::make_shared<fib::Fib>();
-  return node::restart_when_fenced(settings, [&network, fib = std::move(fib)](const node::Settings& current) {
-    return std::make_unique<IoNode>(current, network, *fib);
-  });
+  return node::restart_when_fenced(settings,
+                                   [&network, fib = std::move(fib),
+                                    on_round = std::move(on_control_round)](const node::Settings& current) {
+                                     return std::make_unique<IoNode>(current, network, *fib, on_round);
+                                   });
 }
 
 }  // namespace perch::io

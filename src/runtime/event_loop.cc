@@ -59,21 +59,26 @@ void EventLoop::set_busy_notices(std::shared_ptr<const BusyNotices> notices) {
 void EventLoop::run(Node& node) {
   Time polled_at = now();
   Time deadline = polled_at;
+  Duration rest_of_round{};
   stalls_.begin(polled_at);
   while (!stopping_) {
     const auto events = wait(deadline);
     stalls_.end_step(round_at_ = now(), "waking");
     for (const epoll_event& event : events) dispatch(event);
     intake_.read(node, std::max(kPortSlice, linger_));
+    intake_.read_more_control(node, rest_of_round + (now() - round_at_));
     const Time read_at = now();
     stalls_.end_step(read_at, "events");
     streams_.deliver(node, read_at + std::max(stream_slice_, linger_ / 2));
     if (now() - polled_at > kStall + linger_) catch_up(intake_, node, monotonic_now, thread_cpu_time);
     stalls_.end_step(polled_at = now(), "messages");
 
+    is_control_round_ = false;
     deadline = node.poll();
     if (streams_.flush()) deadline = std::min(deadline, polled_at);
+    if (deadline <= polled_at) is_control_round_ = false;  // work is left over
     const Time ended_at = now();
+    rest_of_round = ended_at - read_at;
     stalls_.end_step(ended_at, "polling");
     intake_.end_round(ended_at, deadline <= ended_at);
     if (deputy_) deputy_->end_round(ended_at, deadline, intake_.is_fabric_drained());
@@ -93,7 +98,9 @@ std::span<const epoll_event> EventLoop::wait(Time deadline) {
 }
 
 void EventLoop::linger(Time deadline) {
-  const Duration pause = gathering_.pause(intake_, linger_, round_at_, now(), deadline);
+  Duration pause = gathering_.pause(intake_, linger_, round_at_, now(), deadline);
+  if (is_control_round_ && intake_.is_drained())
+    pause = std::max(pause, pause_after_control(now() - round_at_));
   stalls_.excuse(pause);
   std::this_thread::sleep_for(pause);
 }

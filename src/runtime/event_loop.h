@@ -40,6 +40,9 @@ class EventLoop final : public Network {
   // Under load, datagrams may be left to gather for this long, and timers be as late. Before run().
   void set_linger(Duration longest) { linger_ = longest; }
 
+  // From the node's poll(): this round is followed by pause_after_control().
+  void let_control_gather() { is_control_round_ = true; }
+
   // For a node that has no packets to hurry for: it may read its streams this long before it is polled.
   void set_stream_slice(Duration longest) { stream_slice_ = longest; }
 
@@ -113,6 +116,7 @@ class EventLoop final : public Network {
   Duration linger_{};
   Duration stream_slice_ = 300us;
   Time round_at_{};
+  bool is_control_round_ = false;
   Gathering gathering_;
   StreamSet streams_;
   Stalls stalls_;

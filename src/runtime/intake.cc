@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kCalm = 1s;  // without a sign of overload, after which it is over
 constexpr Duration kNoRespite = 50ms;
 constexpr Duration kLongestWait = 750ms;
+constexpr Duration kLongestControlTurn = 5ms;  // half the time between heartbeats
 constexpr size_t kSampleGap = 16;
 
 // The excess queue keeps a burst whole. Once its wait shows that there is no end to it, it keeps little.
@@ -67,6 +68,10 @@ Port& Intake::port(Socket socket) const {
 void Intake::read(Node& node, Duration slice) {
   for (const size_t source : {kFabric, kControl, kData}) read_for(node, source, slice);
   if (sources_[kExcess].has_more) read_excess(node, slice);
+}
+
+void Intake::read_more_control(Node& node, Duration took) {
+  read_for(node, kControl, std::min(took, kLongestControlTurn));
 }
 
 // The heaviest senders are diverted even if they did nothing wrong, so they get all the time that is spare.

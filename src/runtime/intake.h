@@ -43,6 +43,10 @@ class Intake {
   // Reads each readable socket for about `slice`.
   void read(Node& node, Duration slice);
 
+  // Gives the control queue as much time as the rest of the round `took`. A bundle from a host is quickly
+  // read, but may draw hundreds of ACKs, and each that is lost brings its segment again.
+  void read_more_control(Node& node, Duration took);
+
   // One more batch from each socket that holds signs of life. Returns whether those may have more.
   bool catch_up(Node& node);
 

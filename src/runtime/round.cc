@@ -21,6 +21,11 @@ Duration Gathering::pause(Intake& intake, Duration linger, Time round_at, Time n
   return std::max(round_at + linger * cost.count() / kCostlyRound.count() - now, Duration{});
 }
 
+Duration pause_after_control(Duration cost) {
+  constexpr int kPausesForEachRound = 7;
+  return std::max(std::min(cost * kPausesForEachRound, kControlLinger - cost), Duration{});
+}
+
 void catch_up(Intake& intake, Node& node, absl::FunctionRef<Time()> now,
               absl::FunctionRef<Duration()> cpu_time) {
   bool more = true;

@@ -24,6 +24,13 @@ class Gathering {
   Time dense_until_{};
 };
 
+// Where the kernel forwards, no data waits for an I/O node's rounds, and control traffic may gather this
+// long. Any more would stretch the heartbeats (node/fabric.cc).
+inline constexpr Duration kControlLinger = 3ms;
+
+// The pause after such a round, by what it cost. It leaves the core to the receive queue that shares it.
+Duration pause_after_control(Duration cost);
+
 // After a stall of our own, timers would find every peer silent while its heartbeats sit in the socket.
 void catch_up(Intake& intake, Node& node, absl::FunctionRef<Time()> now,
               absl::FunctionRef<Duration()> cpu_time);

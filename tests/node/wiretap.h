@@ -10,12 +10,13 @@ struct Wiretap final : runtime::Network {
     runtime::Socket socket;
     Endpoint to;
     Buffer bytes;
+    uint8_t flow_port = 0;
   };
 
   [[nodiscard]] Time now() const override { return time += tick; }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams)
-      sent.push_back({socket, datagram.peer, copy_of(datagram.bytes)});
+      sent.push_back({socket, datagram.peer, copy_of(datagram.bytes), datagram.flow_port});
   }
   runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
   void send(runtime::StreamId /*stream*/, Bytes message) override { messages.push_back(copy_of(message)); }

@@ -58,7 +58,6 @@ class ExcessQueue : public testing::Test, public Node {
     return kPlenty - waiting[Intake::kExcess];
   }
 
- private:
   Time now_;
 };
 
@@ -68,6 +67,18 @@ TEST_F(ExcessQueue, GetsAWholeSliceOnceTheOtherQueuesAreEmpty) {
 }
 
 TEST_F(ExcessQueue, WaitsWhileOtherSendersDo) { EXPECT_EQ(read_beside(100, /*is_timer_due=*/false), 0); }
+
+TEST_F(ExcessQueue, AndDataGetNoneOfTheTimeThatALongRoundEarnsControl) {
+  std::array<size_t, Intake::kSources> waiting{1000, 1000, 1000, 1000};
+  Intake::Ports ports;
+  for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i]);
+  Intake intake(std::move(ports), [this] { return now_; });
+  for (size_t i = 0; i < waiting.size(); ++i) intake.note_readable(i);
+  intake.read_more_control(*this, 2ms);
+  EXPECT_EQ(waiting, (std::array<size_t, Intake::kSources>{1000, 800, 1000, 1000}));
+  intake.read_more_control(*this, 1s);
+  EXPECT_EQ(waiting[Intake::kControl], 300) << "heartbeats must still leave on time after a stall";
+}
 
 }  // namespace
 }  // namespace perch::runtime

@@ -206,6 +206,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   }
   ++customer.packets;
   ++admitted_;
+  control_over_data_ += *plane == Plane::control ? 1 : -1;
   // With no host left the gate runs no term, but may still have a lease for its table.
   if (!customer.is_gate() && *plane == Plane::data && customer.has_table_in_force(now)) [[unlikely]]
     return dispatcher_.steer(now, customer, circuit, *plane, frame);

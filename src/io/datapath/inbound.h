@@ -72,6 +72,9 @@ class Inbound {
 
   [[nodiscard]] uint64_t admitted() const { return admitted_; }
 
+  // Whether control frames have outnumbered data by more than one since the last call.
+  bool take_mostly_control() { return std::exchange(control_over_data_, 0) > 1; }
+
  private:
   static constexpr size_t kGroup = 32;
 
@@ -115,6 +118,7 @@ class Inbound {
   std::vector<CustomerId> unheeded_;
   absl::flat_hash_map<Ipv4Address, TokenBucket> announcements_;  // by core neighbour
   uint64_t admitted_ = 0;
+  int64_t control_over_data_ = 0;
 };
 
 }  // namespace perch::io

@@ -51,6 +51,14 @@ bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
   return ethernet && ethernet->destination.is_multicast();
 }
 
+// A sandbox sends all its routers the same UPDATE or KEEPALIVE at once. With one source port, those segments
+// pass through the kernel as one run. The sessions on the core back each other up, so each keeps its own
+// path.
+uint64_t flow_of(const Outbound::Leaver& leaver, uint64_t hash) {
+  if (!wire::is_segment(leaver.record.header.kind) || leaver.circuit->is_core) return hash;
+  return hash - hash % Datagram::kFlowPorts + raw(leaver.customer->id) % Datagram::kFlowPorts;
+}
+
 }  // namespace
 
 [[gnu::flatten]] void Outbound::let_out_group(Time now, const node::Bundle& bundle, std::span<Leaver> group) {
@@ -207,10 +215,11 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
   // If the switch is unknown, or one that the circuit no longer has, to all.
   const Endpoint* known = circuit->find_switch(record.header.port.via);
   for (const Endpoint to : known != nullptr ? std::span(known, 1) : std::span(circuit->switches))
-    transmit(*circuit, to, start, rest);
+    transmit(leaver, to, start, rest);
 }
 
-void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest) {
+void Outbound::transmit(const Leaver& leaver, Endpoint to, Bytes start, Bytes rest) {
+  const Circuit& circuit = *leaver.circuit;
   const size_t size = start.size() + rest.size();
   egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start),
                     [&](MutableBytes room) {
@@ -218,7 +227,8 @@ void Outbound::transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes 
                       out.bytes(start);
                       out.bytes(rest);
                       if (circuit.framing == config::Framing::bundled) return;
-                      if (const auto hash = outer_flow_hash(circuit.vni, room)) egress_.set_flow(*hash);
+                      if (const auto hash = outer_flow_hash(circuit.vni, room))
+                        egress_.set_flow(flow_of(leaver, *hash));
                     });
 }
 

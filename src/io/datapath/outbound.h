@@ -43,7 +43,7 @@ class Outbound {
   void splice(Time now, node::Link& host, const Leaver& leaver);
   void count_verdict(const Leaver& leaver);
   void send(Time now, const Leaver& leaver, Bytes start, Bytes rest = {});
-  void transmit(const Circuit& circuit, Endpoint to, Bytes start, Bytes rest);
+  void transmit(const Leaver& leaver, Endpoint to, Bytes start, Bytes rest);
   void drop(Drop reason) { drops_.count(reason); }
 
   Egress& egress_;
