@@ -1,8 +1,8 @@
 #include "runtime/system.h"
 
 #include <cerrno>
+#include <cstdlib>
 #include <ctime>
-#include <fstream>
 #include <system_error>
 #include <thread>
 
@@ -28,8 +28,12 @@ Time monotonic_now() { return Time(read_clock(CLOCK_BOOTTIME)); }
 Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 uint64_t resident_bytes() {
-  uint64_t pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;  // the second is what is resident
+  static const Descriptor file(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC));  // a host asks every 10 ms
+  std::array<char, 64> text{};
+  if (pread(file.get(), text.data(), text.size() - 1, 0) <= 0) return 0;
+  char* second = nullptr;
+  std::strtoull(text.data(), &second, 10);
+  const uint64_t pages = std::strtoull(second, nullptr, 10);
   return pages * sysconf(_SC_PAGESIZE);
 }
 
