@@ -114,6 +114,7 @@ class IoNode final : public node::Member {
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;
   std::set<CustomerId> held_;       // those that are not dropped
   node::DroppedCustomers dropped_;  // the others
+  std::set<CustomerId> with_bfd_;   // of those held: they cannot wait for a host that is busy
   // All that is kept of a deleted customer. A restore may bring it back with a term that this node has left.
   struct LastTerm {
     Epoch epoch{};
@@ -362,11 +363,14 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     configure_vrf(fib_, customer, *config);
     customer.lease->follow_vrf(customer.gate);
     customer.table.is_wanted = config->site.forwarding == config::Forwarding::gate;
+    fabric().doubt_busy_peers(!customer.table.is_wanted);
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
     customer.bfd_silence = config::bfd_silence(*config);
     customer.gate.set_bfd_silence(customer.bfd_silence);
+    with_bfd_.erase(customer.id);
+    if (customer.bfd_silence != Duration::max()) with_bfd_.insert(customer.id);
     reachability_.gateways().configure(config->revision, config->site.core);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
@@ -463,6 +467,7 @@ Time IoNode::work(Time now, bool liveness_changed) {
   }
   for (const CustomerId id : path_users_.poll(now)) agenda_.wake(id);
   if (liveness_changed) wake_watchers();
+  if (fabric().take_stall()) agenda_.wake(with_bfd_);
   if (std::exchange(is_leaderless_, is_leaderless(now)) != is_leaderless(now)) agenda_.wake(held_);
   for (const auto& [its_switch, answered_at] : reachability_.take_returns()) {
     for (const CustomerId id : held_)
@@ -501,7 +506,6 @@ void IoNode::read_evpn_routes(Time now) {
   });
 }
 
-// A busy host is doubted and heard again all the time, which must not make its gates busy too.
 void IoNode::wake_watchers() {
   const auto has_changed = [this](const node::Watch& watch) { return fabric().has_changed(*watch); };
   for (const CustomerId id : held_) {
@@ -647,6 +651,7 @@ Time IoNode::retire(Time now, Customer& customer) {
   customer.watches.clear();
   note_use_of_paths(now, customer);
   held_.erase(customer.id);
+  with_bfd_.erase(customer.id);
   dropped_.add(customer.id);
   return kNever;
 }

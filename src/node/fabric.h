@@ -54,9 +54,12 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
 
   // Lateness up to this is the node's own choice, and does not excuse a peer's silence.
   void set_linger(Duration linger) { linger_ = linger; }
+  [[nodiscard]] Duration linger() const { return linger_; }
 
-  // A busy peer is then doubted, and not up. That suits a gate, which has a stand-in to turn to.
-  void doubt_busy_peers() { doubts_busy_peers_ = true; }
+  // A busy peer is then doubted, and not up. That suits a gate whose hosts forward, as it has a stand-in to
+  // turn to. Each doubt costs a visit to all of the peer's customers, which is more than the peer's own
+  // round.
+  void doubt_busy_peers(bool doubts = true) { doubts_busy_peers_ = doubts; }
 
   Watch watch(const ownership::Process& peer);
 

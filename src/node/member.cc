@@ -63,7 +63,6 @@ Member::Member(const Settings& settings, proto::Role role, runtime::Network& net
       fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
       controllers_(hello_of(settings, role), settings.controllers, network) {
   fabric_.set_linger(settings.linger);
-  if (role == proto::ROLE_IO) fabric_.doubt_busy_peers();
 }
 
 void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> datagrams) {

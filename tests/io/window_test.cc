@@ -156,6 +156,20 @@ TEST_F(Window, AGateThatIsBehindForAMomentLosesNothing) {
   EXPECT_EQ(frames + answer(customer), 10'000u);
 }
 
+TEST_F(Window, AGateWithLongRoundsLosesNothingInAsFewOfThem) {
+  fabric.set_linger(8ms);
+  Customer& customer = add_customer(1);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  size_t frames = 0;
+  for (int round = 0; round < 20; ++round, frames += answer(customer)) {
+    dispatcher.poll(network.time += 20ms);
+    offer(customer, 500);
+  }
+  network.present_load = {};
+  poll();
+  EXPECT_EQ(frames + answer(customer), 10'000u);
+}
+
 TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
   Customer& light = add_customer(1);
   network.present_load = {.is_overloaded = true, .is_behind = true};

@@ -337,7 +337,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   if (!load_.is_overloaded || before == 0 || is_handover) {
     customer.is_shed = false;
     watch_backlog(now, customer);
-  } else if (now - customer.backlog_seen_at > kShedAfter) {
+  } else if (now - customer.backlog_seen_at > fabric_.stretched(kShedAfter)) {
     customer.is_shed |= before > customer.backlog_seen_bytes;
     watch_backlog(now, customer);
   }
@@ -502,7 +502,9 @@ bool Dispatcher::is_heavy(const Customer& customer) const {
 }
 
 Time Dispatcher::release(Time now) {
-  const Time until = load_.is_overloaded ? network_.now() + kReleaseSlice : kNever;
+  // Each round ends with a datagram to each peer, so where those are dear the rounds must not get short.
+  const Duration slice = std::max(kReleaseSlice, fabric_.linger() / 6);
+  const Time until = load_.is_overloaded ? network_.now() + slice : kNever;
   bool is_time_up = false;
   const bool serves_heavy =
       !load_.is_overloaded || !load_.is_behind || ++rounds_behind_ % kRoundsPerHeavyTurn == 0;
