@@ -51,3 +51,9 @@ Balancing cannot make room that the site lacks; fewer datagrams can.
 **The question** was whether the site is steady again without it, and with those other changes. fda59ef ran with seed 80418 on a third set of machines, 78% busy at the median.
 It reset no session, made 2,954 moves, had 54 overloads, and patched every host in 120 s. That fits the reading above. But **it still failed:** it lost 0.65% of 469 million packets,
 and one customer lost packets for 5.9 s around a move. Whether that is worse than the first run for the code, the seed or the machines is not known.
+
+## Beside dd22e92, on the same machines
+
+**The question.** Is a slow gate a slow processor, or a gate with more peers? Where do its datagrams go, and how does dd22e92 fare on the same machines? One machine has neither such processors nor such a network.
+
+**The next question.** Does the site pass if its gates get the machines from which least time is stolen?
