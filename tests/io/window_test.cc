@@ -163,11 +163,11 @@ TEST_F(Window, AGateWithLongRoundsLosesNothingInAsFewOfThem) {
   size_t frames = 0;
   for (int round = 0; round < 20; ++round, frames += answer(customer)) {
     dispatcher.poll(network.time += 20ms);
-    offer(customer, 500);
+    offer(customer, 1000);
   }
   network.present_load = {};
   poll();
-  EXPECT_EQ(frames + answer(customer), 10'000u);
+  EXPECT_EQ(frames + answer(customer), 20'000u);
 }
 
 TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
