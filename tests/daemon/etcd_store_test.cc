@@ -27,6 +27,7 @@ void freeze(const Child& child) {
 class Etcd : public testing::Test {
  protected:
   Etcd() {
+    std::filesystem::remove_all(folder);  // a run that was killed may have had this process id
     cluster_.tls->site.reset();  // without their proxies the members speak TLS 1.3, which cannot be screened
     std::string cluster = "--initial-cluster=";
     for (uint32_t i = 0; i < 3; ++i) {

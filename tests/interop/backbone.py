@@ -6,6 +6,7 @@ A test adds customers and routers, calls `start`, and judges by what the routers
 `Link.neighbour` are Perch's config as dictionaries; change them and call `apply`.
 """
 
+import re
 import time
 from dataclasses import dataclass, field
 
@@ -142,13 +143,21 @@ class Backbone:
     def wait_until_established(self):
         self._connections = eventually(self._established_connections)
 
+    def _connections_of(self, router):
+        """Without those of sandboxes that the reflector does not know, which last only until it turns them away."""
+        if router is not self.reflector:
+            return router.connections()
+        clients = router.established() | {customer.address for customer in self.customers}
+        return {(local, remote) for local, remote in router.connections()
+                if re.search(r"(\d+\.){3}\d+", remote)[0] in clients}
+
     def _established_connections(self):
         peers = {link.router: {session.address for session in link.router.sessions} for link in self.links}
         peers[self.reflector] = {customer.address for customer in self.customers}
         connections = {}
         for router, wanted in peers.items():
             assert router.established() >= wanted, router.machine.name
-            connections[router.machine.name] = router.connections()
+            connections[router.machine.name] = self._connections_of(router)
             assert len(connections[router.machine.name]) == len(router.established())
         return connections
 

@@ -9,7 +9,7 @@ from contextlib import closing
 
 from backbone import Backbone
 from routers import Bird
-from world import World
+from world import World, eventually
 
 NEW_BFD_SESSION = struct.pack("!BBBBIIIII", 0x20, 0x40, 3, 24, 7, 0, 1_000_000, 1_000_000, 0)
 DETECTION_S = 3
@@ -41,6 +41,7 @@ def test_sessions_outlast_a_flood_from_their_neighbours_address(tmp_path):
         acme = backbone.add_customer("acme", limits={"control_pps": 200})
         link = acme.add_router(65001, bfd={"multiplier": 8}, session={"bfd": True})
         backbone.start()
+        eventually(lambda: link.router.bfd_is_up() and acme.peer(link)["bfd"]["state"] == "up")
         stop = threading.Event()
         sent = pool.submit(flood, link.router.machine, acme.peer(link), stop)
         try:

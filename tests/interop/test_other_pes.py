@@ -88,7 +88,7 @@ def test_tunnels_are_let_in_only_from_known_pes(world):
         eventually(lambda: not vpn.paths())
         vpn.site.move("acme")
         assert vpn.let_in(PE, STRANGER) == [PE]
-        assert vpn.site.json("show circuits acme")["drops"]["unknown_pe"] > 0
+        eventually(lambda: vpn.site.json("show circuits acme")["drops"].get("unknown_pe", 0) > 0)
 
 
 @pytest.mark.parametrize("reflector", [Bird, Gobgp], ids=lambda daemon: daemon.name)

@@ -105,7 +105,8 @@ def test_a_route_keeps_its_tenant_when_the_reflector_removes_a_target(world, ref
         head.announce(Route(BRANCH))
         net.expect_prefixes(branch, HEAD, BRANCH)
         assert not branch.route(BRANCH).communities
-        assert not shop.prefixes() and net.refusals("fra")
+        eventually(lambda: bool(shop.prefixes() or net.refusals("fra")))
+        assert not shop.prefixes()
 
 
 @pytest.mark.parametrize("reflector, target, rd",

@@ -27,14 +27,14 @@ ENVIRONMENT = {**os.environ, "PATH": f"{BIN}:{os.environ['PATH']}:/usr/lib/frr"}
 
 
 def eventually(check, within_s=60):
-    """Repeats `check` until it neither fails an assertion nor returns False, and returns its result."""
+    """Repeats `check` while it fails an assertion, misses a key or returns False. Returns its result."""
     deadline = time.monotonic() + within_s
     while True:
         try:
             result = check()
             assert result is not False, f"still false after {within_s} s"
             return result
-        except AssertionError:
+        except (AssertionError, KeyError):
             if time.monotonic() > deadline:
                 raise
         time.sleep(0.2)
