@@ -35,6 +35,7 @@ if(PERCH_TESTS)
     add_subdirectory(${folder})
   endforeach()
   # All that the pytest suites run.
-  add_custom_target(programs DEPENDS perch perchd perch-lab perch-sim poison other_release other_perchd incompatible_perchd)
+  add_custom_target(programs DEPENDS perch perchd perch-lab perch-sim print_table poison other_release other_perchd
+                                     incompatible_perchd)
   include(cmake/threads.cmake)
 endif()

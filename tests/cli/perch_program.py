@@ -31,9 +31,9 @@ class Perch:
 
 @contextlib.contextmanager
 def running_lab(scenario, environment=None):
-    """Yields a Perch for the site of `perch-lab up`."""
+    """Yields a Perch for the site of `perch-lab up`. Linux shares the cores among sessions, so it gets its own."""
     with subprocess.Popen([BIN / "perch-lab", "up", scenario, "--no-pin"], stdout=subprocess.PIPE, text=True,
-                          env=environment) as lab:
+                          env=environment, start_new_session=True) as lab:
         try:
             yield Perch(next(found[1] for line in lab.stdout if (found := re.search(r"PERCH_CONFIG=(\S+)", line))))
         finally:

@@ -48,7 +48,8 @@ class Node:
         self.file.write_text(f"{self.file.read_text()}{text}\n")
 
     def start(self):
-        self.process = subprocess.Popen([PERCHD, self.role, "--config", self.file], process_group=0)
+        # Linux shares the cores among sessions, and each process of tests/interop has one (journal/steady-tests.md).
+        self.process = subprocess.Popen([PERCHD, self.role, "--config", self.file], start_new_session=True)
 
     def kill(self):
         if self.process and self.process.poll() is None:

@@ -1,1 +1,1 @@
-perch_tests(offload USES offload fib forwarding io)
+perch_tests(offload LABELS realtime USES offload fib forwarding io)
