@@ -1,6 +1,7 @@
 """Records a site under faults and checks the record. scripts/audit runs this."""
 
 import argparse
+import gc
 import os
 import shutil
 import subprocess
@@ -32,7 +33,11 @@ def parse_arguments():
     add_schedule_options(parser)
     parser.add_argument("--machines", type=int, default=plan.FEWEST_MACHINES,
                         help=f"so many network namespaces; five controllers from {plan.FIVE_CONTROLLERS_FROM} on")
-    parser.add_argument("--no-lab", action="store_true", help="leave out the lab's customers and their load")
+    parser.add_argument("--no-lab", action="store_true", help="leave out the customers that are only load")
+    parser.add_argument("--direct", action="store_true", help="have sandboxes peer with the reflectors, with no borders")
+    parser.add_argument("--evpn", action="store_true", help="make the switch an EVPN leaf, which learns nothing from VXLAN")
+    parser.add_argument("--other-build", type=Path, metavar="FOLDER",
+                        help="half of the nodes begin with the perchd there, and each changes its build whenever it starts")
     parser.add_argument("--kit", type=Path, metavar="FOLDER", help="play what `pack` made, in namespaces with its addresses")
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="keep the record there, even if it is clean")
     parser.set_defaults(command=run_here)
@@ -56,12 +61,26 @@ def parse_arguments():
     checking = commands.add_parser("check", help="judge the records of all machines, found anywhere below a folder")
     checking.add_argument("folder", type=Path)
     checking.add_argument("--faults", type=Path, metavar="FILE", help="those that were made from outside; see tests/audit/README.md")
-    checking.set_defaults(command=lambda arguments: int(not report(load(arguments.folder, arguments.faults))))
+    checking.set_defaults(command=lambda arguments: int(not judge(arguments.folder, arguments.faults)))
 
     arguments = parser.parse_args()
     if len(getattr(arguments, "addresses", range(arguments.machines))) < plan.FEWEST_MACHINES:
         parser.error(f"the audit needs {plan.FEWEST_MACHINES} machines or more")
+    if arguments.kit and (arguments.evpn or arguments.other_build):
+        parser.error("a kit has one build and no EVPN leaf")
+    if arguments.evpn and arguments.direct and not arguments.no_lab:
+        parser.error("the lab cannot play behind an EVPN leaf: add --no-lab, or leave out --direct")
+    episodes = {name for each in arguments.tour for name in TOURS[each]}
+    if arguments.command is run_here and (arguments.direct or arguments.kit) and episodes & set(TOURS["borders"]):
+        parser.error("that tour needs borders")
+    if arguments.command is run_here and arguments.machines != plan.IN_RACKS and episodes & set(TOURS["racks"]):
+        parser.error(f"that tour needs --machines {plan.IN_RACKS}")
     return arguments
+
+
+def judge(folder, faults=None):
+    gc.set_threshold(1_000_000)  # a long record is millions of objects, and next to none is garbage
+    return report(load(folder, faults))
 
 
 def programs():
@@ -90,7 +109,7 @@ def run_here(arguments):
     if any(folder.iterdir()) or not record(folder):
         print(f"the audit could not run; see {folder}, which must start empty", file=sys.stderr)
         return 2
-    clean = report(load(folder))
+    clean = judge(folder)
     if clean and not arguments.keep:
         shutil.rmtree(folder)
     else:

@@ -10,6 +10,7 @@ from ipaddress import IPv4Address
 BIRD_AS, FRR_AS = 65001, 65002
 AUDIT_AS = 65099  # in route targets, tags and prepends
 FEWEST_MACHINES, FIVE_CONTROLLERS_FROM, LARGE_FROM = 15, 17, 24
+IN_RACKS, RACKS = 19, 5  # just so many machines make racks of one controller, I/O node and host each
 FABRIC_PORT, ETCD_PORT, API_PORT, METRICS_PORT, VXLAN_PORT = 7400, 7479, 7480, 7481, 4789
 PASSWORD = "md5-of-the-audit"
 FIRST_VNI = 16_000_000  # of the customers' circuits
@@ -22,6 +23,7 @@ ROUTER_AS = {"bird": BIRD_AS, "frr": FRR_AS}
 ROUTER_ADDRESS = {"bird": "10.0.1.2", "frr": "10.0.2.2"}
 SANDBOX_ADDRESS = {"bird": "10.0.1.1", "frr": "10.0.2.1"}
 FAR_PE = "100.64.0.9"
+FAR_ROUTES_FOR_B = "100.64.0.3"  # a second address of the BIRD reflector, as both borders must have every PE's routes
 REFLECTORS = ["reflector-bird", "reflector-frr"]
 
 # What BIRD announces to try the policies in recorder/documents.py.
@@ -37,7 +39,7 @@ FORBIDDEN = ["denied by an ACL", "with a source that fails uRPF", "to a route th
              "to another customer's route", "under another's label, to that sandbox, from a circuit",
              "under another's label, to its own sandbox, from a circuit", "under another's label, from the backbone",
              "from a switch that is not the circuit's"]
-DENIED_ADDRESS = "10.2.0.66"
+DENIED_ADDRESS, PARTLY_DENIED_ADDRESS = "10.2.0.66", "10.2.0.67"
 
 # Customers with no routers, which only hold a number.
 SHARED = ["audit-shared-0", "audit-shared-1"]  # written by several clients at once
@@ -100,6 +102,21 @@ class Stormy(Customer):
     name = "stormy"  # not one of those that must have their sessions for the site to be well
 
 
+class Border(Customer):
+    @property
+    def name(self):
+        return f"border:{'ab'[self.index]}"
+
+    @property
+    def address(self):
+        return f"100.64.255.{253 + self.index}"
+
+
+# Each is the client of one reflector, so that what either does wrong is seen.
+BORDERS = BORDER_A, BORDER_B = Border(0, 0), Border(1, 0)
+BORDER_NAMES = [each.name for each in BORDERS]
+BORDER_OF = dict(zip(REFLECTORS + BORDER_NAMES, 2 * BORDERS))  # which of them has a part in a session with that peer
+
 CUSTOMERS = [Customer(0, 50), Customer(1, 500, md5=True), Customer(2, 20000), Customer(3, 50, hold_s=3),
              Customer(4, 5000), Customer(5, 50, md5=True), Customer(6, 500), Customer(7, 50, hold_s=3)]
 
@@ -127,6 +144,7 @@ class Layout:
         large = len(addresses) >= LARGE_FROM
         others = dict(zip(("io", "edge", "lab"), (4, 4, 3) if large else (3, 1, 2)),
                       controller=5 if len(addresses) >= FIVE_CONTROLLERS_FROM else 3)
+        others |= {"io": RACKS} if len(addresses) == IN_RACKS else {}
         counts = others | {"host": len(addresses) - sum(others.values()) - 1}
         self.controllers, self.io_nodes, self.hosts, self.edges, self.labs = (
             [f"{role}-{n}" for n in range(counts[role])] for role in ("controller", "io", "host", "edge", "lab"))
@@ -136,6 +154,7 @@ class Layout:
         self.address = dict(zip(self.machines, addresses))
         self.customers = CUSTOMERS[:8 if large else 4]
         self.large = large
+        self.rack = {name: f"rack-{name[-1]}" for name in self.nodes if len(addresses) == IN_RACKS}
 
     def edge_of(self, customer):
         return self.edges[0 if customer in (GUEST, STORMY) else customer.index * len(self.edges) // len(self.customers)]
@@ -160,6 +179,11 @@ FIRST_MARKER = IPv4Address("198.18.0.0")
 
 def marker(value):
     return f"{FIRST_MARKER + value}/32"
+
+
+def denied_port(value):
+    """The highest source port that this change and all later ones keep from PARTLY_DENIED_ADDRESS."""
+    return min(1 + value // 2, 65535)
 
 
 def marker_value(prefix):

@@ -20,7 +20,7 @@ FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had lost [^\n]*kill_forwarde
 
 
 def audit(*arguments):
-    done = subprocess.run([sys.executable, "-B", "-m", "audit", "--no-lab", *arguments], capture_output=True, text=True,
+    done = subprocess.run([sys.executable, "-B", "-m", "audit", "--no-lab", "--direct", *arguments], capture_output=True, text=True,
                           env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])})
     assert done.returncode == 0, done.stdout + done.stderr
 
@@ -46,7 +46,7 @@ def is_missed(folder, doctoring):
     return doctoring.split("__")[0] not in {violation.check for violation in found}
 
 
-@pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': \d}}")
+@pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
 def test_every_check_fails_on_a_doctored_record(tmp_path):
     audit("--minutes", "0.6", "--keep", tmp_path)
     real, doctorings = record_in(tmp_path), [name for name in vars(Doctor) if "__" in name.strip("_")]

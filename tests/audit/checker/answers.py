@@ -46,7 +46,7 @@ def check_shown(story, excuses):
             if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S and not (
                     seen["established"] < seen["sessions"] and story.course.lacks_only_its_routers(at))]:
                 yield Violation("answers", "false_state", late[0], f"{story.name} was shown as serving {late[-1] - first:.0f} s into an outage")
-        for peer, first, last in story.course.absences() if seen["established"] == seen["sessions"] else []:
+        for peer, first, last in story.course.own_absences() if seen["established"] == seen["sessions"] > 0 else []:
             if late := [at for at in answered if first + NOTICING_S < at < last - ARRIVING_S]:
                 yield Violation("answers", "false_state", late[0], f"{story.name} was shown with its session to {peer}, {late[-1] - first:.0f} s after its end")
 
@@ -112,7 +112,8 @@ def check_waiting(story, excuses):
                 any(set(fault["down"]) & set(plan.REFLECTORS) for fault in excuses.faults_at(due))):
             continue
         for peer, heard in changes:
-            if not any(at < due and value >= write["value"] for at, value in heard):
+            if not any(at < due and value >= write["value"] for at, value in heard) and not any(
+                    story.course.is_border_out(peer.split(",")[0], at) for at in (write["at"], due)):
                 yield Violation("answers", "false_wait", write["at"], f"{peer} had not heard of {story.name}'s change {write['value']}")
                 break
 

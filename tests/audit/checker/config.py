@@ -93,6 +93,14 @@ def check_available(record, excuses):
                     yield Violation("config", "available", seconds[0], f"a majority took no change for {len(seconds)} s")
 
 
+def check_minority(record, excuses):
+    """A controller that never finished joining is no disk of a majority."""
+    for fault in (each for each in excuses.injected if each["what"] == "leave_a_minority"):
+        for write in record.diary["write"]:
+            if write["outcome"] == "ok" and fault["complete"] < write["start"] and write["at"] < fault["healed"] - 1:
+                yield Violation("config", "minority", write["at"], f"a minority of the disks acknowledged {write}")
+
+
 def refusals_among(record, sightings):
     refused = {write["value"]: write for write in record.diary["write"] if write["outcome"] == "refused"}
     forbidden = {write["value"]: write for write in record.diary["forbidden_write"]}

@@ -22,6 +22,7 @@ FAILOVER_S = 3  # after a customer has left a failed node: for switches to follo
 ONE_CRASH_S = 6  # to replace a gate that has no standby, an election included; it must fit in a hold time
 HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
 GATE_CRASH_S, LOST_UPLINK_S = 0.1, 0.5  # until the standby serves
+LEAF_S = 0.4  # more, until an EVPN leaf has the standby's routes: docs/evpn.md gives 0.5 s in all
 LOSSY_LINK_S = 5  # until one that loses 40% is given up
 HARMLESS_STALL_S = 0.12  # of a gate
 FALSE_ALARM_S = 0.04  # a gate that stalls for longer may be replaced by its standby, which is then used up
@@ -30,7 +31,7 @@ HOLD_S = 9  # a peer may take so long to find out
 CLOCKS_DIFFER_S = 0.05
 NEWS_S = 3  # until the API shows all that a fault has done
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
-CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", *LOSES_WRITES}
+CHANGES_DISKS = {"empty_disk", "old_disk", "empty_a_minority_of_disks", "empty_the_joiners_disk", *LOSES_WRITES}
 PARTITIONS = {"partition", "outside partition", "cut_off_the_customer"}
 STRANGERS = {"costly_hellos", "scrapes"}
 FAR_ROUTES_FROM = "reflector-bird"
@@ -59,7 +60,8 @@ def is_one_failure(harmful, machines, edge):
 class Excuses:
     def __init__(self, record):
         self._layout = layout = record.layout
-        self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST]}
+        self._placements = {customer: Placements(record, customer) for customer in [*layout.customers, plan.GUEST, *plan.BORDERS]}
+        self.with_evpn = record.diary["ready"][0].get("with_evpn", False)
         self._stalls, self._led_at = faults.stalls(record), [look["start"] for look in record.diary["status"]]
         self.injected = list(faults.injected(record))
         # Nodes that work for a stranger take each other's cores.
@@ -154,8 +156,14 @@ class Excuses:
                    for fault in self.starvations + self.injected if fault["start"] < end and start < fault["end"])
 
     def may_reorder(self, customer, start, end):
+        if self.with_evpn and len(self._placements[customer].gates(start, end)) > 1:  # docs/evpn.md
+            return True
         return self.may_disturb(customer, start, end) or bool(self._stalls_of(self._layout.forwarders, start, end)) or any(
             fault["start"] < end and start < fault["end"] for fault in self.injected if fault["what"] in ("overload", *STRANGERS))
+
+    def stalled_s(self, start, end):
+        """The longest that any one forwarder was kept waiting meanwhile."""
+        return max(sum(stall["for_s"] for stall in self._stalls_of([name], start, end)) for name in self._layout.forwarders)
 
     def _stalls_of(self, nodes, start, end):
         first = bisect.bisect(self._stalls, start, key=lambda stall: stall["at"])
@@ -197,7 +205,14 @@ class Excuses:
         machines = placements.members(since, at) | placements.standbys(since, at)
         hitting = [fault for fault in harmful if hits(fault, machines)]
         return (any("healed" in fault for fault in hitting) and is_one_failure(hitting, machines, self._layout.edge_of(customer))
-                and self._was_protected(customer, min(fault["start"] for fault in hitting)))
+                and self._was_protected(customer, min(fault["start"] for fault in hitting))
+                and not self._had_lost_its_shadow(customer, hitting))
+
+    def _had_lost_its_shadow(self, customer, hitting):
+        """A link between two hosts was cut, and the API had called the customer unprotected when one of them then failed."""
+        return any(cut["cut"] and set(self._layout.hosts).issuperset(itertools.chain(*cut["cut"])) and crash["down"] and "healed" in crash
+                   and cut["start"] < crash["start"] and not self._placements[customer].was_protected(crash["start"])
+                   for cut, crash in itertools.permutations(hitting, 2))
 
     def must_fail_over(self, customer, fault):
         return (self._placements[customer].is_on_path(fault, fault["start"], fault["start"]) and
@@ -312,7 +327,7 @@ class Excuses:
         if set(fault["down"]) & set(self._layout.io_nodes):
             if fault["what"] == "pause" and fault["healed"] - start + stalled_s <= HARMLESS_STALL_S:
                 return -float("inf")
-            limit_s = GATE_CRASH_S
+            limit_s = GATE_CRASH_S + LEAF_S * self.with_evpn
         else:
             limit_s = LOST_UPLINK_S if fault["what"] in ("cut_uplink", "cut_present_uplink") else HOST_CRASH_S
         return fault["complete"] + limit_s + stalled_s

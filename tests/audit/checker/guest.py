@@ -3,7 +3,7 @@
 import collections
 
 from .. import plan
-from . import routing, wire
+from . import borders, routing, wire
 from .record import Violation
 from .story import Story
 
@@ -61,15 +61,18 @@ class Lives:
 
     def _may_reset(self, peer, at):
         """BFD at 3 x 300 ms must survive every move and failover, but is not promised to survive a longer outage."""
+        if self._story.has_borders and borders.may_reset(self._excuses, peer, self._story.sessions[peer], at):
+            return True
         outage = any(self._excuses.allow_loss(plan.GUEST, at - ago, by_a_failover=False) for ago in (0, BFD_DETECTION_S))
         return self._excuses.allow_reset(plan.GUEST, at, peer) or outage and peer in plan.ROUTER_ADDRESS
 
     def _check_deletion(self, life):
         start, end = life["deleting"], life["deleted"] + plan.GUEST_STEP_S
-        if self._excuses.may_disturb(plan.GUEST, life["served"], end, by_controllers=True):
+        if any(self._excuses.may_disturb(each, life["served"], end, by_controllers=True)
+               for each in [plan.GUEST, *plan.BORDERS * self._story.has_borders]):
             return
         self.judged["deletion"] += 1
-        for peer in STEADY, *plan.REFLECTORS:
+        for peer in STEADY, *(plan.BORDER_NAMES if self._story.has_borders else plan.REFLECTORS):
             if DECONFIGURED not in (told := self._told(peer, start, end)):
                 yield Violation("config", "deleted", start, f"when the guest was deleted, {peer} was sent the Ceases {told}")
         if not life["forgotten"] or life["forgotten"] > end:

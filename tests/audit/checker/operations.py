@@ -23,6 +23,8 @@ def is_blocked_for_cause(record, excuses, drain):
     """It found no safe place for some customers while a fault lasted, and says so of each."""
     reasons = re.findall(rf"^  {drain['machine']}: [\w-]+: (.*)", drain["said"], re.MULTILINE)
     is_a_gate = drain["machine"] in record.layout.io_nodes
+    if excuses.with_evpn and is_a_gate and reasons and all("has moved four times in 180 s" in reason for reason in reasons):
+        return True  # docs/evpn.md
     for fault in excuses.injected:
         if (reasons and is_a_gate and all(reason == "no other I/O node can be its standby" for reason in reasons) and
                 is_mending(record, fault, drain)):

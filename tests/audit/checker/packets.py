@@ -81,7 +81,8 @@ def check_order(story, excuses):
 
 def unexcused_windows(story, excuses):
     # A session may time out well after the fault that excuses it, and then takes its routes with it.
-    resets = [at for peer, at, _ in story.resets if story.course.may_reset(peer, at) and not excuses.has_lost(peer, at)]
+    resets = [at for peer, at, _ in story.resets if story.course.may_reset(peer, at) and not excuses.has_lost(peer, at)
+              and not (story.has_borders and peer in plan.BORDER_OF and not excuses.allow_reset(story.customer, at))]  # a border's costs no packet
 
     @functools.cache
     def allowed(at):

@@ -2,6 +2,7 @@
 
 import collections
 import functools
+import heapq
 import json
 import lzma
 import sys
@@ -29,6 +30,16 @@ class Record:
     @functools.cached_property
     def layout(self):
         return plan.Layout(self.diary["ready"][0]["addresses"])
+
+    @functools.cached_property
+    def on_the_core(self):
+        """What the gateways saw, by edge and pair of addresses. Every customer's story needs it."""
+        found = collections.defaultdict(list)
+        for edge in self.layout.edges:
+            hidden = (segment for vni, segment in self.dropped[edge] if vni < plan.FIRST_VNI)
+            for segment in heapq.merge(hidden, *(self.captures[edge, name]() for name in plan.REFLECTORS), key=lambda each: each.at):
+                found[edge, frozenset([segment.source[0], segment.destination[0]])].append(segment)
+        return found
 
     @property
     def start(self):

@@ -7,12 +7,15 @@ from .excuses import API_LAG_S, HOST_CRASH_S
 from .record import Violation
 
 REPLACING_S = 15  # an election, a replacement from config, and its routers' tables
+LOST_RACK_S = 0.5
 PROTECTING_S = 20  # docs/controller.md gives up on a copy after 15 s without progress
 # Of the customer at which an episode is aimed, as two of its members are left that can go on.
 LONGEST_GAP_S = dict.fromkeys([
     "promote_a_shadow_without_orders", "fail_over_to_a_standby_without_orders", "gate_after_a_promotion",
     "stall_beside_a_cut_off_standby", "lose_gate_and_standby", "lose_gate_and_shadow", "lose_owner_and_standby",
-    "deafen_gate_and_shadow", "move_to_a_lost_standby", "lose_owner_and_standby_without_controllers"], 3) | {
+    "deafen_gate_and_shadow", "move_to_a_lost_standby", "lose_owner_and_standby_without_controllers",
+    "break_the_gates_stream_and_lose_the_owner", "break_the_gates_stream_and_lose_the_gate",
+    "break_the_standbys_stream_and_lose_the_gate", "promote_a_shadow_behind_the_table"], 3) | {
     "restart_hosts_of_a_gate_without_orders": REPLACING_S}
 
 
@@ -45,6 +48,17 @@ def check_rebuilding(story, excuses):
         for gap in gaps(story) if excuses.is_alone(fault, fault["well"]) else []:
             if (gap_s := longest_within([gap], fault["complete"], fault["well"])) > HOST_CRASH_S:
                 yield Violation("crashes", "rebuilding", gap[0], f"{story.name} lost packets for {gap_s:.1f} s while it was rebuilt")
+
+
+def check_racks(story, excuses):
+    """A lost rack resets no session, even while another is being patched."""
+    for fault in (each for each in excuses.injected if each["what"] == "lose_a_rack" and excuses.is_alone(each, each["healed"])):
+        start, end = fault["start"], fault["healed"]
+        for peer, at, how in story.resets:
+            if start < at < fault["end"]:
+                yield Violation("crashes", "lost_rack", at, f"{story.name} with {peer}: {how}")
+        if (gap_s := longest_within(gaps(story), fault["complete"], end)) > LOST_RACK_S + excuses.stalled_s(start, start + 1):
+            yield Violation("crashes", "lost_rack", start, f"{story.name} lost packets for {gap_s:.1f} s")
 
 
 def unprotected_spans(story):

@@ -6,7 +6,7 @@ import math
 import statistics
 
 from .. import plan
-from . import faults, substance
+from . import faults, substance, tables
 from .verdict import Verdict
 
 SHOWN_OF_EACH_CHECK = 8
@@ -56,9 +56,16 @@ def print_totals(record, verdict):
     print(f"{len(diary['trial'])} changes on trial; {len(diary['guest'])} lives of the guest, in which were judged "
           f"{dict(verdict.guest_steps)}")
     if diary["load"]:
-        print("the lab's load, at the median:", ", ".join(
+        print("the load, at the median:", ", ".join(
             f"{statistics.median_low(each[figure] for each in diary['load']):.0f} {figure}"
             for figure in ("customers", "established", "routes", "packets_per_s")))
+    builds, hooks = (sorted({each for look in diary["nodes"] for each in look[fact]}) for fact in ("build", "fast_path"))
+    print(f"builds {builds}, forwarding in {hooks}; {sum(len(each['sent']) for each in diary['route_probes'])} probes of "
+          f"changing routes, {sum(len(each['arrived']) for each in diary['route_probes'])} of which arrived")
+    for fault, old, new in tables.takeovers(record, verdict.excuses):
+        if old and new:
+            print(f"after {faults.describe(record, fault)}, it forwarded until {1000 * (old[-1]['sent'] - fault['complete']):.0f} ms, "
+                  f"and its successor from {1000 * (new[0]['arrived'] - fault['complete']):.0f} ms")
     print(f"in {faults.starved_seconds(record)} s some machine had stalled for long enough to count as a fault")
 
 

@@ -112,12 +112,16 @@ def withdrawals(story, excuses):
                 unsent.difference_update(update.announced)
                 ends_of_rib += (is_empty := not update.announced and not update.withdrawn)
                 gone = steady.intersection(update.withdrawn)
+                if (gone or is_empty) and story.course.may_border_withdraw(peer if peer in plan.REFLECTORS else None, update.at):
+                    continue
                 if gone and not (gone <= plan.FIXED_ROUTES["far"] and story.course.may_lack_the_far_route(update.at)):
                     yield update.at, f"{story.name} withdrew {min(gone)} from {peer}"
-                elif ends_of_rib == 2 and is_empty and unsent:  # one for each family
+                elif ends_of_rib == 2 and is_empty and unsent and not (  # one for each family
+                        unsent <= plan.FIXED_ROUTES["far"] and story.course.lacks_both_borders(update.at)):
                     yield update.at, f"{story.name} sent {peer} End-of-RIB before {min(unsent)}"
     for look in story.record.of_edge("reflector", story.customer):
-        if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"] and not excuses.has_lost(look["name"], look["at"]):
+        if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"] and not (
+                excuses.has_lost(look["name"], look["at"]) or story.course.may_border_withdraw(look["name"], look["at"])):
             yield look["at"], f"{look['name']} had lost {story.name}'s routes"
 
 
@@ -152,14 +156,15 @@ def dead_route_ages(story):
     """For each time that a reflector was seen to hold a route: how long it had been dead, when, and what it was."""
     withdrawn = {entry["prefix"]: entry["at"] for entry in story.record.of_edge("withdrawn", story.customer)}
     for name in plan.REFLECTORS:
-        vouched_for = last_vouched_for(story, name)
+        # A border that lives makes the routes of a dead sandbox no younger.
+        vouchers = [last_vouched_for(story, peer) for peer in [name, plan.BORDER_OF[name].name][:1 + story.has_borders]]
         looks = [look for look in story.record.of_edge("reflector", story.customer) if look["name"] == name]
         for look, following in zip(looks, looks[1:] + looks[-1:]):
             # A reflector that is too busy to answer has withdrawn nothing meanwhile.
             held_until = max(look["start"], following["at"] - LOOK_S)
             for rd, prefix in map(str.split, look["routes"]):
                 if rd == story.identity["rd"]:
-                    died = min(vouched_for(prefix, max(held_until, look["at"])), withdrawn.get(prefix, held_until))
+                    died = min(*(when(prefix, max(held_until, look["at"])) for when in vouchers), withdrawn.get(prefix, held_until))
                     yield held_until - died, held_until, f"{name} held {story.name}'s {prefix}"
 
 

@@ -8,7 +8,7 @@ import itertools
 import math
 
 from .. import plan
-from . import packets, wire
+from . import borders, packets, wire
 from .excuses import FAR_ROUTES_FROM, HOLD_S
 
 LEARNING_S = 1  # for a new session's first routes
@@ -29,10 +29,11 @@ def spans(sessions):
 class Sessions:
     def __init__(self, story, excuses):
         self._customer, self._excuses, self._sessions = story.customer, excuses, story.sessions
+        self._has_borders = plan.BORDER_A.name in story.sessions
         self._spans = {peer: spans(sessions) for peer, sessions in story.sessions.items()}
         self._gaps = [Span(window[0].at, window[-1].at) for window in packets.windows(story.lost)
                       if window[-1].at - window[0].at > packets.MOVE_LOSS_S]
-        self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.absences()] + [
+        self._without_a_session = [Span(lost - HOLD_S, back) for _, lost, back in self.own_absences()] + [
             Span(expiry, span.end) for peer, sessions in story.sessions.items() for each, span in zip(sessions, self._spans[peer])
             if (expiry := self._expiry(peer, each.streams[True])) < span.end and (
                 excuses.has_lost_every_host(expiry) or
@@ -57,6 +58,8 @@ class Sessions:
     def carries(self, peer, second):
         """Throughout that second the session was up, and no packet was lost."""
         session = self._session(peer, second)
+        if self.is_border_out(peer, second) or self._is_a_borders(peer) and not self.carries(plan.BORDER_OF[peer].name, second):
+            return False
         return bool(session) and session.end > second + 1 and not any(
             gap.start < second + 1 and second < gap.end for gap in self._gaps)
 
@@ -65,6 +68,26 @@ class Sessions:
             for lost, back in itertools.pairwise([*sessions, Span(math.inf, math.inf)]):
                 if lost.end < math.inf:
                     yield peer, lost.end, back.start
+
+    def _is_a_borders(self, peer):
+        return self._has_borders and peer in plan.REFLECTORS
+
+    def own_absences(self):
+        return (absence for absence in self.absences() if not self._is_a_borders(absence[0]))
+
+    def is_border_out(self, peer, at):
+        """A fault may have stopped the border on the way to that peer."""
+        return self._has_borders and peer in plan.BORDER_OF and self._excuses.allow_loss(plan.BORDER_OF[peer], at)
+
+    def may_border_withdraw(self, peer, at):
+        """Faults kept that border from its peers for long enough to cost it a session."""
+        border = self._has_borders and plan.BORDER_OF.get(peer)
+        return bool(border) and any(plan.BORDER_OF.get(other) == border and lost - HOLD_S < at < back + RELEARNING_S
+                                    for other, lost, back in self.absences()) and self._excuses.allow_withdrawal(border, at)
+
+    def lacks_both_borders(self, at):
+        return any(self.may_border_withdraw(one, at) and (self.may_border_withdraw(other, at) or self.is_border_out(other, at))
+                   for one, other in itertools.permutations(plan.BORDER_NAMES))
 
     def may_withdraw(self, at):
         """A steady route goes only with a session. The peer may be the last to find that it is over.
@@ -84,11 +107,15 @@ class Sessions:
             return self._session(peer, at) and any(at - HOLD_S < message.at <= at for each in self._sessions[peer]
                                                    for message in each.streams[True].messages)
 
-        return self._excuses.are_routers_away(at) and all(map(speaks_to, plan.REFLECTORS))
+        return self._excuses.are_routers_away(at) and all(map(speaks_to, plan.BORDER_NAMES if self._has_borders else plan.REFLECTORS))
 
     def may_reset(self, peer, at):
         """A fault may end a session that it found, by taking its state or by starving it. It may end no later one."""
         if not (session := self._session(peer, at)):
+            return False
+        if self._has_borders and borders.may_reset(self._excuses, peer, self._sessions[peer], at):
+            return True
+        if self._is_a_borders(peer):
             return False
         hold_s = self._hold_s(peer)
         is_starved = sum(max(0, min(gap.end, at) - max(gap.start, at - hold_s)) for gap in self._gaps) > hold_s / 2
@@ -103,4 +130,4 @@ class Sessions:
                 yield Span(first - packets.MOVE_LOSS_S, back + LEARNING_S)
 
     def may_lack_the_far_route(self, at):
-        return any(span.start < at < span.end for span in self._without_far_route)
+        return any(span.start < at < span.end for span in self._without_far_route) or self.lacks_both_borders(at)

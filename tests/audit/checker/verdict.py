@@ -1,6 +1,6 @@
 """Runs every check on a record."""
 
-from . import answers, config, guest, operations, packets, policies, repairs, routing, security, substance, trials
+from . import answers, config, guest, operations, packets, policies, repairs, routing, security, substance, tables, trials
 from .excuses import Excuses
 from .story import Story
 
@@ -10,14 +10,15 @@ NEVER_EXCUSED = [config.check_linearizable, config.check_revisions, config.check
 OF_THE_SITE = [config.check_available, operations.check_drains, operations.check_recovery, operations.check_health,
                operations.check_deaths, operations.check_hung_members, trials.check_trials, config.check_late_requests,
                config.check_members, answers.check_health_in_faults, answers.check_patches, answers.check_totals,
-               answers.check_placements]
+               answers.check_placements, config.check_minority, tables.check_leases]
 OF_A_CUSTOMER = [substance.check_capture, config.check_in_effect, packets.check_losses, policies.check_policies,
                  policies.check_identity, routing.check_bytes, routing.check_epochs, routing.check_one_voice,
                  routing.check_resets, routing.check_updates, routing.check_withdrawals, routing.check_dead_routes,
                  routing.check_final_tables, repairs.check_ownerless, repairs.check_rebuilding, repairs.check_protection,
                  repairs.check_drained_protection, answers.check_health_in_gaps, answers.check_protected,
                  answers.check_waiting, answers.check_narrow_gates, answers.check_shown, answers.check_health_in_delays,
-                 repairs.check_second_faults, packets.check_order]
+                 repairs.check_second_faults, packets.check_order, repairs.check_racks, tables.check_route_probes,
+                 tables.check_hostless]
 
 
 class Verdict:

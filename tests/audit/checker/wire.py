@@ -8,7 +8,8 @@ from dataclasses import dataclass, field
 FIN, SYN, RST, ACK = 1, 2, 4, 16
 OPEN, UPDATE, NOTIFICATION, KEEPALIVE, ROUTE_REFRESH = range(1, 6)
 AS_PATH, MED, LOCAL_PREF, COMMUNITIES, MP_REACH, MP_UNREACH, EXTENDED, LARGE = 2, 4, 5, 8, 14, 15, 16, 32
-SAFI_VPN = 128
+SAFI_VPN, SAFI_RT_CONSTRAINT = 128, 132
+END_OF_RIB_BYTES = 11  # at most; an UPDATE with a VPN route is longer
 CAPABILITIES, GRACEFUL_RESTART = 2, 64
 VXLAN_AT = 16 + 20 + 8  # behind the headers of Linux's "any" device, IP and UDP
 
@@ -174,11 +175,11 @@ def entries(data):
         data = data[end:]
 
 
-def prefixes(data, afi=1, safi=1):
+def prefixes(data, afi=1, safi=1, rd=None):
     skipped = 11 if safi == SAFI_VPN else 0  # a label and an RD
     family, size = (socket.AF_INET, 4) if afi == 1 else (socket.AF_INET6, 16)
     return [sys.intern(f"{socket.inet_ntop(family, entry[1 + skipped:].ljust(size, bytes(1)))}/{entry[0] - 8 * skipped}")
-            for entry in entries(data)]
+            for entry in entries(data) if rd in (None, entry[4:12])]
 
 
 def split_update(body):
@@ -193,15 +194,21 @@ def split_update(body):
     return body[2:attributes_at - 2], attributes, body[routes_at:]
 
 
+def has_routes(message):
+    """It is an UPDATE, and not one that only asks for route targets (RFC 4684)."""
+    return message.type == UPDATE and not any(
+        kind in (MP_REACH, MP_UNREACH) and value[2] == SAFI_RT_CONSTRAINT for kind, value in split_update(message.body)[1].items())
+
+
 class Update:
     __slots__ = "at", "body", "announced", "withdrawn"
 
-    def __init__(self, message):
+    def __init__(self, message, rd=None):
         self.at, self.body = message.at, message.body
         gone, attributes, new = split_update(self.body)
         reach, unreach = attributes.get(MP_REACH), attributes.get(MP_UNREACH)
-        self.announced = (*prefixes(new), *(prefixes(reach[5 + reach[3]:], *reach[1:3]) if reach else ()))
-        self.withdrawn = (*prefixes(gone), *(prefixes(unreach[3:], *unreach[1:3]) if unreach else ()))
+        self.announced = (*prefixes(new), *(prefixes(reach[5 + reach[3]:], *reach[1:3], rd) if reach else ()))
+        self.withdrawn = (*prefixes(gone), *(prefixes(unreach[3:], *unreach[1:3], rd) if unreach else ()))
 
     @property
     def attributes(self):

@@ -65,8 +65,10 @@ class Api:
                               input=text, capture_output=True, text=True, timeout=patience_s)
 
     def customers(self):
-        """The audit's, and not the lab's."""
-        return {each["name"]: each for each in self.get("customers?search=audit-").get("customers", [])}
+        """The audit's, and not the lab's; and any borders."""
+        customers = self.get("customers?search=audit-").get("customers", [])
+        borders = self.get("borders").get("borders") if customers and self._kit.with_borders else []
+        return {} if borders is None else {each["name"]: each for each in customers + borders}
 
     def etcd_leader(self):
         trust = self.new_trust()
@@ -77,10 +79,11 @@ class Api:
     def all_vote(self):
         return sum(node.get("voting", 0) for node in self.get("nodes").get("nodes", [])) == len(self.layout.controllers)
 
-    def is_well(self):
-        """The guest may be away, or lack a session."""
+    def is_well(self, border_states=("serving", "recovering")):
+        """The guest may be away, or lack a session. A border may wait 75 s for it, which must not prolong any excuse."""
         customers = self.customers()
         regulars = [each for name, each in customers.items() if name != plan.GUEST.name]
-        return (len(regulars) == len(self.layout.customers + plan.PAPER) and
-                all(each["state"] == "serving" and each["protected"] for each in customers.values()) and
+        return (len(regulars) == len(self.layout.customers + plan.PAPER + plan.BORDER_NAMES * self._kit.with_borders) and
+                all(each["state"] in (border_states if name in plan.BORDER_NAMES else ["serving"]) and each["protected"]
+                    for name, each in customers.items()) and
                 all(each["established"] == each["sessions"] for each in regulars) and self.all_vote())

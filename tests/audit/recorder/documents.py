@@ -16,6 +16,11 @@ def site(layout, stored):
     return stored | {"core": stored["core"] | {"switches": list(dict.fromkeys(switches))}}
 
 
+def behind_borders(direct):
+    peers = [{"address": address, "border": border} for address, border in zip([*REFLECTORS, plan.FAR_ROUTES_FOR_B], "abb")]
+    return direct | {"reflectors": [], "borders": {"addresses": [each.address for each in plan.BORDERS], "peers": peers}}
+
+
 def paper_customer(name, value):
     return {"name": name, "static_routes": [{"prefix": plan.marker(value)}]}
 
@@ -46,7 +51,7 @@ def neighbour(customer, place, import_policy="all", export_policy="all"):
 
 
 def vpn(customer):
-    return dict.fromkeys(["import_targets", "export_targets"], [f"{plan.AUDIT_AS}:{customer.target}"])
+    return dict.fromkeys(["import_targets", "export_targets"], [f"{plan.AUDIT_AS}:{customer.target}"]) | {"external": True}
 
 
 def routed_customer(layout, customer, value):
@@ -60,6 +65,8 @@ def routed_customer(layout, customer, value):
         "prefix_lists": [{"name": "unwanted", "prefixes": ["10.66.0.0/16 le 24"]}],
         "policies": policies(value),
         "acls": [{"name": "edge", "rules": [{"action": "deny", "destination": f"{plan.DENIED_ADDRESS}/32"},
+                                            {"action": "deny", "destination": f"{plan.PARTLY_DENIED_ADDRESS}/32",
+                                             "protocol": "udp", "source_port": f"1-{plan.denied_port(value)}"},
                                             {"action": "permit"}]}]}
 
 

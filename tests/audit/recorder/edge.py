@@ -6,7 +6,7 @@ import itertools
 import time
 
 from .. import plan
-from . import stalls, traffic
+from . import crowd, route_probes, stalls, traffic
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
 from .episodes import Episodes
@@ -29,6 +29,7 @@ class Edge:
         self._world.add_backbone(self._customers)
         for customer in self._customers:
             self._world.add_customer(customer)
+        self._crowd = self._world.add_crowd() if is_first and part.kit.with_crowd else []
         self._guest = Guest(part, self._world, self._identities[plan.GUEST.name]) if is_first else None
         insist(lambda: part.api.is_well() and self._has_all_routes(), 120, "sessions and routes")
         insist(self._world.reflectors_have_started, 120, "the reflectors")
@@ -47,6 +48,10 @@ class Edge:
         sleep_until(part.start)
         part.fork(traffic.play, self._identities)
         part.fork(stalls.listen_to_pulses)
+        if not part.schedule.is_short:
+            part.fork(route_probes.play)
+        if self._crowd:
+            part.fork(crowd.play)
         with Chores() as watching:
             for reflector in plan.REFLECTORS:
                 watching.repeat(1, self._note_reflector, reflector)
@@ -54,6 +59,8 @@ class Edge:
                 load.repeat(0.25, self._churn, itertools.count())
                 for name in self._names:
                     load.repeat(0.5, Client(part, name).check_then_write, name)
+                for router in self._crowd:
+                    load.repeat(1, self._blink, router, itertools.cycle(["disable", "enable"]))
                 if self._guest:
                     load.repeat(0.1, self._guest.live_once)
                 Episodes(part, world=self._world).play()
@@ -63,6 +70,10 @@ class Edge:
     def _note_reflector(self, name):
         start = time.time()
         self._part.diary.write("reflector", name=name, routes=self._world.glance_at(name), start=start)
+
+    @staticmethod
+    def _blink(router, commands):
+        router.ask(f"{next(commands)} blinking")
 
     def _churn(self, numbers):
         number = next(numbers) % 65536
@@ -75,7 +86,7 @@ class Edge:
 
     def _take_stock(self):
         read = functools.partial(Client(self._part, "last").read_all, self._names)
-        wait_for(self._part.api.is_well, 120)
+        wait_for(lambda: self._part.api.is_well(border_states=["serving"]), 120)
         time.sleep(3)
         for _ in range(5):  # a request that was given up on may still take effect, and then we look again
             stored = wait_for(read, 5)

@@ -2,6 +2,7 @@
 
 import time
 
+from .border_faults import BorderFaults
 from .chores import Chores, sleep_until, wait_for
 from .lasting_faults import LastingFaults
 from .overloads import Overloads
@@ -9,12 +10,13 @@ from .patching import Patching
 from .schedule import LOSES_WRITES, has, latest_end
 from .store_faults import StoreFaults
 from .strangers import Strangers
+from .table_faults import TableFaults
 
 AIMING_S = 0.3
 LATEST_S = 1.5  # for a machine to begin its share, if the API is slow
 
 
-class AllFaults(StoreFaults, LastingFaults, Overloads, Patching, Strangers):
+class AllFaults(StoreFaults, LastingFaults, Overloads, Patching, Strangers, TableFaults, BorderFaults):
     pass
 
 
@@ -37,9 +39,9 @@ class Episodes:
                 self._part.diary.write("left_out", name=episode.name, customers=self._api.customers(), all_vote=self._api.all_vote())
 
     def _aim(self, episode, at):
-        seats = {"customer": self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
+        seats = {"customer": episode.border or self._part.schedule.random("customer", episode.number).choice(self._part.layout.customers)}
         seats["survivor"] = self._part.schedule.random("survivor", episode.number).choice(self._part.layout.controllers)
-        if any(has(episode, what) for what in ("kill_all_hosts", "patch_the_site", "routers_away")):
+        if any(has(episode, what) for what in ("kill_all_hosts", "patch_the_site", "routers_away", "overload")):
             return seats  # one machine that thought otherwise would spoil it
         loses_disks = any(has(episode, what) for what in LOSES_WRITES)  # one controller that stayed out would spoil that
         if not loses_disks and not wait_for(self._api.is_well, at - AIMING_S - time.time()):
@@ -48,6 +50,8 @@ class Episodes:
             seats["etcd_leader"] = self._api.etcd_leader()
         sleep_until(at - AIMING_S)
         seats |= self._api.get(f"customers/{seats['customer'].name}?config=false")
+        if has(episode, "lose_both_borders") or has(episode, "lose_a_border_and_a_customer"):
+            seats["borders"] = self._api.customers()
         seats["leader"] = self._api.get("status").get("leader")
         return (loses_disks or seats["leader"] and seats.get("owner") and time.time() < at + LATEST_S) and seats
 

@@ -61,15 +61,19 @@ class Faults:
 
     @contextlib.contextmanager
     def _dropping(self, links, condition="", verdict="drop", **facts):
-        mine = [link for link in links if link[1] == self._me]
-        if not mine:
-            yield None
-            return
-        senders = [self._layout.address[sender] for sender, _ in mine]
+        """An edge drops what it sends by itself, as the packets that a gate's kernel forwards pass no firewall there."""
+        inward = [link for link in links if link[1] == self._me and link[0] not in self._layout.edges]
+        outward = [link for link in links if link[0] == self._me in self._layout.edges]
+        senders, receivers = ([self._layout.address[link[end]] for link in mine] for end, mine in enumerate([inward, outward]))
         refusals = "icmp type destination-unreachable accept; " if verdict == "reject" else ""
-        rules = f"udp dport {PULSE_PORT} accept; {refusals}ip saddr {{ {','.join(senders)} }} {condition} {verdict}"
-        with self._capturing(senders) if not self._node else contextlib.nullcontext(), self._part.firewall.rules("input", rules):
-            yield facts | {"cut": mine}
+        with contextlib.ExitStack() as undo:
+            if senders and not self._node:
+                undo.enter_context(self._capturing(senders))
+            for hook, field, addresses in ("input", "saddr", senders), ("output", "daddr", receivers):
+                if addresses:
+                    undo.enter_context(self._part.firewall.rules(
+                        hook, f"udp dport {PULSE_PORT} accept; {refusals}ip {field} {{ {','.join(addresses)} }} {condition} {verdict}"))
+            yield facts | {"cut": inward + outward} if inward or outward else None
 
     @contextlib.contextmanager
     def _capturing(self, gates):
@@ -199,8 +203,7 @@ class Faults:
             yield None
             return
         circuits = f"udp dport {plan.VXLAN_PORT} @th,96,24 >= {plan.FIRST_VNI}"
-        with (self._dropping(plan.links_between(self._layout.io_nodes, [self._me]), circuits, side=[self._me]) as facts,
-              self._part.firewall.rules("output", f"{circuits} drop")):
+        with self._dropping(plan.both_ways(self._layout.io_nodes, [self._me]), circuits, side=[self._me]) as facts:
             yield facts
 
     def _etcd_members(self):

@@ -26,23 +26,28 @@ class Kit:
     def __init__(self, folder):
         facts = json.loads((folder / "kit.json").read_text())
         self.folder, self.keys, self.programs = folder, folder / "site", folder / facts["programs"]
-        self.addresses, self.with_lab, self.admin = facts["addresses"], facts["with_lab"], facts["admin"]
+        self.addresses, self.with_load, self.admin = facts["addresses"], facts["with_load"], facts["admin"]
+        self.with_borders, self.with_evpn = facts["with_borders"], facts["with_evpn"]
+        self.with_lab, self.with_crowd = self.with_load and not self.with_borders, self.with_load and self.with_borders
+        self.builds = [self.programs, folder / facts["other_build"]]
         self.layout = plan.Layout(self.addresses)
 
 
-def make(folder, programs, addresses, with_lab):
+def make(folder, programs, addresses, with_load, with_borders=False, with_evpn=False, other_build=None):
     """`programs` is where Perch's are, seen from the folder."""
     import yaml  # here, as bare machines have only Python's own library
 
     layout = plan.Layout(addresses)
     folder.mkdir(parents=True, exist_ok=True)
-    places = [word for name in layout.nodes for word in (f"--{name.split('-')[0]}", f"{name}={layout.address[name]}")]
+    places = [word for name in layout.nodes for word in (
+        f"--{name.split('-')[0]}", f"{name}={layout.address[name]}@{layout.rack.get(name, '')}".rstrip("@"))]
     run(folder / programs / "perch", "init", folder / "site", "--site", SITE_NAME, *places)
     run("g++", "-std=c++20", "-O2", "-shared", "-fPIC", "-o", folder / "wall_clock.so",
         Path(__file__).with_name("wall_clock.cc"))
     admin = yaml.safe_load((folder / "site" / "admin.yaml").read_text())["sites"][0]
     (folder / "kit.json").write_text(json.dumps(
-        {"programs": str(programs), "addresses": addresses, "with_lab": with_lab, "admin": admin}))
+        {"programs": str(programs), "addresses": addresses, "with_load": with_load, "admin": admin, "with_evpn": with_evpn,
+         "with_borders": with_borders, "other_build": str(other_build.resolve() if other_build else programs)}))
     return Kit(folder)
 
 

@@ -7,7 +7,7 @@ from .episodes import Episodes
 from .machines import start
 from .node import STAYING_S
 
-PLAYED_HERE = {"strangers", "patch"}
+PLAYED_HERE = {"strangers", "patch", "lose_a_rack_in_a_patch"}
 
 
 def scenario(layout, length_s):

@@ -1,6 +1,7 @@
 """A node of Perch, started as docs/perchd.md says; what can be done to its machine; and the machine's part in the audit."""
 
 import contextlib
+import itertools
 import os
 import random
 import shutil
@@ -18,6 +19,7 @@ from .machines import run, start
 from .schedule import has, latest_end
 
 STAYING_S = 150  # after the schedule, for the edges to take stock
+NICENESS = {"io": -15, "host": -15, "controller": -5}
 
 
 class Node:
@@ -27,6 +29,7 @@ class Node:
         self._clock, self.pid_file = part.scratch / "clock", part.scratch / "pid"
         self._lock = threading.RLock()
         self._process = None
+        self._builds = itertools.islice(itertools.cycle(part.kit.builds), part.layout.nodes.index(part.name), None)
         self._held_down = 1  # by so many: a fault and a patch may both have switched it off
         self._clock.write_bytes(bytes(8))
         self._config = shutil.copytree(part.kit.keys / part.name, part.scratch / "node") / "node.yaml"
@@ -95,8 +98,12 @@ class Node:
         kit = self._part.kit
         self._process = start(self._part.out / "perchd.log", "unshare", "--time", "--monotonic", uptime,
                               "env", f"LD_PRELOAD={kit.folder}/wall_clock.so", f"AUDIT_CLOCK={self._clock}",
-                              kit.programs / "perchd", self._role, "--config", self._config)
+                              next(self._builds) / "perchd", self._role, "--config", self._config)
         self.pid_file.write_text(str(self._process.pid))
+        if not self._part.schedule.is_short:
+            # A node that waits behind the audit's own clients earns excuses. Only root can put it first.
+            with contextlib.suppress(OSError):
+                Path(f"/proc/{self._process.pid}/autogroup").write_text(str(NICENESS[self._role]))
 
 
 def undrain(part):

@@ -5,7 +5,7 @@ import time
 from urllib.parse import urlencode
 
 from .. import plan
-from . import documents
+from . import crowd, documents, leaf
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
 from .intruder import Intruder
@@ -74,9 +74,11 @@ class Watcher:
         if lab := api.get("customers?search=load-").get("customers"):
             self._part.diary.write("load", customers=len(lab), **{
                 figure: sum(each.get(figure, 0) for each in lab) for figure in ("routes", "established", "packets_per_s")})
+        nodes = api.get("nodes").get("nodes", [])
+        self._part.diary.write("nodes", **{fact: sorted({each[fact] for each in nodes if each.get(fact)}) for fact in ("build", "fast_path")})
         if time.time() > self._last_well + 10:
             self._part.diary.write("unwell", status=api.get("status"), customers=api.customers(), nodes=[
-                node for node in api.get("nodes").get("nodes", []) if node["role"] == "controller"])
+                node for node in nodes if node["role"] == "controller"])
 
 
 def store_first_config(part):
@@ -84,10 +86,16 @@ def store_first_config(part):
         return part.api.get("customers?search=load-").get("customers") and part.api.get("site", 3).get("config")
 
     site = insist(site_of_the_lab, 300, "the lab to store its site") if part.kit.with_lab else documents.SITE
+    if part.kit.with_borders:
+        site = documents.behind_borders(site)
+    if part.kit.with_evpn:
+        site = site | {"evpn": leaf.site_config(part.layout)}
     keys = [each.name for each in part.layout.customers] + plan.PAPER
     customers = documents.change(part.layout, keys, 0)["customers"] + [documents.guest(part.layout)]
     if any(has(episode, "storm") for episode in part.schedule.episodes):
         customers.append(documents.stormy(part.layout))
+    if part.kit.with_crowd:
+        customers += crowd.customers(part.layout)
     text = json.dumps({"site": documents.site(part.layout, site), "customers": customers})
     start = time.time()
     if not wait_for(lambda: not part.api.perch("apply", "-f", "-", text=text).returncode, 120):

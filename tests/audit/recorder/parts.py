@@ -33,7 +33,7 @@ class Part:
         self.out.mkdir(parents=True, exist_ok=True)
         cleanup.callback(compress, self.out)
         self.scratch = Path(cleanup.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        self.schedule = Schedule(self.layout, arguments)
+        self.schedule = Schedule(self.layout, arguments, self.kit.with_borders)
         self._losses, self._restored = self.schedule.writes_may_be_lost(), set()
         self.diary = Diary(self.out / "diary.jsonl", self.name)
         writers = ["operator"] + self.layout.edges
@@ -50,7 +50,8 @@ class Part:
         (self.out / "ready").touch()
         self.start = self.start or float(input())
         self.diary.write("ready", start=self.start, seed=self.schedule.seed, addresses=self.kit.addresses,
-                         with_lab=self.kit.with_lab, episodes=len(self.schedule.episodes), tour=self.schedule.tour)
+                         with_lab=self.kit.with_load, with_evpn=self.kit.with_evpn,
+                         episodes=len(self.schedule.episodes), tour=self.schedule.tour)
 
     def wait_until_writes_are_safe(self):
         """No write but the expendable ones is lost with most of the disks, so the checks need no excuse for that.

@@ -8,10 +8,10 @@ import time
 
 from .chores import Chores
 from .faults import Faults
-from .schedule import PATCHING_S
+from .schedule import PATCHING_RACKS_S, PATCHING_S
 
 RESTART_PORT = 7461
-OFF_S = 0.5
+OFF_S, RACK_OFF_S = 0.5, 8
 COMMAND = f"{sys.executable} -c 'import socket; socket.create_connection((\"{{address}}\", {RESTART_PORT})).recv(1)'"
 
 
@@ -27,11 +27,17 @@ class Patching(Faults):
             # A controller's restart can hold up config, but nothing here excuses a lost packet or session.
             yield {"side": [self._me], "hinders": True} if self._me == self._layout.labs[0] else None
 
+    def lose_a_rack(self):
+        """One that is in service."""
+        racks, marked = self._layout.rack, self._api.get("drains", 3).get("drains", [])
+        rack = self._random.choice(sorted(set(racks.values()) - {racks[each["node"]] for each in marked}))
+        return self._dark([name for name in racks if racks[name] == rack])
+
     def _restart_when_asked(self, door):
         with contextlib.suppress(TimeoutError), door.accept()[0]:
             began = time.time()
             self._node.switch_off()
-            time.sleep(OFF_S)
+            time.sleep(RACK_OFF_S if self._aim == "rack" else OFF_S)
             self._node.switch_on()
             self._part.diary.write("patched", start=began)
 
@@ -39,8 +45,9 @@ class Patching(Faults):
         """The guest's routers reset their own sessions."""
         began, log = time.time(), self._part.scratch / "patch.log"
         time.sleep(1)  # for the nodes to listen
+        options, limit_s = (["--by", "rack"], PATCHING_RACKS_S) if self._aim == "rack" else ([], PATCHING_S)
         try:
-            done = self._api.perch("patch", "--run", COMMAND, "--allow-resets", "1000", "--log", log, patience_s=PATCHING_S - 2)
+            done = self._api.perch("patch", "--run", COMMAND, "--allow-resets", "1000", "--log", log, *options, patience_s=limit_s - 2)
             status, said = done.returncode, done.stderr[-400:]
         except subprocess.TimeoutExpired as late:
             status, said = None, str(late.stderr)[-400:]

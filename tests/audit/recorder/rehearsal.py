@@ -60,7 +60,7 @@ class Machine(Namespace):
 class Rehearsal:
     def __init__(self, folder, made, arguments):
         self._folder, self._layout = folder, made.layout
-        self._schedule = Schedule(made.layout, arguments)
+        self._schedule = Schedule(made.layout, arguments, made.with_borders)
         program = [made.folder / "play"] if arguments.kit else [sys.executable, "-B", "-m", "audit", "play", "--kit", made.folder]
         program += ["--seed", str(arguments.seed), "--minutes", str(arguments.minutes)]
         program += ["--only", *arguments.only] if arguments.only else []
@@ -128,7 +128,8 @@ def play(folder, programs, arguments):
     run("ip", "link", "add", "underlay", "up", "type", "bridge")
     addresses = [f"192.0.2.{n + 1}" for n in range(arguments.machines)]
     made = (kit.Kit(arguments.kit.resolve()) if arguments.kit else
-            kit.make(Path("/run/audit/kit"), programs, addresses, not arguments.no_lab))
+            kit.make(Path("/run/audit/kit"), programs, addresses, not arguments.no_lab, not arguments.direct,
+                     arguments.evpn, arguments.other_build))
     rehearsal = Rehearsal(folder, made, arguments)
     rehearsal.begin()
     if not arguments.only and not arguments.tour:

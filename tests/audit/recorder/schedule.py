@@ -5,14 +5,18 @@ import itertools
 import math
 import random
 
+from .. import plan
+
 SLOT_S = 2.5  # a drain begins in each; so do faults, so that they meet its moves
 CALM_S = 3, 6
+SHORT_RUN_S = 60  # those of scripts/test, which share their cores with other tests, are shorter
 MINUTES_FOR_LONG_EPISODES = 10
 BETWEEN_LONG_EPISODES_S = 300
 FAULTS_LAST_S = [0.1, 0.3, 0.5, 0.8, 1, 2, 4, 6, 12, 20]
 LOST_WRITES_S = 4  # the age of a sole survivor's disk
 RESTORING_S = 90  # a site may put off a restore while nodes are cut off
-PATCHING_S = 90
+PATCHING_S, PATCHING_RACKS_S = 90, 130
+SHARE_AT_BORDERS = 0.25  # of the random episodes
 PREPARING_S = {"clock_set_back": 2, "power_off_and_fence": 3, "lose_most_disks": LOST_WRITES_S + 1,
                "lose_all_disks": LOST_WRITES_S + 1, "outlive_the_others": 3, "storm": 5}
 LOSES_WRITES = {"lose_most_disks", "outlive_the_others", "lose_all_disks"}
@@ -26,7 +30,7 @@ FAULTS = sorted({*COMMON, *RARE, "kill_all_hosts", "lose_most_disks"})
 
 # Times are seconds from the start, and a step's from its episode's. A step without an aim draws one.
 Step = collections.namedtuple("Step", "what for_s aim after_s", defaults=[None, 0])
-Episode = collections.namedtuple("Episode", "number name at steps")
+Episode = collections.namedtuple("Episode", "number name at steps border", defaults=[None])  # aimed at that, or at a customer
 Span = collections.namedtuple("Span", "first last")
 Drain = collections.namedtuple("Drain", "at node off_s")
 
@@ -77,7 +81,10 @@ STORE = {
     "restore": restoring(),
     "restore_with_nodes_cut_off": restoring(Step("cut_off_the_customer", 38)),
     "restore_after_an_election": restoring(Step("cut_off_the_customer", 28, after_s=12), Step("depose_the_leader", 1, after_s=14)),
-    "sole_survivor_with_nodes_cut_off": [Step("lose_most_disks", 1), Step("cut_off_the_customer", 25)]}
+    "sole_survivor_with_nodes_cut_off": [Step("lose_most_disks", 1), Step("cut_off_the_customer", 25)],
+    # Twice it begins to join on an empty disk. Then it is left with one controller, and at last with the other.
+    "abandon_a_join": [Step("keep_from_joining", 40), *(Step("empty_the_joiners_disk", 1, after_s=at) for at in (1, 13)),
+                       Step("leave_a_minority", 14, after_s=25), Step("kill", 10, "survivor", after_s=37)]}
 LASTING = {
     "refill_a_cut_off_host": [Step("refill_a_cut_off_host", 30)],
     "drain_beside_a_dead_gate": [Step("power_off", 25, "gate")],
@@ -115,14 +122,35 @@ AROUND = {
     # These come last, as a reflector may then keep the routes of the deleted guest for two minutes.
     "lose_a_reflector": [Step("lose_a_reflector", 15)],
     "lose_both_reflectors": [Step("lose_both_reflectors", 18)]}
-EPISODES = BRIEF | LONG | STORE | LASTING | TWICE | OVERLOAD | AROUND
+# The gate's table and its lease. checker/tables.py judges them.
+LEASES = {
+    **{f"{what}_a_forwarding_gate": [Step("address_every_gate", 5), Step(what, 3, "gate", after_s=0.5)] for what in ("pause", "isolate")},
+    "pause_a_gate_that_the_leader_leases": [Step("address_every_gate", 7), Step("stall_customers_hosts", 1),
+                                            Step("pause", 5, "gate", after_s=0.8)]}
+TABLES = LEASES | {
+    **{f"break_the_{lossy}s_stream_and_lose_the_{lost}": [Step("lose_table_changes", 6, lossy), Step("power_off", 4, lost, after_s=1)]
+       for lossy, lost in [("gate", "owner"), ("gate", "gate"), ("standby", "gate")]},
+    "promote_a_shadow_behind_the_table": [Step("cut_owner_from_shadow", 4), Step("kill", 4, "owner", after_s=1.1)],
+    "capture": [Step("capture", 6), Step("power_off", 4, "present_gate", after_s=2)],
+    "forward_on_hosts": [Step("forward_on_hosts", 4, after_s=at) for at in (0, 8)]}
+AIMED_AT_A_BORDER = {
+    f"{name}_of_border_{border.name[-1]}": (border, steps) for border in plan.BORDERS for name, steps in {
+        **{name: BRIEF[name] for name in ("power_off_gate", "power_off_owner")}, "kill_hosts": BRIEF["kill_customers_hosts"],
+        "lose_gate_and_owner": [Step("power_off_together", 30, ("gate", "owner"))]}.items()}
+BORDERS = {name: steps for name, (_, steps) in AIMED_AT_A_BORDER.items()} | {
+    "lose_both_borders": [Step("lose_both_borders", 12)],
+    **{f"lose_a_customer_with_border_{border.name[-1]}": [Step("lose_a_border_and_a_customer", 12, border)] for border in plan.BORDERS}}
+RACKS = {"lose_a_rack": [Step("lose_a_rack", 8)],
+         "lose_a_rack_in_a_patch": [Step("patch_the_site", PATCHING_RACKS_S, "rack"), Step("lose_a_rack", 10, after_s=6)]}
+EPISODES = BRIEF | LONG | STORE | LASTING | TWICE | OVERLOAD | AROUND | TABLES | BORDERS | RACKS
 TOURS = {name: [name] for name in EPISODES} | {
     "brief": list(BRIEF), "long": list(LONG), "store": list(STORE), "lasting": list(LASTING), "heavy": list(OVERLOAD),
-    "around": list(AROUND), "twice": list(TWICE)}
+    "around": list(AROUND), "twice": list(TWICE), "tables": list(TABLES), "borders": list(BORDERS), "racks": list(RACKS)}
 TOUR_CALM_S, TOUR_CALM_AFTER_RESTARTS_S = 6, 14
 RESTARTS = {*RARE, *LOSES_WRITES, "kill_all_hosts", "kill_last_controller", "empty_a_minority_of_disks", "kill_gate_and_shadow",
             "kill_gate_and_owner", "stall_customers_hosts", "lossy_uplink", "lossy_link", "overload", "lose_a_reflector",
-            "lose_both_reflectors", "narrow_uplink", "power_off_together"}
+            "lose_both_reflectors", "narrow_uplink", "power_off_together", "keep_from_joining", "lose_table_changes",
+            "lose_both_borders", "lose_a_border_and_a_customer", "lose_a_rack"}
 
 
 def next_slot(at):
@@ -138,11 +166,12 @@ def has(episode, what):
 
 
 class Schedule:
-    def __init__(self, layout, options):
-        self.seed, self._end = options.seed, 60 * options.minutes
+    def __init__(self, layout, options, with_borders):
+        self.seed, self._end, self._with_borders = options.seed, 60 * options.minutes, with_borders
         self.tour = [name for each in options.tour for name in TOURS[each]]
         self.episodes = list(self._toured() if self.tour else self._drawn(options))
         self.length_s = max(self._end, latest_end(self.episodes[-1]))
+        self.is_short = self.length_s < SHORT_RUN_S
         chance = self.random("drains")
         self.drains = [Drain(slot * SLOT_S, chance.choice(layout.forwarders), chance.uniform(0.2, 1.5))
                        for slot in range(int(self.length_s / SLOT_S))]
@@ -151,7 +180,8 @@ class Schedule:
             self.drains = [drain._replace(node=next(io_nodes)) if episode.at + 4 < drain.at < latest_end(episode) - 6 else drain
                            for drain in self.drains]
         # Faults that must hit several of one customer's seats miss if the machines see it at different points of a move.
-        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING | TWICE | AROUND]
+        aimed = [episode.at for episode in self.episodes if episode.name in STORE | LASTING | TWICE | AROUND | TABLES | BORDERS | RACKS]
+        aimed += [episode.at + SLOT_S for episode in self.episodes if episode.name in TABLES | RACKS]  # these aim or strike a little later
         self.drains = [drain for drain in self.drains
                        if not any(at - 2 * SLOT_S <= drain.at < at for at in aimed) and not self.is_patching(drain.at)]
 
@@ -165,7 +195,7 @@ class Schedule:
         """Each in turn, and round again while there is time."""
         at = SLOT_S
         for number, name in enumerate(itertools.cycle(self.tour)):
-            episode = Episode(number, name, at, EPISODES[name])
+            episode = Episode(number, name, at, EPISODES[name], AIMED_AT_A_BORDER.get(name, [None])[0])
             if number >= len(self.tour) and latest_end(episode) > self._end:
                 return
             yield episode
@@ -185,6 +215,9 @@ class Schedule:
             if at > long_at:
                 episode = Episode(number, None, at + 4 * SLOT_S, LONG[next(long_ones)])
                 long_at = latest_end(episode) + BETWEEN_LONG_EPISODES_S
+            aim = self.random("border", number)
+            if self._with_borders and aim.random() < SHARE_AT_BORDERS and not has(episode, "flood"):
+                episode = episode._replace(border=aim.choice(plan.BORDERS))
             yield episode
             if (at := next_slot(latest_end(episode) + chance.uniform(*CALM_S))) >= self._end:
                 return

@@ -6,10 +6,13 @@ import signal
 import threading
 import time
 
+from .. import plan
 from .chores import Chores, insist, sleep_until, wait_for
 from .faults import Faults
 from .machines import run
 from .schedule import LOST_WRITES_S, RESTORING_S
+
+ETCD_PEER_PORT = 7478
 
 
 class StoreFaults(Faults):
@@ -81,6 +84,24 @@ class StoreFaults(Faults):
         if self._me == self._layout.controllers[0]:
             self._restore_backup()
         yield None
+
+    def _others(self):
+        """The controllers but for the survivor. The first is the one that joins."""
+        return [name for name in self._layout.controllers if name != self._seats["survivor"]]
+
+    @contextlib.contextmanager
+    def keep_from_joining(self):
+        """It reaches the others at every port but that of etcd's peers."""
+        joiner = self._others()[:1]
+        with self._dropping(plan.both_ways(joiner, self._layout.controllers), f"tcp dport {ETCD_PEER_PORT}") as facts:
+            yield facts and {"down": joiner}
+
+    def empty_the_joiners_disk(self):
+        return self._off(self._others()[:1], then=lambda: self._node.replace_disk(old=False))
+
+    def leave_a_minority(self):
+        """Which the joiner would make a majority."""
+        return self._dark(self._others()[1:1 + len(self._layout.controllers) // 2])
 
     @contextlib.contextmanager
     def hang_etcd(self):

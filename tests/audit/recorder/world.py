@@ -6,8 +6,9 @@ Every edge, and the lab, has reflectors at the site's same addresses. Each answe
 from pathlib import Path
 
 from .. import plan
-from . import routers
+from . import crowd, routers
 from .chores import insist
+from .leaf import Leaf
 from .machines import Firewall, Namespace, inside, own_the_list_of_namespaces, run, start
 from .traffic import UNROUTED_SOURCE
 
@@ -18,6 +19,7 @@ class World:
         self._part, self._site, self.identities = part, site, identities
         self._daemons, self._birds = {}, {}
         self._stormy = self._stormy_routers = None
+        self._leaf = Leaf(part) if part.kit.with_evpn else None
         self._core = Namespace("core")
         self._add_circuit(self._core, site["core"]["vni"], 9000)
         self._core.ip("link add bridge up mtu 9000 type bridge", "link set wire master bridge")
@@ -30,42 +32,57 @@ class World:
 
     def _capture(self, machine):
         file = self._part.out / f"{machine.name}.pcap"
-        self._start(machine, "dumpcap", "-q", "-P", "-B", "16", "-i", "wire", "-f", "ip and tcp", "-w", file)
+        self._start(machine, "dumpcap", "-q", "-P", "-B", "16", "-i", "wire", "-w", file,
+                    "-f", f"ip and tcp and not net {crowd.ADDRESSES}")
         insist(file.exists, 60, file.name)
 
-    def _add_circuit(self, machine, vni, mtu):
+    def _add_circuit(self, machine, vni, mtu, device="wire"):
         layout = self._part.layout
-        run("ip", "link", "add", "wire", "netns", machine.name, "mtu", str(mtu), "type", "vxlan", "id", str(vni),
-            "dstport", "4789", "local", layout.address[self._part.name])
-        machine.run("ethtool", "-K", "wire", "tx", "off")
-        for name in layout.io_nodes:
-            machine.run("bridge", "fdb", "append", "00:00:00:00:00:00", "dev", "wire", "dst", layout.address[name])
-        machine.ip("link set wire up")
+        if self._leaf:
+            self._leaf.plug(machine, device, vni, mtu)
+        else:
+            run("ip", "link", "add", device, "netns", machine.name, "mtu", str(mtu), "type", "vxlan", "id", str(vni),
+                "dstport", "4789", "local", layout.address[self._part.name])
+            for name in layout.io_nodes:
+                machine.run("bridge", "fdb", "append", "00:00:00:00:00:00", "dev", device, "dst", layout.address[name])
+        machine.run("ethtool", "-K", device, "tx", "off")
+        machine.ip(f"link set {device} up")
 
     def _add_to_core(self, name, address):
         machine, length = Namespace(name), self._site["core"]["subnet"].split("/")[1]
         with inside(name):
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")  # the reflectors are the gateways too
             Path("/proc/sys/net/ipv4/conf/all/rp_filter").write_text("1")  # no answer to ARP from where it has no route
-        known = [plan.FAR_PE, *self._site["reflectors"], *(each["address"] for each in self.identities.values())]
+            for devices in "all", "default":
+                Path(f"/proc/sys/net/ipv4/conf/{devices}/send_redirects").write_text("0")
+        core = self._site["core"]
+        known = [core["subnet"]] if self._part.kit.with_borders else [
+            plan.FAR_PE, *core["gateways"], *(each["address"] for each in self.identities.values())]
         self._core.ip(f"link add {name} up mtu 9000 master bridge type veth peer wire mtu 9000 netns {name}")
         machine.run("ethtool", "-K", "wire", "tx", "off")
-        machine.ip(f"address add {address}/{length} dev wire noprefixroute", "link set wire up",
+        machine.ip("link set wire up")
+        if name in plan.REFLECTORS:  # before it forwards a sandbox's first segment to a border
+            self._capture(machine)
+        machine.ip(f"address add {address}/{length} dev wire noprefixroute",
                    *(f"route add {other} dev wire" for other in known if other != address))
         return machine
 
     def add_backbone(self, customers):
         self._add_to_core("far", plan.FAR_PE)
-        for name, address in zip(plan.REFLECTORS, self._site["reflectors"]):
+        for name, address in zip(plan.REFLECTORS, self._site["core"]["gateways"]):
             machine, kind = self._add_to_core(name, address), name.split("-")[1]
             config = insist(lambda: self._part.api.perch("reflector-config", kind, "--reflector", address).stdout, 60, name)
             if kind == "bird":
+                if self._part.kit.with_borders:
+                    machine.ip(f"address add {plan.FAR_ROUTES_FOR_B} dev lo")
+                    config += routers.far_routes_for_b(self._site["asn"])
                 self._add_daemon(routers.Bird, machine, config + routers.far_routes(customers))
             else:
                 self._add_daemon(routers.Frr, machine, config)
 
     def _add_daemon(self, daemon, machine, config):
-        self._capture(machine)
+        if machine.name not in plan.REFLECTORS:
+            self._capture(machine)
         self._daemons[machine.name] = daemon(machine, self._start, self._part.scratch, config)
         return self._daemons[machine.name]
 
@@ -73,12 +90,24 @@ class World:
         bird = self._add_router(customer, "bird", ["10.66.0.1", customer.bulk_address, UNROUTED_SOURCE])
         self._add_daemon(routers.Bird, bird, routers.bird_config(customer, self._site["asn"]))
         self._birds[customer] = bird
-        self._add_daemon(routers.Frr, self._add_router(customer, "frr", [plan.DENIED_ADDRESS]),
+        bird.ip(f"route add local 172.{16 + customer.index}.0.0/16 dev lo")  # for probes of the routes that it has withdrawn
+        self._add_daemon(routers.Frr, self._add_router(customer, "frr", [plan.DENIED_ADDRESS, plan.PARTLY_DENIED_ADDRESS]),
                          routers.frr_config(customer, self._site["asn"]))
 
     def add_guest(self):
         return [self._add_daemon(routers.Bird, self._add_router(plan.GUEST, place), routers.guest_config(place, self._site["asn"]))
                 for place in plan.ROUTER_ADDRESS]
+
+    def add_crowd(self):
+        birds = []
+        for side in crowd.SIDES:
+            machine = Namespace(f"crowd-{side}")
+            for pair in range(crowd.PAIRS):
+                self._add_circuit(machine, crowd.vni(side, pair), 1500, f"wire{pair}")
+                machine.ip(f"address add {crowd.address(side, pair, 2)}/30 dev wire{pair}",
+                           f"route add {crowd.address(1 - side, pair, 0)}/30 via {crowd.address(side, pair, 1)}")
+            birds.append(routers.Bird(machine, self._start, self._part.scratch, crowd.bird_config(side, self._site["asn"])))
+        return birds
 
     def start_stormy(self, *command, **options):
         if not self._stormy:
