@@ -28,4 +28,6 @@ Filtering such routes during recovery would race with End-of-RIB. So they are on
 | is used until the session has been up and has failed | No timer. But after such a crash, a next hop that answers ARP and forwards nothing would be used for ever. |
 | **is used for 5 s** | That covers ARP and a handshake at one packet a second, with one loss. |
 
+After a crash those 5 s proved wrong ([G430](bug-failed-static-route-returns-after-a-crash.md)), so the route is then relearned instead.
+
 The verdict is on the route, not on its next hop. Otherwise `bfd` on one static route would affect a BGP session with the same router, which has not asked for it.

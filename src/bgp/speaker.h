@@ -86,6 +86,12 @@ class Speaker {
            (monitor_ && monitor_->has_work());
   }
 
+  // After an outage, static routes with BFD are relearned like a peer's. Recovery waits while this is set.
+  void set_awaits_static_bfd(bool awaits) {
+    has_work_ |= std::exchange(awaits_static_bfd_, awaits) != awaits;
+  }
+  [[nodiscard]] bool awaits_static_bfd() const { return awaits_static_bfd_; }
+
   // Gives up on the last words of each session that has a successor. A session that comes up leaves work to
   // do, so call it before work().
   void drop_old_connections();
@@ -151,7 +157,8 @@ class Speaker {
   void saved_fields(Archive& archive) {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
-            size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_);
+            size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
+            awaits_static_bfd_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -222,6 +229,7 @@ class Speaker {
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;
   bool running_ = false;
+  bool awaits_static_bfd_ = false;
   bool has_unowned_excess_ = false;  // perhaps: a limit was lowered, or memory has jumped past it
   std::optional<uint64_t> size_when_host_filled_;  // of the table
   std::unique_ptr<Monitor> monitor_;               // only while the site has a collector

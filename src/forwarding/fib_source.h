@@ -11,7 +11,8 @@ struct FibSource {
   const routing::Table& table;
   const Links& links;
   const routing::FibLog& log;
-  Time now;  // by the sandbox's clock
+  Time now;                        // by the sandbox's clock
+  bool awaits_static_bfd = false;  // see bgp::Speaker
 };
 
 }  // namespace perch::forwarding

@@ -136,9 +136,26 @@ std::optional<std::vector<routing::Adjacency>> Links::take_bfd_down() {
   bfd_changed_ = false;
   std::vector<routing::Adjacency> down;
   for (const BfdPeer& peer : bfd_) {
-    if (peer.is_for_routes && peer.verdict == BfdPeer::Verdict::down) down.push_back(peer.neighbour);
+    const bool is_down =
+        peer.verdict == BfdPeer::Verdict::down || peer.verdict == BfdPeer::Verdict::relearning;
+    if (peer.is_for_routes && is_down) down.push_back(peer.neighbour);
   }
   return down;
+}
+
+void Links::relearn_static_bfd(Time now) {
+  for (BfdPeer& peer : bfd_) {
+    if (!peer.is_for_routes || peer.verdict != BfdPeer::Verdict::starting) continue;
+    peer.verdict = BfdPeer::Verdict::relearning;
+    peer.starts_until = now + kBfdStartsWithin;
+    bfd_changed_ = true;
+  }
+}
+
+bool Links::is_relearning_static_bfd() const {
+  return std::ranges::any_of(bfd_, [](const BfdPeer& peer) {
+    return peer.is_for_routes && peer.verdict == BfdPeer::Verdict::relearning;
+  });
 }
 
 void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
@@ -176,7 +193,8 @@ void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
     report_bfd(now, change, peer, listener, /*by_packet=*/false);
     while (const auto packet = session.poll_output(now)) send_bfd(peer.neighbour, *packet, out, listener);
     bfd_at_ = std::min(bfd_at_, session.next_deadline());
-    if (!peer.is_for_routes || peer.verdict != BfdPeer::Verdict::starting) continue;
+    const bool is_decided = peer.verdict == BfdPeer::Verdict::up || peer.verdict == BfdPeer::Verdict::down;
+    if (!peer.is_for_routes || is_decided) continue;
     if (now < peer.starts_until) {
       bfd_at_ = std::min(bfd_at_, peer.starts_until);
     } else {

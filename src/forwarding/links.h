@@ -55,8 +55,12 @@ class Links {
     return neighbours_.take_dead_next_hops();
   }
 
-  // Likewise, the static next hops whose BFD is down.
+  // Likewise, the static next hops whose BFD is down, or has not been up since an outage.
   std::optional<std::vector<routing::Adjacency>> take_bfd_down();
+
+  // Call it after a restart() that follows an outage. A session that is new may have been down before that.
+  void relearn_static_bfd(Time now);
+  [[nodiscard]] bool is_relearning_static_bfd() const;
 
   // When pes() has a deadline.
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
@@ -93,9 +97,9 @@ class Links {
 
  private:
   struct BfdPeer {
-    // A new session is taken for up while it starts. Otherwise a sandbox that is rebuilt after a crash, or a
-    // config that only adds `bfd`, would withdraw routes that work.
-    enum class Verdict : uint8_t { starting, up, down };
+    // A new session is taken for up while it is `starting`, or a config that only adds `bfd` would withdraw
+    // routes that work. After an outage it is taken for down while it is `relearning`.
+    enum class Verdict : uint8_t { starting, up, down, relearning };
 
     routing::Adjacency neighbour;
     BfdSession session;

@@ -101,6 +101,8 @@ class Publisher::Slice {
 
  private:
   void add_route(const Prefix& prefix, const routing::FibEntry& entry) {
+    // Only the gate's table knows which of their next hops worked before the outage.
+    if (publisher_.is_overlay_ && source_.awaits_static_bfd && routes_.has_route_with_bfd(prefix)) return;
     update_.routes.push_back({prefix, entry.next_hops.empty() ? fib::kNoGroup : group_of(entry)});
     used_ += kRouteBytes[prefix.family()];
   }

@@ -23,7 +23,7 @@ class Publisher {
  public:
   // For an empty table, or an overlay. The walk for an overlay leaves out floating static routes, as the
   // gate's table may have the BGP routes that they give way to. The sandbox logs them once it has relearned
-  // those.
+  // those. An overlay also leaves out prefixes that have a static route with BFD, until that is relearned.
   explicit Publisher(const FibSource& source, bool is_overlay = false);
   // For a table that has all changes before `cursor`, and no group defined.
   explicit Publisher(uint64_t cursor) : cursor_(cursor) {}

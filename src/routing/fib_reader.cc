@@ -19,6 +19,11 @@ void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(p
 
 FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }
 
+bool FibReader::has_route_with_bfd(const Prefix& prefix) const {
+  return std::ranges::any_of(table_.paths.paths_of(Entry(table_.entries.get(prefix))),
+                             [this](PathId path) { return table_.paths.source_of(path).needs_bfd; });
+}
+
 std::optional<Prefix> FibReader::visit(const Prefix& from, Visitor visitor) const {
   return table_.entries.visit(
       from, [&](const Prefix& prefix, uint64_t value) { return visitor(prefix, entry_of(value)); });

@@ -26,6 +26,7 @@ class FibReader {
 
   void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;
+  [[nodiscard]] bool has_route_with_bfd(const Prefix& prefix) const;  // in use or not
 
   // In order, until the visitor returns false. Returns the prefix that it refused.
   using Visitor = absl::FunctionRef<bool(const Prefix&, const FibEntry&)>;

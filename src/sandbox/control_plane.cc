@@ -29,6 +29,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   uint32_t run(const Input& input) {
     std::visit([this](const auto& held) { on(held); }, input);
+    if (speaker_.awaits_static_bfd()) review_static_bfd();
     digest_last_frame();
     return backbone_prefixes_;
   }
@@ -84,6 +85,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void on(const input::Restart& restart) {
     if (restart.outage) history().note_interruption(now_);
     links_.restart(now_);
+    if (restart.outage) links_.relearn_static_bfd(now_);
+    speaker_.set_awaits_static_bfd(links_.is_relearning_static_bfd());
     with_bgp([&](auto& bgp) { bgp.restart(now_, restart.outage, restart.told); });
     note_fault();
     poll();
@@ -149,7 +152,17 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   void poll_links() {
     links_.poll(now_, *this, *this);
     if (auto dead = links_.take_dead_next_hops()) speaker_.set_dead_next_hops(now_, *std::move(dead));
+    tell_table_of_bfd();
+  }
+
+  void tell_table_of_bfd() {
     if (auto down = links_.take_bfd_down()) plane_.table_.set_bfd_down(*std::move(down));
+  }
+
+  // Routes follow a session's state only with the table's next walk, so a recovery waits for that too.
+  void review_static_bfd() {
+    tell_table_of_bfd();
+    speaker_.set_awaits_static_bfd(plane_.table_.is_revising() || links_.is_relearning_static_bfd());
   }
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {

@@ -38,6 +38,13 @@ void log_floating_routes(const config::Packed& config, routing::FibLog& log) {
   }
 }
 
+// Likewise.
+void log_routes_with_bfd(const config::Packed& config, routing::FibLog& log) {
+  for (const config::StaticRoute& route : config.static_routes()) {
+    if (route.bfd) log.add_route(route.prefix);
+  }
+}
+
 }  // namespace
 
 uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
@@ -51,7 +58,9 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
   const bool was_relearning = control.speaker().is_relearning();
+  const bool awaited_bfd = control.speaker().awaits_static_bfd();
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments}, validator);
+  if (awaited_bfd && !control.speaker().awaits_static_bfd()) log_routes_with_bfd(*control.config(), fib_log);
   if (was_relearning && !control.speaker().is_relearning()) log_floating_routes(*control.config(), fib_log);
   if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
@@ -269,7 +278,8 @@ const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, for
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }
 
 forwarding::FibSource Sandbox::fib_source(Time now) const {
-  return {state_->control.table(), state_->control.links(), state_->fib_log, state_->clock(now)};
+  return {state_->control.table(), state_->control.links(), state_->fib_log, state_->clock(now),
+          state_->control.speaker().awaits_static_bfd()};
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

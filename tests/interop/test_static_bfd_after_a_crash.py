@@ -3,7 +3,6 @@
 import time
 from contextlib import closing
 
-import pytest
 from backbone import Backbone
 from hosts import Host
 from routers import Bird
@@ -11,7 +10,6 @@ from test_customers_without_bgp import OFFICE, OFFICE_SERVER, run_bfd
 from world import eventually
 
 
-@pytest.mark.known_bug("G430", "went by the failed next hop")
 def test_a_route_whose_bfd_is_down_stays_unused_when_both_hosts_crash(world):
     with closing(Backbone(world, Bird, hold_s=90, hosts=4)) as net:
         site, acme = net.site, net.add_customer("acme")

@@ -146,16 +146,104 @@ TEST(StaticBfd, TakesARouteOutOfUseThoughArpIsAnswered) {
   expect_primary_for(vpn, 1s);
 }
 
+// Replaces the west's sandbox, and follows the office's route in the table that its gate still has.
+class GateAfterCrash {
+ public:
+  explicit GateAfterCrash(Vpn& vpn) : vpn_(vpn), next_hop_(next_hops(vpn, vpn.west, kOffice).at(0)) {
+    vpn.west.start_replacement(vpn.now, 100ms);
+    vpn.west.owner().fib_log().enable(true);
+    publisher_ = forwarding::Publisher(vpn.west.owner().fib_source(vpn.now), /*is_overlay=*/true);
+  }
+
+  std::string next_hop() {
+    const fib::Update update = publisher_.take(vpn_.west.owner().fib_source(vpn_.now), 1 << 20);
+    for (const fib::Group& group : update.groups)
+      groups_[group.id] = to_string(group.next_hops.at(0).address);
+    for (const auto& route : update.routes) {
+      if (route.prefix != prefix(kOffice)) continue;
+      next_hop_ = groups_[route.group];
+      is_stale_ = false;
+    }
+    const bool is_swept = is_stale_ && !vpn_.west.owner().summary().relearning;
+    return is_swept ? "" : next_hop_;
+  }
+
+ private:
+  Vpn& vpn_;
+  std::string next_hop_;
+  bool is_stale_ = true;
+  forwarding::Publisher publisher_{uint64_t{0}};
+  std::map<fib::GroupId, std::string> groups_;
+};
+
 TEST(StaticBfd, KeepsItsRouteThroughACrashButNotIfItNeverComesUp) {
   Vpn vpn;
   use_static_bfd(vpn);
   vpn.run_for(7s);
-  vpn.west.start_replacement(vpn.now, 100ms);
-  expect_primary_for(vpn, 8s);
+  GateAfterCrash gate(vpn);
+  for (const Time end = vpn.now + 8s; vpn.now < end; vpn.run_round()) {
+    ASSERT_EQ(gate.next_hop(), "192.168.1.2");
+    ASSERT_THAT(next_hops(vpn, vpn.east, kOffice), ElementsAre(kWestPe));
+  }
+  expect_primary_for(vpn, 1s);
   vpn.drops = is_ip_on_first_branch;
-  vpn.west.start_replacement(vpn.now, 100ms);
+  GateAfterCrash again(vpn);
   vpn.run_for(5100ms);
+  EXPECT_EQ(again.next_hop(), "192.168.2.2");
   EXPECT_THAT(next_hops(vpn, vpn.west, kOffice), ElementsAre("192.168.2.2"));
+}
+
+TEST(StaticBfd, WithdrawsNoOnlyRouteAfterACrash) {
+  Vpn vpn;
+  use_static_bfd(vpn);
+  vpn.west.configure(vpn.now, [](config::Customer& customer) { customer.static_routes.pop_back(); });
+  vpn.run_for(7s);
+  GateAfterCrash gate(vpn);
+  for (const Time end = vpn.now + 8s; vpn.now < end; vpn.run_round()) {
+    ASSERT_EQ(gate.next_hop(), "192.168.1.2");
+    ASSERT_THAT(next_hops(vpn, vpn.east, kOffice), ElementsAre(kWestPe));
+  }
+  EXPECT_FALSE(vpn.west.owner().summary().recovering);
+}
+
+// Bug G430.
+TEST(StaticBfd, UsesNoFailedNextHopAfterACrash) {
+  Vpn vpn;
+  use_static_bfd(vpn);
+  vpn.drops = is_ip_on_first_branch;
+  vpn.run_for(7s);
+  GateAfterCrash gate(vpn);
+  for (const Time end = vpn.now + 8s; vpn.now < end;) {
+    ASSERT_EQ(gate.next_hop(), "192.168.2.2");
+    vpn.run_round();
+    ASSERT_THAT(next_hops(vpn, vpn.west, kOffice), ElementsAre("192.168.2.2"));
+  }
+}
+
+TEST(StaticBfd, TakesNoTrafficFromAnotherPesBackupAfterACrash) {
+  Vpn vpn;
+  use_static_bfd(vpn);
+  vpn.west.configure(vpn.now, [](config::Customer& customer) { customer.static_routes.pop_back(); });
+  set_routes(vpn, vpn.east, {{prefix(kOffice), {ip("192.168.0.2")}, 250}});
+  vpn.drops = is_ip_on_first_branch;
+  vpn.run_for(7s);
+  GateAfterCrash gate(vpn);
+  for (const Time end = vpn.now + 8s; vpn.now < end; vpn.run_round()) {
+    ASSERT_EQ(gate.next_hop(), kEastPe);
+    ASSERT_THAT(next_hops(vpn, vpn.east, kOffice), ElementsAre("192.168.0.2"));
+  }
+}
+
+TEST(StaticBfd, UsesANextHopThatCameUpInTheOutageThoughAPeerStaysAway) {
+  Vpn vpn;
+  use_static_bfd(vpn);
+  vpn.drops = is_ip_on_first_branch;
+  vpn.run_for(7s);
+  cut(vpn, 102);
+  GateAfterCrash gate(vpn);
+  for (const Time end = vpn.now + 3s; vpn.now < end; vpn.run_round()) gate.next_hop();
+  EXPECT_TRUE(vpn.west.owner().summary().relearning);
+  EXPECT_EQ(gate.next_hop(), "192.168.1.2");
 }
 
 // The first branch takes over the second's circuit, and the two ends peer between loopbacks.
