@@ -28,5 +28,6 @@ steps:
 run_s: 38
 expect: {session_resets: 0, backbone_updates: 0, customer_updates: 0, steps.0.packets_lost: 0, steps.1.packets_lost: 0, worst_gap_ms: 1000}
 expect_at_least: {peak_mb.host: 140}
-# The borders' four copies take 63 MB each, and a host is filled to 85% at most. So four hosts are as full as without.
-with_borders: {host_memory_mb: 274}
+# Each of the borders' four copies counts 62 MB. A host offers 1/1.1 of its memory, and is filled to 85% of that.
+# So with 81 MB more, four hosts are as full as without borders.
+with_borders: {host_memory_mb: 281}
