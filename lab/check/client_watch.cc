@@ -59,6 +59,9 @@ bool ClientWatch::on_segment(Time now, Sender sender, const tcp::Segment& segmen
   if (!is_current(sender, segment)) return false;
   const bool was_settled = has_sent_table() && has_got_table();
   streams_.at(raw(sender)).add(now, segment);
+  // A sandbox whose window is closed has the border's messages still to read, so its hold timer cannot
+  // expire. The same window toward a reflector of its own is no reset either.
+  if (sender == Sender::client && segment.header.window == 0) streams_[1].heard_at = now;
   if (segment.header.has(tcp::kFin) || segment.header.has(tcp::kRst)) {
     end(sender == Sender::client ? "the sandbox closed its session to its border"
                                  : "its border closed the session to the sandbox");
@@ -70,8 +73,11 @@ bool ClientWatch::on_segment(Time now, Sender sender, const tcp::Segment& segmen
 
 // A real peer would have given the session up. So that counts as a reset even if both ends go on with it.
 ClientWatch::News ClientWatch::poll(Time now) {
-  if (now >= next_deadline())
-    note_reset("the session between the sandbox and its border was silent for its hold time");
+  if (now >= next_deadline()) {
+    note_reset(streams_[0].heard_at < streams_[1].heard_at
+                   ? "toward its border, the sandbox was silent for its hold time"
+                   : "toward the sandbox, its border was silent for its hold time");
+  }
   return std::exchange(news_, {});
 }
 

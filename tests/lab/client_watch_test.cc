@@ -14,6 +14,7 @@ class ClientWatchTest : public testing::Test {
  protected:
   void send(ClientWatch::Sender sender, uint8_t flags, Bytes payload = {}) {
     tcp::Segment segment{.header = {.sequence = next.at(raw(sender)), .flags = flags}, .payload = payload};
+    segment.header.window = window;
     (sender == client ? segment.tuple.remote_port : segment.tuple.local_port) = port;
     watch.on_segment(now, sender, segment);
     next.at(raw(sender)) = segment.header.sequence + segment.length();
@@ -38,6 +39,7 @@ class ClientWatchTest : public testing::Test {
 
   Time now = Time{} + 1h;
   uint16_t port = 50'000;
+  uint16_t window = 1000;
   std::array<tcp::Sequence, 2> next{tcp::Sequence{100}, tcp::Sequence{9000}};
   ClientWatch watch{9s};
 };
@@ -64,6 +66,28 @@ TEST_F(ClientWatchTest, SeesAResetInAHoldTimeOfSilenceAndSaysWhenThatBegan) {
   EXPECT_EQ(news.last_heard, last_word);
   keep_alive(border);
   EXPECT_FALSE(watch.established());
+}
+
+TEST_F(ClientWatchTest, ABorderMayBeSilentOnlyWhileTheSandboxsWindowIsClosed) {
+  establish();
+  const auto is_reset_with = [&](uint16_t sandboxs_window) {
+    window = sandboxs_window;
+    for (int second = 0; second < 9; ++second) {
+      now += 1s;
+      keep_alive(client);
+    }
+    return !watch.poll(now).ending.empty();
+  };
+  EXPECT_FALSE(is_reset_with(0));
+  EXPECT_TRUE(is_reset_with(1));
+}
+
+TEST_F(ClientWatchTest, ABordersClosedWindowExcusesNoSilence) {
+  establish();
+  window = 0;
+  now += 9s;
+  keep_alive(border);
+  EXPECT_NE(watch.poll(now).ending, "");
 }
 
 TEST_F(ClientWatchTest, SeesAnEndOfRibThatIsSplitBetweenSegments) {
