@@ -162,7 +162,15 @@ void EventLoop::run_posted() {
 
 Time EventLoop::now() const { return monotonic_now(); }
 
+// Datagrams pass through the kernel as one run only if they share a source port. So an overloaded
+// I/O node stops spreading flows over its ports, and forwards more. See journal/one-port-in-an-overload.md.
 void EventLoop::send(Socket socket, std::span<const Datagram> datagrams) {
+  std::vector<Datagram> from_one_port;
+  if (socket == Socket::outside && intake_.load().is_overloaded) {
+    from_one_port.assign(datagrams.begin(), datagrams.end());
+    for (Datagram& datagram : from_one_port) datagram.flow_port = 0;
+    datagrams = from_one_port;
+  }
   intake_.port(socket).send(datagrams);
 }
 

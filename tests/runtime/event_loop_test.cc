@@ -232,6 +232,24 @@ TEST_F(Loop, AnEndlessFloodOutsideStarvesNothing) {
   run_until([&] { return datagrams[Socket::fabric] == 1 && messages.size() == 1; });
 }
 
+TEST_F(Loop, SpreadsFlowsOverSourcePortsUnlessItIsOverloaded) {
+  const auto source_port = [&] {
+    const Datagram datagram{.peer = peer->local(), .bytes = bytes_of("x"), .flow_port = 1};
+    loop->send(Socket::outside, {&datagram, 1});
+    pollfd ready{.fd = peer->fd(), .events = POLLIN};
+    return ::poll(&ready, 1, 30'000) == 1 ? peer->receive().front().peer.port : 0;
+  };
+  EXPECT_EQ(source_port(), loop->flow_ports().front());
+
+  // One by one, or the kernel would deliver them as a single batch.
+  after_datagrams = [&] {
+    for (size_t i = 0; i < 2 * UdpSocket::kBatch; ++i) send_datagrams(outside, 1);
+  };
+  after_datagrams();
+  run_until([&] { return loop->load().is_overloaded; });
+  EXPECT_EQ(source_port(), outside.port);
+}
+
 TEST_F(Loop, AfterAStallTimersSeeEverythingThatArrivedMeanwhile) {
   constexpr size_t kArrivals = 3 * UdpSocket::kBatch;
   std::vector<size_t> seen_by_poll;
