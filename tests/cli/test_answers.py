@@ -58,6 +58,7 @@ def controller(keys):
                     answer = (200, {"ticket": f"1.{next(tickets)}"}) if has_tickets else NOT_FOUND
                 else:
                     answer = script.pop(0) if len(script) > 1 else script[0]
+                    answer = answer(self.path) if callable(answer) else answer
                     if heard is not None:
                         heard.append(self.path)
                 if answer is HANG_UP_LATE:
@@ -216,6 +217,26 @@ def test_a_rollback_that_is_stored_already_still_waits_for_its_effect(perch_for,
     unchanged = 200, {"revision": 5, "site": "unchanged", "created": [], "changed": [], "deleted": [], "unchanged": 1}
     result = perch_for(controller(history, unchanged, (200, listed)))("rollback", "3", "--wait", "--timeout", "1s", exits=1)
     assert "not yet in effect" in result.stderr and "acme" in result.stderr and "in effect" not in result.stdout
+
+
+@pytest.mark.parametrize("is_deleted, refusal, outcome", [
+    (True, NOT_FOUND, "exited with 7"), (True, CONFLICT, "exited with 7"), (False, CONFLICT, "acme was reset")])
+def test_a_reset_that_cannot_be_explained_stops_a_patch_unless_the_customer_was_deleted(
+        perch_for, controller, tmp_path, is_deleted, refusal, outcome):
+    node = {"name": "io-0", "role": "io", "state": "up", "address": "127.0.0.2", "incarnation": "1", "drain": {"state": "done"}}
+    heard = []
+
+    def answer(path):
+        if path.endswith("/show/peers"):
+            return refusal
+        is_reset = "/v1/customers" in heard  # the first listing only makes the patch wait
+        acme = {"name": "acme", "id": 1, "state": "serving", "resets": int(is_reset), "protected_as_site_allows": is_reset}
+        is_gone = is_deleted and "/v1/customers/acme/show/peers" in heard
+        return 200, {**node, "nodes": [node], "customers": [] if is_gone else [acme], "deleted": True,
+                     "drains": [{"node": "io-0", "state": "done"}]}
+
+    perch = perch_for(controller(answer, heard=heard))
+    assert outcome in perch("patch", "--log", tmp_path / "log", "--run", "exit 7", exits=1).stderr
 
 
 def test_a_resumed_patch_runs_no_command_beside_the_earlier_one(perch_for, controller, tmp_path):

@@ -83,7 +83,13 @@ void Promises::check_customers(Doubts& doubts) {
       report_.longest_paused = name;
     }
     if (resets <= seen.resets) continue;
-    if (were_chosen_by_routers(name, seen.first_at)) {
+    const std::optional<bool> were_chosen = were_chosen_by_routers(name, seen.first_at);
+    if (!were_chosen) {
+      doubts[fmt::format("a session of {} was reset, and its sandbox does not say why", subject)] =
+          kUnprotected;
+      continue;
+    }
+    if (*were_chosen) {
       report_.resets_by_routers[name] += resets - seen.resets;
     } else {
       put_up_with_resets(name, resets - seen.resets);
@@ -100,8 +106,14 @@ void Promises::put_up_with_resets(const std::string& customer, uint64_t resets) 
   report_.other_resets[customer] += resets;
 }
 
-bool Promises::were_chosen_by_routers(const std::string& customer, Clock::time_point since) {
-  const Json peers = client_.get(customer_path(customer) + "/show/peers").at("peers");
+// Nothing if the customer has been deleted, or has moved, since it was listed. The next listing shows which.
+std::optional<bool> Promises::were_chosen_by_routers(const std::string& customer, Clock::time_point since) {
+  Json peers;
+  try {
+    peers = client_.get(customer_path(customer) + "/show/peers").at("peers");
+  } catch (const Failure&) {
+    return std::nullopt;
+  }
   return std::ranges::none_of(peers, [&](const Json& peer) {
     return peer.contains("unexplained_reset_s") &&
            peer.at("unexplained_reset_s") <= to_seconds(Clock::now() - since);

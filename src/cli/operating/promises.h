@@ -44,7 +44,7 @@ class Promises {
   };
 
   void put_up_with_resets(const std::string& customer, uint64_t resets);
-  bool were_chosen_by_routers(const std::string& customer, Clock::time_point since);
+  std::optional<bool> were_chosen_by_routers(const std::string& customer, Clock::time_point since);
   void check_customers(Doubts& doubts);
   void check_nodes(Doubts& doubts);
 
