@@ -1,7 +1,12 @@
-// The store, on a member of etcd that cannot send much in the time that a call is given.
+// The store, on a member of etcd that cannot send much, or even connect, in the time that a call is given.
+
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <grpcpp/server_builder.h>
+#include <grpcpp/server_posix.h>
+#include <netinet/in.h>
+#include <unistd.h>
 
 #include "base/ids.h"
 #include "daemon/etcd/etcd_store.h"
@@ -84,6 +89,67 @@ void expect_to_read_all_at_one_revision(SlowMember member) {
 TEST(SlowMember, IsReadToTheEndAndAtOneRevision) { expect_to_read_all_at_one_revision(SlowMember(0)); }
 
 TEST(SlowMember, IsReadAgainIfItCompactsMeanwhile) { expect_to_read_all_at_one_revision(SlowMember(2)); }
+
+// Hands each connection to the server only after twice a probe's time.
+class SlowListener {
+ public:
+  explicit SlowListener(grpc::Server& server) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t size = sizeof(address);
+    auto* generic = reinterpret_cast<sockaddr*>(&address);
+    EXPECT_EQ(bind(socket_, generic, size), 0);
+    EXPECT_EQ(listen(socket_, SOMAXCONN), 0);
+    EXPECT_EQ(getsockname(socket_, generic, &size), 0);
+    port_ = ntohs(address.sin_port);
+    thread_ = std::thread([this, &server] { accept_for(server); });
+  }
+  SlowListener(const SlowListener&) = delete;
+  SlowListener& operator=(const SlowListener&) = delete;
+  ~SlowListener() {
+    shutdown(socket_, SHUT_RDWR);
+    thread_.join();
+    close(socket_);
+  }
+
+  [[nodiscard]] std::string endpoint() const { return fmt::format("127.0.0.1:{}", port_); }
+
+ private:
+  void accept_for(grpc::Server& server) const {
+    std::vector<std::jthread> handshakes;
+    while (true) {
+      const int connection = accept4(socket_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+      if (connection < 0) return;
+      handshakes.emplace_back([&server, connection] {
+        std::this_thread::sleep_for(600ms);
+        grpc::AddInsecureChannelFromFd(&server, connection);
+      });
+    }
+  }
+
+  int socket_ = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  uint16_t port_ = 0;
+  std::thread thread_;
+};
+
+TEST(SlowMember, IsReachedThoughAConnectionTakesLongerToOpenThanAProbeMay) {
+  SlowMember member(0);
+  const std::unique_ptr<grpc::Server> server = grpc::ServerBuilder().RegisterService(&member).BuildAndStart();
+  const SlowListener listener(*server);
+  test::RunningLoop running;
+  std::optional<EtcdStore> store;
+  bool is_read = false;
+  for (int tries = 0; tries < 30 && !is_read; ++tries) {
+    is_read = static_cast<bool>(running.await<Result<Listing>>([&](auto done) {
+      if (!store) {
+        store.emplace(EtcdCluster{.endpoints = {listener.endpoint()}}, running.loop(),
+                      [](const std::string&) { return true; });
+      }
+      store->read("/0000", done);
+    }));
+  }
+  running.stop();
+  EXPECT_TRUE(is_read);
+}
 
 }  // namespace
 }  // namespace perch::daemon::etcd

@@ -19,6 +19,10 @@ constexpr Duration kCallTimeout = 3s;
 constexpr size_t kCallBytesPerSecond = 4 << 20;  // a large transaction gets longer
 constexpr int64_t kKeysPerPage = 512;
 
+bool is_in_state(const std::shared_ptr<grpc::Channel>& channel, grpc_connectivity_state state) {
+  return channel && channel->GetState(/*try_to_connect=*/false) == state;
+}
+
 // The first key after all that start with `prefix`. To etcd, "\0" is the end of all keys.
 std::string end_of(std::string prefix) {
   while (prefix.ends_with('\xff')) prefix.pop_back();
@@ -172,6 +176,22 @@ void EtcdStore::commit(controller::Transaction transaction, std::function<void(c
          [done = std::move(done)](Request& request) { done(request.outcome()); });
 }
 
+void EtcdStore::Member::connect(const std::optional<EtcdTls>& tls) {
+  const bool has_opened = is_in_state(late_channel, GRPC_CHANNEL_READY);
+  channel = has_opened ? std::exchange(late_channel, nullptr) : open_channel(endpoint, tls);
+  stub = pb::KV::NewStub(channel);
+}
+
+// A new connection for each probe finds a member as soon as it is back. But one is left to finish its
+// handshake, or a member for which that takes longer than a probe may would never be reached.
+void EtcdStore::Member::disconnect() {
+  if (is_in_state(channel, GRPC_CHANNEL_CONNECTING) && !is_in_state(late_channel, GRPC_CHANNEL_CONNECTING) &&
+      !is_in_state(late_channel, GRPC_CHANNEL_READY))
+    late_channel = channel;
+  channel.reset();
+  stub.reset();
+}
+
 void EtcdStore::tick() {
   for (Member& member : members_) {
     if (may_use_(member.endpoint)) continue;
@@ -179,7 +199,8 @@ void EtcdStore::tick() {
       chosen_ = nullptr;
       pulse_.use(nullptr);
     }
-    if (!member.probe) member.stub.reset();
+    if (!member.probe) member.disconnect();
+    member.late_channel.reset();
   }
   if (chosen_ != nullptr) {
     if (!std::exchange(chosen_->has_answered, false) || !requests_.empty()) probe(*chosen_);
@@ -194,7 +215,7 @@ void EtcdStore::tick() {
 
 void EtcdStore::probe(Member& member) {
   if (member.probe || !may_use_(member.endpoint)) return;
-  if (!member.stub) member.stub = pb::KV::NewStub(open_channel(member.endpoint, cluster_.tls));
+  if (!member.stub) member.connect(cluster_.tls);
   const auto call = member.probe = std::make_shared<Call>();
   const auto response = std::make_shared<pb::RangeResponse>();
   limit_call(call->context, kProbeTimeout);
@@ -208,6 +229,7 @@ void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t t
   member.probe.reset();
   if (status.ok()) {
     member.failed_probes = 0;
+    member.late_channel.reset();
     term_ = std::max(term_, term);
     // Only the chosen member is watched, so no call may be left with another.
     if (chosen_ == nullptr || (chosen_ != &member && is_preferred(member) && requests_.empty())) {
@@ -217,7 +239,7 @@ void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t t
     }
   } else {
     ++member.failed_probes;
-    if (!is_worth_another_try(status)) member.stub.reset();
+    if (!is_worth_another_try(status)) member.disconnect();
     if (chosen_ == &member) {
       chosen_ = nullptr;
       member.lost_at = loop_.now();

@@ -45,9 +45,14 @@ class EtcdStore final : public controller::Store {
     std::string endpoint;
     std::shared_ptr<pb::KV::Stub> stub;
     std::shared_ptr<Call> probe;
-    int failed_probes = 0;       // in a row
-    bool has_answered = false;   // a request, since the last tick
-    Time lost_at = Time::min();  // while it was the chosen one
+    int failed_probes = 0;                        // in a row
+    bool has_answered = false;                    // a request, since the last tick
+    Time lost_at = Time::min();                   // while it was the chosen one
+    std::shared_ptr<grpc::Channel> channel;       // the stub's
+    std::shared_ptr<grpc::Channel> late_channel;  // one that was still opening when its probe failed
+
+    void connect(const std::optional<EtcdTls>& tls);
+    void disconnect();
   };
 
   void tick();
