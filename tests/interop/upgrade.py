@@ -1,4 +1,4 @@
-"""Takes a site with borders from one perchd to another and back, while BIRDs change routes and ping each other."""
+"""Takes a site with borders from one perchd to another and back, while real routers change routes and ping each other."""
 
 import http.client
 import json
@@ -11,7 +11,7 @@ from contextlib import closing, contextmanager
 import yaml
 from borders import BehindBorders
 from hosts import Ping
-from routers import Route
+from routers import Bird, Route
 from test_patching import Machines, log_of, patch
 from world import eventually
 
@@ -93,12 +93,12 @@ class Upgrade:
         eventually(lambda: site.json("status")["verdict"] == "healthy")
 
 
-def there_and_back(world, earlier, later, roles, **shape):
+def there_and_back(world, earlier, later, roles, far_daemon=Bird, **shape):
     """Fails if a session is reset, a ping is lost or repeated, a route is wrong, or a copy diverges."""
     with closing(BehindBorders(world, perchd=earlier, hold_s=30, **shape)) as backbone:
         near, far = (backbone.add_customer(name, advertise_connected=True) for name in ("near", "far"))
-        links = [customer.add_router(65001 + number, list(map(Route, table_of(number))))
-                 for number, customer in enumerate([near, near, far])]
+        links = [customer.add_router(65001 + number, list(map(Route, table_of(number))), daemon=daemon)
+                 for number, (customer, daemon) in enumerate([(near, Bird), (near, Bird), (far, far_daemon)])]
         backbone.start()
         backbone.wait_until_well()
         eventually(lambda: links[2].router.prefixes() >= {*table_of(0), *table_of(1)})
