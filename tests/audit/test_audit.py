@@ -46,12 +46,24 @@ def is_missed(folder, doctoring):
     return doctoring.split("__")[0] not in {violation.check for violation in found}
 
 
+def missed(folder, doctorings):
+    record_in(folder)  # once, for all workers
+    with ProcessPoolExecutor(4) as pool:
+        return list(itertools.compress(doctorings, pool.map(functools.partial(is_missed, folder), doctorings)))
+
+
 @pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
 def test_every_check_fails_on_a_doctored_record(tmp_path):
-    audit("--minutes", "0.6", "--keep", tmp_path)
-    real, doctorings = record_in(tmp_path), [name for name in vars(Doctor) if "__" in name.strip("_")]
-    with ProcessPoolExecutor(4) as pool:
-        assert not list(itertools.compress(doctorings, pool.map(functools.partial(is_missed, tmp_path), doctorings)))
+    folder = guests_folder = tmp_path / "all"
+    audit("--minutes", "0.6", "--keep", folder)
+    real, doctorings = record_in(folder), [name for name in vars(Doctor) if "__" in name.strip("_")]
+    try:
+        Doctor(real)._life()
+    except StopIteration:  # by chance the faults have touched every life of the guest, which replays cannot
+        audit("--minutes", "0.3", "--only", "replay", "--keep", guests_folder := tmp_path / "guest")
+    of_the_guest = [name for name in doctorings if "_life" in getattr(Doctor, name).__code__.co_names]
+    assert not missed(folder, [name for name in doctorings if name not in of_the_guest])
+    assert not missed(guests_folder, of_the_guest)
 
     real.diary["ready"].pop()
     assert substance.missing_machines(real)
