@@ -1,4 +1,4 @@
-"""Takes a site with borders from one perchd to another and back, while real routers change routes and ping each other."""
+"""Takes a site with borders from one perchd to another and back, while routers change routes and ping each other."""
 
 import http.client
 import json
