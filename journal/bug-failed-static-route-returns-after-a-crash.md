@@ -22,6 +22,7 @@ The first version stopped waiting at the packet that brought BFD up. The table h
 
 **Test.** `tests/sandbox/edge_routes_test.cc`: `StaticBfd.UsesNoFailedNextHopAfterACrash` and `TakesNoTrafficFromAnotherPesBackupAfterACrash`; with BIRD, `tests/interop/test_static_bfd_after_a_crash.py`.
 `KeepsItsRouteThroughACrashButNotIfItNeverComesUp` asked that the new sandbox use a next hop before hearing it, which is this bug. It now asks that the gate and the other PE never lose the route.
+A review found that as strict where the gate has a table, and weaker where it has none. There a working next hop and a failed one look the same at first, so no rule serves both. `IsBackInTheNewSandboxWithinASecond` bounds the gap.
 
 **Cost.** After such a crash, a customer with a dead next hop advertises changes 5 s later, as one with an absent peer does. For that time the gate's entries for its routes with BFD stand still.
 Where no gate has a table, as with `forwarding: host` or after a restart of the whole site, a working route forwards only from BFD's handshake on, and its backup until then.

@@ -193,6 +193,17 @@ TEST(StaticBfd, KeepsItsRouteThroughACrashButNotIfItNeverComesUp) {
   EXPECT_THAT(next_hops(vpn, vpn.west, kOffice), ElementsAre("192.168.2.2"));
 }
 
+// Packets that no gate's table decides wait for this. The neighbour first needs 900 ms to miss the old
+// session.
+TEST(StaticBfd, IsBackInTheNewSandboxWithinASecond) {
+  Vpn vpn;
+  use_static_bfd(vpn);
+  vpn.run_for(7s);
+  vpn.west.start_replacement(vpn.now, 100ms);
+  vpn.run_for(1s);
+  expect_primary_for(vpn, 7s);
+}
+
 TEST(StaticBfd, WithdrawsNoOnlyRouteAfterACrash) {
   Vpn vpn;
   use_static_bfd(vpn);
