@@ -209,10 +209,15 @@ class Excuses:
                 and not self._had_lost_its_shadow(customer, hitting))
 
     def _had_lost_its_shadow(self, customer, hitting):
-        """A link between two hosts was cut, and the API had called the customer unprotected when one of them then failed."""
-        return any(cut["cut"] and set(self._layout.hosts).issuperset(itertools.chain(*cut["cut"])) and crash["down"] and "healed" in crash
-                   and cut["start"] < crash["start"] and not self._placements[customer].was_protected(crash["start"])
-                   for cut, crash in itertools.permutations(hitting, 2))
+        """The link between its hosts was cut, and the API had called it unprotected when one of them then failed."""
+        placements = self._placements[customer]
+        for cut, crash in itertools.permutations(hitting, 2):
+            ends = set(itertools.chain(*cut["cut"]))
+            if (cut["start"] < crash["start"] and "healed" in crash and set() < set(crash["down"]) < ends and
+                    ends <= placements.members(cut["start"], cut["start"]) & set(self._layout.hosts) and
+                    not placements.was_protected(crash["start"])):
+                return True
+        return False
 
     def must_fail_over(self, customer, fault):
         return (self._placements[customer].is_on_path(fault, fault["start"], fault["start"]) and

@@ -68,14 +68,15 @@ class Lives:
 
     def _check_deletion(self, life):
         start, end = life["deleting"], life["deleted"] + plan.GUEST_STEP_S
-        if any(self._excuses.may_disturb(each, life["served"], end, by_controllers=True)
-               for each in [plan.GUEST, *plan.BORDERS * self._story.has_borders]):
+        undisturbed = [each for each in (plan.GUEST, *plan.BORDERS) if not self._excuses.may_disturb(each, life["served"], end, by_controllers=True)]
+        if plan.GUEST not in undisturbed:
             return
         self.judged["deletion"] += 1
-        for peer in STEADY, *(plan.BORDER_NAMES if self._story.has_borders else plan.REFLECTORS):
+        backbone = [each.name for each in undisturbed if each in plan.BORDERS] if self._story.has_borders else plan.REFLECTORS
+        for peer in STEADY, *backbone:
             if DECONFIGURED not in (told := self._told(peer, start, end)):
                 yield Violation("config", "deleted", start, f"when the guest was deleted, {peer} was sent the Ceases {told}")
-        if not life["forgotten"] or life["forgotten"] > end:
+        if len(backbone) == 2 and (not life["forgotten"] or life["forgotten"] > end):
             yield Violation("config", "deleted", start, "a reflector kept the routes of the guest, which was deleted")
 
     def _check_absence(self, life):
