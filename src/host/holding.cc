@@ -92,8 +92,10 @@ void Holding::end_upload(runtime::StreamId stream) {
   std::erase_if(uploads_, [stream](const Upload& upload) { return upload.stream() == stream; });
 }
 
+// A chunk must match a position in the journal, so it waits until the sandbox's inputs are written there.
 Time Holding::upload_due_at() const {
-  return uploads_.empty() ? kNever : std::ranges::min_element(uploads_, {}, &Upload::due_at)->due_at();
+  if (uploads_.empty() || sandbox_->has_journal()) return kNever;
+  return std::ranges::min_element(uploads_, {}, &Upload::due_at)->due_at();
 }
 
 bool Holding::has_urgent_upload(Time now) const {
@@ -116,8 +118,8 @@ void Holding::end_losing_uploads(Time now) {
 }
 
 void Holding::upload(Time now) {
+  if (upload_due_at() > now) return;
   const auto next = std::ranges::min_element(uploads_, {}, &Upload::due_at);
-  if (next == uploads_.end() || next->due_at() > now) return;
   const bool had_snapshot = next->has_snapshot();
   const bool has_ended = next->send_chunk(now, customer_, journal_.head(), host_);
   if (!had_snapshot && next->has_snapshot() && host_.channels.is_from_other_build(next->stream()))

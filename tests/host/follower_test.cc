@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "../node/wiretap.h"
+#include "sandbox/control_plane.h"
 
 namespace perch::host {
 namespace {
@@ -39,6 +40,18 @@ TEST_F(FollowerTest, TakesChunksOnlyFromTheHostThatItAsked) {
   EXPECT_EQ(follower.bytes_copied(), 0);
   follower.on_message(now, runtime::StreamId{network.streams}, chunk);
   EXPECT_EQ(follower.bytes_copied(), bytes.size());
+}
+
+TEST_F(FollowerTest, AChunkWaitsForInputsThatAreNotYetInTheJournal) {
+  holding.replace(std::make_unique<sandbox::Sandbox>(now, empty_router(), 1), {kEpoch, 1});
+  holding.on_fetch(now, runtime::StreamId{1}, {host.next_request(), /*first=*/true});
+  sandbox::Discard nowhere;
+  holding.sandbox()->announce(now, {nowhere, nowhere});
+  holding.upload(now);
+  EXPECT_EQ(holding.upload_due_at(), kNever);
+
+  holding.append(now, {kEpoch, 2}, holding.sandbox()->take_journal(now, /*with_counters=*/false));
+  EXPECT_LE(holding.upload_due_at(), now);
 }
 
 TEST_F(FollowerTest, CountsACopyThatCannotReplayItsJournal) {
