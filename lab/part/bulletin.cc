@@ -16,7 +16,7 @@ constexpr Duration kPeersWait = 200ms;
 constexpr Duration kDaemonWait = 1s;
 constexpr size_t kManyMachines = 200;  // beyond which the peers wait as long as the daemons
 
-// A machine that has not asked for this long is not waited for.
+// A machine that has not asked for this long is not waited for, but before a change of config.
 constexpr Duration kAbsent = 3s;
 constexpr Duration kLongestPhase = 30s;
 
@@ -107,19 +107,21 @@ bool Bulletin::concerns(const Cue& cue, uint32_t machine) const {
 
 void Bulletin::give(const Cue& cue, Time at) {
   std::vector<std::pair<const Reader*, uint64_t>> awaited;
+  // Peers that saw a change take effect before they had heard of it would blame Perch.
+  const bool is_change = !std::holds_alternative<cue::Phase>(cue);
   std::unique_lock lock(mutex_);
   for (uint32_t machine = 0; machine < readers_.size(); ++machine) {
     Reader& reader = readers_[machine];
     if (!concerns(cue, machine)) continue;
     reader.cues.push_back({cue, at});
     reader.posted.notify_all();
-    if (needs_confirming(cue) && at - reader.heard < kAbsent)
+    if (needs_confirming(cue) && ((is_change && reader.plays_peers) || at - reader.heard < kAbsent))
       awaited.emplace_back(&reader, reader.cues.size());
   }
   lock.unlock();
   own_.give(cue, at);
   lock.lock();
-  confirmed_.wait_for(lock, std::holds_alternative<cue::Phase>(cue) ? kLongestPhase : kAbsent, [&] {
+  confirmed_.wait_for(lock, kLongestPhase, [&] {
     return std::ranges::all_of(awaited, [](const auto& one) { return one.first->seen >= one.second; });
   });
 }
