@@ -65,6 +65,8 @@ class CustomerChecker {
   }
 
   void check_public_prefixes() {
+    // `internet` joins the customer to the Internet. It is off, so that a VPN stays private. Set it for a
+    // customer that has bought access. See journal/internet-access.md.
     check_.require(customer_.public_prefixes.empty() || customer_.internet == Internet::default_route ||
                        customer_.internet == Internet::full,
                    "public_prefixes", "needs `internet: default` or `internet: full`");
@@ -139,6 +141,9 @@ class CustomerChecker {
                      other->circuit->name);
   }
 
+  // `dhcp_relay` lets hosts lease addresses from servers anywhere in the customer's network. It is off, as
+  // only the customer knows them. Set it for a circuit with hosts and no server. See
+  // journal/hosts-on-circuits.md.
   void check_dhcp_relay(const Circuit& circuit) {
     std::set<IpAddress> seen;
     check_.each("dhcp_relay", circuit.dhcp_relay, kMaxServers, [&](const IpAddress& server) {

@@ -37,6 +37,8 @@ void check_core(Checker& check, const Core& core) {
   check.backbone_prefixes("remote_subnets", core.remote_subnets);
 }
 
+// `rpki_caches` keeps routes with a forged origin out. It is off, as it needs a cache that the operator
+// trusts. Set it if the site sells Internet access. See journal/origin-validation.md.
 void check_rpki_caches(Checker& check, const std::vector<RpkiCache>& caches) {
   std::set<Endpoint> seen;
   check.each("rpki_caches", caches, kMaxRpkiCaches, [&](const RpkiCache& cache) {
@@ -55,6 +57,8 @@ std::optional<Problem> validate(const Site& site) {
   check.within("core", [&] { check_core(check, site.core); });
   check_core_routers(check, "reflectors", site.reflectors, kMaxReflectors, site.core);
   if (site.borders) check_borders(check, site);
+  // `evpn` tells the switches by BGP where each sandbox is. It is off, as it needs the fabric's peers, and a
+  // failover then waits for the leaves. Set it if they do not learn from VXLAN. See journal/evpn.md.
   if (site.evpn) check.within("evpn", [&] { check_evpn(check, *site.evpn); });
   check.range("hold_s", site.hold_s, 3, UINT16_MAX);
   check.range("recovery_updates_per_s", site.recovery_updates_per_s, 1, UINT32_MAX);

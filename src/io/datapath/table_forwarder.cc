@@ -54,6 +54,8 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
     egress_.set_flow(fib::outer_flow_hash(packet));
 }
 
+// `forwarding: host` spares the I/O nodes the tables' memory. It is off, as packets then wait for hosts. Turn
+// it on only if I/O nodes must hold no routes. See journal/tables-at-the-gate.md.
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
   const bool is_wanted = config.site.forwarding == config::Forwarding::gate;
   note_route_sources(customer.table, config);
