@@ -52,8 +52,35 @@ Balancing cannot make room that the site lacks; fewer datagrams can.
 It reset no session, made 2,954 moves, had 54 overloads, and patched every host in 120 s. That fits the reading above. But **it still failed:** it lost 0.65% of 469 million packets,
 and one customer lost packets for 5.9 s around a move. Whether that is worse than the first run for the code, the seed or the machines is not known.
 
-## Beside dd22e92, on the same machines
+## What makes a gate slow
 
-**The question.** Is a slow gate a slow processor, or a gate with more peers? Where do its datagrams go, and how does dd22e92 fare on the same machines? One machine has neither such processors nor such a network.
+**The question.** Is a slow gate a slow processor, or a gate with more peers? Does the site pass if its gates get the best machines, and how does dd22e92 fare on those?
+One machine has neither such processors nor such a network.
 
-**The next question.** Does the site pass if its gates get the machines from which least time is stolen?
+Each machine ran a short test of its speed. The best 27 became I/O nodes, and the worst 34 hosts. The second set was also ranked by *stolen time*: that for which a virtual machine
+wants its core and does not get it. The rows are in the order of their runs. **All failed,** and none reset a session.
+
+| machines | code | seed | lost in the 30 s with no step | lost in all | worst loss around a move | patched in | median machine |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| first set | c0158eb | 90121 | 50,876 | 0.21% | 2,230 ms | 125 s | 81% |
+| | [c0158eb](runs/scale/site-most-stolen.json) | 90122 | 464,583 | 0.86% | 4,134 ms | 135 s | |
+| second set | [that](runs/scale/site-least-stolen.json), with the first try at [G590](bug-late-hosts-fill-their-gates.md) | 90123 | 0 | 0.0005% | 0 | 110 s | 73% |
+| | dd22e92 | 90123 | | 0.07% | | 275 s | 91% |
+| | with G590's fix and the changes below | 90124 | 0 | 0.045% | 1,801 ms | 132 s | 79% |
+
+**It is neither.** The processors were all of one model, and an overloaded gate had as many datagrams as ever. What it had lost was its core, to other tenants of the same computer:
+three gates were overloaded in the same seconds, again and again. These are the gates' seconds in the second run:
+
+| stolen | seconds | of which overloaded |
+| --- | --- | --- |
+| under 10% | 5,138 | 0.6% |
+| 10 to 20% | 347 | 22% |
+| more | 455 | 85% |
+
+A gate's machine is usually 56% busy. Perch takes 14 of those points, and the virtual network most of the rest. When a quarter of the time is stolen, the same work also takes 1.6 times as long,
+so less than half a core is left. **That bounds the site:** even a gate that cost nothing would then be nearly full. Choosing machines helps for some minutes, until the other tenants change.
+
+The best run lost 2,362 packets in two moments. An overload of 335 ms shed 130. The other 2,232 were of two customers with the same gate and owner, within 85 ms, with no overload. That was not traced.
+
+**Two changes came of it,** for nodes that linger long. Such a gate sheds only after 480 ms, not 200, which would have saved those 130. And it works off its queues for a sixth of its linger in each round, not for 50 µs,
+since each round ends with a datagram to every peer. The second is argued only. The runs differ too much to show the gain of either.
