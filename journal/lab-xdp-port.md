@@ -10,7 +10,7 @@ A veth also copies each socket buffer before an XDP program sees it, so a gate w
 | make and check packets in the kernel | Not built. That would be a second, weaker checker: it would know nothing of routes that change, of stalls or of late frames. |
 | `BPF_PROG_TEST_RUN` with live frames | Written first. The machine at hand refuses that mode, even to root, so it was dropped unmeasured. |
 | AF_XDP at the switch's end | `experiments/first_attempts` tried it: under 200,000 packets/s through one gate. |
-| **frames that go round** | A queue's thread sends up to 16 blank datagrams. The program at the switch's end files each frame that comes back, and makes the next packet out of it. |
+| **frames that go round** | A queue's thread sends up to 8 blank datagrams. The program at the switch's end files each frame that comes back, and makes the next packet out of it. |
 
 Only a packet's first 120 bytes pass between shard and kernel, in rings. The program sees that the rest is zeros, and hands anything else to the socket.
 
