@@ -27,8 +27,11 @@ The whole site, with tables of at most 60,000 routes and a drain at 8 s, one run
 | --- | --- | --- |
 | Perch's three changes | 64,370 after 24 s | stuck |
 | and the card's share | 0, though 61% of the packets were lost | 5.3 s |
+| as committed, with seed 90412, while other work took 9 cores | 0; the lab offered 1.5 million packets/s, and 43% were lost | 6.2 s |
+| the same at a quarter of the packets, with seed 27744 | 0; 1.3% were lost | 9.8 s |
 
-So the share decided it. It was not tried without the other three. Both runs also shed segments, which was [taken out](bug-gate-too-slow-for-bgp.md) afterwards.
+So the share decided it. It was not tried without the other three. The first two runs also shed segments, which was [taken out](bug-gate-too-slow-for-bgp.md) afterwards.
+With its full tables the scenario was started once more, beside a load of 100, and had not reached time 0 after 150 s.
 
 **Tried.** Huge pages for every heap, and `--linger-us 1900` for every node. Each left the packets' loss as it was, and with the second the sessions still expired.
 

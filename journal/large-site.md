@@ -16,7 +16,7 @@ The scenario's file was not changed. Its smaller forms were scratch copies.
 | a quarter of the customers, and 200,000 routes | the same | 0.87 million, all that the lab offered | See below. |
 
 The last two had the lab's shards at a higher priority than the hosts. That was a wrong guess, made because starved shards had looked like dead switches in the third run. It starved hosts instead, and one such host began the fourth run's collapse. It was undone.
-**No form has been played on an idle machine since.**
+**No form has been played on an idle machine since.** Beside a load of 100, with seed 40219, the whole site again lost BFD and never reached time 0.
 
 | the quarter | measured | limit |
 | --- | --- | --- |
