@@ -9,6 +9,6 @@ Bug G550. Open. Effect: status.
 
 **Cause.** B aborts those sessions on purpose, to offer its full restart time again. The history does not tell that abort from a timeout.
 
-**Test.** `tests/audit/probes/lost_borders.py`: `test_p189_a_session_that_border_b_renews_is_not_the_paths_fault`.
+**Test.** `tests/interop/test_border_shutdown.py`: `test_a_session_that_border_b_renews_is_not_the_paths_fault`.
 
 **Until it is fixed.** Ignore a `bgp_down` of `border:b` that comes with its `recovered` event. The session is back in about a second, and its routes stay.

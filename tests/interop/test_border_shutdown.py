@@ -55,3 +55,20 @@ def test_a_customers_router_with_bfd_drops_its_routes_too(world, change):
             customer.config["neighbours"].clear()
         net.apply()
         eventually(lambda: not link.router.routes(), within_s=20)
+
+
+@pytest.mark.known_bug("G550", "blamed on the path")
+def test_a_session_that_border_b_renews_is_not_the_paths_fault(world):
+    with closing(BehindBorders(world)) as net:
+        start_vpn(net)
+        hosts = net.site.names("host")
+        net.site.kill(*hosts)
+        for name in hosts:
+            net.site.start(name)
+
+        def history_with_a_reset():
+            text = net.site.perch("show history border:b")
+            return "bgp_down" in text and text
+
+        history = eventually(history_with_a_reset, within_s=180)
+        assert " path " not in history, f"blamed on the path: {history}"

@@ -34,15 +34,3 @@ def test_lost_borders_cost_no_packet_and_no_live_route_and_keep_no_dead_one(tmp_
                 assert all(f"{WEST}/32" in each.prefixes() for each in far)
             assert all(NEW in each.prefixes() and GONE not in each.prefixes() for each in far)
             assert traffic.longest_gap_s("vpn") < 0.05 and not traffic.misdelivered
-
-
-@pytest.mark.known_bug("G550", "blamed on the path")
-def test_p189_a_session_that_border_b_renews_is_not_the_paths_fault(tmp_path):
-    with closing(World(tmp_path)) as world, closing(BehindBorders(world, hosts=4)) as net:
-        net.add_customer("west").add_router(65001)
-        net.start()
-        net.wait_until_well()
-        net.site.kill(*hosts_of(net, "border:b"))
-        eventually(lambda: "bgp_down" in net.site.perch("show history border:b"))
-        history = net.site.perch("show history border:b")
-        assert " path " not in history, f"blamed on the path: {history}"
