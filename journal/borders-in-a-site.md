@@ -47,7 +47,7 @@ One full site has about as many routes as BIRD can reflect, so by default a refl
 | one BIRD, given the same routes by two clients, half from each | 19 s |
 | `perch patch` of 8 hosts and 3 I/O nodes | 40 s, with no reset and no update at either BIRD |
 
-That run was before [the borders were strengthened](borders-and-the-120-seconds.md) and [given more of their hosts](a-borders-share-of-its-host.md). Neither it nor `internet_25_vs_1` has been measured since.
+That run was before [the borders were strengthened](borders-and-the-120-seconds.md) and [given more of their hosts](a-borders-share-of-its-host.md). [Later runs](benchmarks-of-release-0-2.md) gave 3.1 and 3.3.
 
 Each BIRD takes in twice the paths of the yardstick, so 2 of that ratio of 3.0 is the price of the second border.
 

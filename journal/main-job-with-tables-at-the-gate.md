@@ -65,7 +65,7 @@ a1e777d and f09039e ran alternately on an idle machine, with seeds 90351 to 9035
 | delay at 99%, ms | 5.9, 8.2, 7.2 | 1.4, 1.5, 1.3 |
 | packets reordered | 0, 0, 0 | 80, 38, 106 |
 
-**So `drain-150` has given back half of its gain:** it takes 0.81 of a1e777d's time, where e2c92d8 took 0.59. Copies are now tagged, and sandboxes carry their sessions' history. Which of those costs it was not measured.
+**So `drain-150` has given back half of its gain:** it takes 0.81 of a1e777d's time, where e2c92d8 took 0.59. Copies are now tagged, and sandboxes carry their sessions' history. [Later runs](benchmarks-of-release-0-2.md) gave 0.58, and so do not bear that out.
 
 ## Where the time goes
 

@@ -24,4 +24,4 @@ For the same reason busy notices, `StarvationWatch` and the spells of heavy loss
 | None while bundles flow | That is so already. |
 
 An idle I/O node among 27, with 34 hosts, 1,000 switches and `linger_us: 8000`, sends 1,120 datagrams a second, probes included. With 4,000 switches it takes 0.07 of a core. That is one run of 8 s each, on four shared cores.
-The site of twice the size did not start on those, so `watch_growth` has not been measured.
+The site of twice the size did not start on those, so `watch_growth` was measured only [later](benchmarks-of-release-0-2.md): 1.12 and 1.08.
