@@ -22,4 +22,4 @@ Behind borders the acknowledgements are the borders', and one of them may have y
 
 **Test.** `tests/sim/test_simulate.py`: `test_a_new_customer_is_sent_no_unexplained_update_beside_a_slow_host`.
 
-**Cost.** None. The evidence of an unexplained update now says when its route last changed.
+**Cost.** The workload is lighter by those 250 ms. The evidence of an unexplained update now says when its route last changed.

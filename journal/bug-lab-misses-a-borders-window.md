@@ -11,6 +11,6 @@ So a small customer's 2 s could pass while the change still lay unread in the bo
 
 **Fix.** Every customer with unread bytes in the shared session looks at its window ten times a second. The rule and its limits are those of direct peering, unchanged.
 
-**Test.** `scenarios/slow-hosts-under-churn.yaml` with `--backbone borders`.
+**Test.** `scenarios/slow-hosts-under-churn.yaml` with `--backbone borders`, whose next two whole runs misdelivered nothing. **No quick test fails without the fix:** five small scenarios with a slow border passed in the simulator either way. So the cause rests on that one packet's evidence.
 
 **Cost.** None known.

@@ -16,6 +16,9 @@ By the silences that was about 9 s. A small customer's buffer has room for so lo
 | Shorter turns | A window opens only by 1,460 bytes, so that gains a factor of two at most. Argued only. |
 | **One more turn in each slice, for a client with over half its buffer unread** | Chosen. It is drawn by lot, so no cursor is added to the saved state. |
 
+**It is not enough on a host that is slower still.** In the next run, which had another lab beside it, there were five such silences, in a direction that was not recorded. In one by itself, cut short after 27 s, the longest was 7.2 s.
+That host spent only a twelfth of its time on long work.
+
 **Test.** `tests/border/crowd_test.cc`: `AClientWhoseWindowHasClosedDoesNotWaitForARoundOfAllTheOthers`.
 
 **Cost.** Clients that flood get up to 100 µs more of a slice among them, beside its 800 for reading and writing. If hundreds of windows are closed at once, each waits nearly as long as before.
