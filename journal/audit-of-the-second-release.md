@@ -12,7 +12,7 @@ Topic: runs. What the audit was taught for gates' tables, borders, EVPN, two bui
 | The lab, which supplied the load, has gateways at the same addresses as the edge's, and a border would reach both. | Ten VPNs of two customers each are the load, with 120,000 routes and 4,000 packets/s. `--direct` keeps the lab. |
 | Its packets used only routes that never change, so a gate's table could be stale unseen. | A packet follows each announcement, withdrawal and tightened ACL, as soon as a router has the segment. |
 | A host's failure excused 1 s of loss, though data now waits for no host. | It excuses none. |
-| A switch that learns stops sending to a paused gate, so its kernel could go on forwarding unseen. | The switch sends every I/O node packets of its own. In the first eight takeovers the old gate stopped 16 ms or more before the new one began. |
+| A switch that learns stops sending to a paused gate, so its kernel could go on forwarding unseen. | The switch sends every I/O node packets of its own. In all eleven takeovers the old gate stopped 16 ms or more before the new one began. |
 | A cut uplink was a firewall rule at the gate, and packets that the kernel forwards pass no firewall. So that fault had become lighter. | The edge drops what it sends. |
 | Beside a second run, nodes waited for a core in 122 s of 136, which excused nearly all. | Nodes are put before the audit's own processes. The next such run had 5 s. |
 
@@ -51,6 +51,25 @@ sometimes too late for an episode, which fails a tour for `substance`.
 5. A cut between owner and shadow and the owner's crash counted as one failure, though the API had called the customer unprotected between them.
    A reset is excused only if it had. A review found the first form of that excuse wider than it said, and it was narrowed.
 
+## After the last change
+
+All at 59a8e24, with borders. The half hour had six cores to itself. Its seed was the first one drawn whose schedule ends within the 30 minutes.
+
+| run | seed | verdict |
+| --- | --- | --- |
+| 30 minutes | 18949 | Under way. |
+| `tables`, with `--evpn` and c0158eb as the other build | 23026 | No violation. |
+| `racks` | 14794 | No violation. |
+| `borders` | 48163 | No violation. |
+| `store` | 43204 | No violation. One customer was down for 28 s, which is excused: during a restore, a partition parted its gate and shadow from its owner and standby. |
+| 24 pauses of gates among 50 drains, aimed at G591 | 8896 | No violation, and no packet lost. |
+| `around` | 93592 | No violation. |
+| `heavy` | 8047 | No violation. |
+
+`brief`, `long`, `lasting`, `twice`, the probes and any long run with `--direct` were not played on it.
+
+[Interop's](../tests/interop/README.md) full form ran once, in two parts: 372 passed, 36 were skipped, one failed as is expected of it, and **one failed.**
+
 ## Changes to other tests, reviewed
 
 | change | verdict |
@@ -66,3 +85,5 @@ sometimes too late for an episode, which fails a tour for `substance`.
 | `test_abandoned_change.py` lets its late request fail to be sent (64a4dfb) | **Weaker:** on a slow machine it tries nothing. The audit's `late_request` does. |
 | The lab's cards and shards (174f4ef) | No check changed, but figures under `port: xdp` are not comparable with earlier ones. |
 | Waits for BFD, counters and missing keys; a reflector's unknown callers; a second record for the guest's doctorings | As strict. |
+| The lab's config changes wait for its peers' machines (59a8e24) | It excuses nothing, but changes are fewer while such a machine lags. |
+| Only a record that 0.1.0 stored need be read (a94fc64) | As strict for records. A running 0.1.0 controller's standing is no longer read or tested; the upgrade stops them all. |
