@@ -81,6 +81,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [forwarding-in-the-kernel](forwarding-in-the-kernel.md) | An I/O node runs the one text of its fast path in XDP or at tc ingress, on tables that it maps together with the kernel. It takes the fastest hook that it may use and that suits its device, and says why. |
 | [giving-memory-back](giving-memory-back.md) | jemalloc, so that a drained host shrinks without a stall. |
 | [hosts-on-circuits](hosts-on-circuits.md) | The DHCP relay keeps no state and belongs to the data plane. Router advertisements have timers, and are journalled. |
+| [one-port-in-an-overload](one-port-in-an-overload.md) | While an I/O node is overloaded, what its process sends leaves by one source port and not by 16. It then forwards nearly twice as much. |
 | [outer-headers](outer-headers.md) | Tunnels copy the traffic class outward and congestion marks inward, and plain VXLAN uses 16 source ports, which costs a gate a sixth to a third of its rate. |
 | [packet-rates](packet-rates.md) | Nodes let datagrams gather, hand them to the kernel in runs, and prefetch routes. That got a host to half its goal. |
 | [parking-stays](parking-stays.md) | A packet that the gate forwards is not parked, but parking is kept: it is what lets a customer change between host and table with no loss, and a host crash with none. |
@@ -92,7 +93,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [stalls](stalls.md) | Timing the steps of a round showed that two stalls were the lab's and, probably, the machine's. |
 | [table-stream](table-stream.md) | The owner sends the keys that changed, with their present values, as records of the fabric; it holds its segments until the gate has applied them; and tables are known by journal positions, so a move of hosts needs no whole table. |
 | [tables-at-the-gate](tables-at-the-gate.md) | A gate keeps its customers' tables in one flat block of memory, in tries that store each prefix once, and one text decides a packet by them in the kernel and in user space. |
-| [ten-million](ten-million.md) | The lab now offers 10 million packets a second, and a site delivers 8.7 million of them. `ten-million` and `full-site-plain` still fail, because their I/O nodes' cores are full. |
+| [ten-million](ten-million.md) | `ten-million` and `full-site-plain` fail because their I/O nodes' cores are full, and the gate's program waits for memory. `full-site-plain` needs about 1.4 cores for each I/O node, and gives it one. |
 | [vlan-tags](vlan-tags.md) | A circuit's key is one 64-bit number that holds its VNI and tags. Only the gate sees tags in a frame, and a customer owns every tag within its circuit. |
 | [what-a-site-costs](what-a-site-costs.md) | Journal batches that are not urgent share writes, a host's shadows keep to few other hosts, and nodes wake less often. The delay still misses its goal. |
 
@@ -176,6 +177,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [simulating-cpu-time](simulating-cpu-time.md) | The simulator charges CPU time, so that overload is judged from a seed, by twins of the timed tests. |
 | [simulation](simulation.md) | A whole site runs in virtual time, with faults that lie in wait for the protocol's signals. |
 | [small-records](small-records.md) | The operator's record is left in pieces with the nodes' machines, as no packing could bring it to 50 kB. |
+| [steady-tests](steady-tests.md) | Tests that run by the clock were played on crowded cores, and their races mended. Their files are now in memory, and their sites get fair shares of the cores. |
 | [testing-against-linux](testing-against-linux.md) | Bad links, sequence wrap and full tables are reached from outside, with no switch in the product. |
 | [watching-a-fleet](watching-a-fleet.md) | The lab asks each leader only for the placements that have changed, so that one core can watch 30,000 customers. |
 | [what-the-audit-missed](what-the-audit-missed.md) | The audit tours named episodes, excuses only a failover of a protected customer, and was proved on the old product. |
@@ -184,15 +186,22 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [audit-of-the-second-release](audit-of-the-second-release.md) | What the audit was taught for gates' tables, borders, EVPN, two builds and racks, and every run of it. |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
+| [benchmarks-of-release-0-2](benchmarks-of-release-0-2.md) | A drain takes 0.58 of release 0.1.0's time and 0.42 of the baseline's. Passing a table, a cold start and an idle sandbox all cost more than before. |
+| [every-scenario](every-scenario.md) | Of 39 scenarios, by their latest runs, 31 pass, 6 fail and 2 have no whole run with borders. With direct peering, 31 pass, 2 fail and 6 have no whole run. Some passed only after an earlier failure, and each failure is described below. |
 | [five-scenarios-behind-borders](five-scenarios-behind-borders.md) | Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time. |
+| [large-site](large-site.md) | `large-site.yaml` fails on 32 virtual cores: its sessions alone take half of them, and its packets would take about 40 more. A quarter of it is patched by rack with no reset. |
 | [main-job-with-tables-at-the-gate](main-job-with-tables-at-the-gate.md) | Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` failed whenever a gate fell behind once, until diverted senders got its spare time. |
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
 | [scenarios-behind-borders](scenarios-behind-borders.md) | With `--backbone borders`, 14 scenarios have passed in real time and 12 more only in the simulator. Five have no pass, and the largest were not played. |
+| [seeds-and-planted-faults-for-0.2](seeds-and-planted-faults-for-0.2.md) | Fresh seeds found one crash, and 8,000 passed after the last fix, where 100,000 were planned. Of 35 planted faults, 33 were caught, and two were missed in searches that were cut short. |
 | [small-machines-with-tables-at-the-gate](small-machines-with-tables-at-the-gate.md) | `site-small-machines` on 85 one-core machines, once gates forward by table and probes have a budget. |
 | [table-runs](table-runs.md) | A full table to 1 and 28 peers, memory for each route and sandbox, and BIRD moved by graceful restart. |
+| [the-fleet](the-fleet.md) | Twelve sites with 30,000 customers were patched at peak on 1,000 machines, in 160 s. The run failed: it lost 0.08% of its packets, reset 4 of 900,000 sessions, and crashed a host. On one machine the fleet no longer starts. |
+| [trials-of-release-0-2](trials-of-release-0-2.md) | What an operator does with 0.2.0, tried with real routers: installing, upgrading, patching, billing and clearing a session. Two runs failed on a starved machine, and a patch under real systemd did not finish. |
 
 ## Bugs
 
@@ -334,6 +343,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F21 | [Probes made a booting router give up its address](bug-probes-look-like-a-conflict.md) | fixed |
 | G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
 | G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
+| G530 | [An I/O node can abort just as its last customer leaves](bug-io-node-aborts-after-its-last-customer.md) | fixed |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
@@ -434,12 +444,13 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G397 | [A drained Internet gateway got traffic from a sandbox that started afterwards](bug-drained-gateway-gets-traffic-again.md) | fixed |
 | G413 | [A gate whose process stalls for over 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | limit |
 | G420 | [A sandbox passed on packets from a PE whose routes it had all filtered, and its gate did not](bug-filtered-routes-allow-transit.md) | fixed |
-| G430 | [A static route whose BFD is down is used for 5 s after a double crash](bug-failed-static-route-returns-after-a-crash.md) | open |
+| G430 | [A static route whose BFD is down is used for 5 s after a double crash](bug-failed-static-route-returns-after-a-crash.md) | fixed |
 | G431 | [A multihop router behind a disabled circuit was neither told nor listed](bug-multihop-peer-of-a-disabled-circuit.md) | fixed |
 | G432 | [Hosts kept their default router on a disabled circuit](bug-no-final-router-advertisement.md) | fixed |
 | G462 | [A customer's router with BFD kept its routes after its neighbour was removed](bug-router-with-bfd-keeps-routes-after-removal.md) | fixed |
 | G463 | [A border's session flapped after a long partition had healed](bug-border-session-flaps-after-a-long-cut.md) | fixed |
 | G490 | [A reflector running FRR that is short of CPU can drop a restarted sandbox's routes for a few seconds](bug-slow-frr-drops-a-restarted-sandbox.md) | open |
+| G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
@@ -522,6 +533,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G394 | [The status says healthy while the borders drop routes for lack of memory](bug-full-border-is-called-healthy.md) | fixed |
 | G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
+| G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | open |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
@@ -598,6 +610,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C13 | [A resumed patch did not wait for the restart of a host, an I/O node or a stalled controller](bug-resumed-patch-misses-a-due-restart.md) | fixed |
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
 | G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
+| G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
@@ -678,6 +691,11 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G385 | [On a site that was short of CPU, a new customer failed over as it started](bug-owner-leaves-gate-it-has-just-met.md) | fixed |
 | G410 | [On Linux 6.12 an I/O node fell back to user space, and did not say why](bug-newer-kernels-refuse-the-gate.md) | fixed |
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
+| G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
+| G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | open |
+| G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
+| G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
+| G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
@@ -716,6 +734,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G11 | [`scripts/fuzz` did not build](bug-fuzzers-do-not-build.md) | fixed |
 | G352 | [Behind borders, the lab took a slow sandbox for a second owner](bug-lab-convicts-a-slow-sandbox-behind-borders.md) | fixed |
 | G412 | [On a saturated machine the lab reported packets that followed withdrawn routes](bug-lab-convicts-unread-changes.md) | fixed |
+| G501 | [The lab called packets misdelivered whose router's session had rightly expired](bug-lab-convicts-an-expired-session.md) | fixed |
+| G510 | [Behind borders, the lab could excuse a withdrawn route for ever](bug-lab-excuses-undelivered-changes.md) | fixed |
+| G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
+| G512 | [With borders, `nearly-full` never reached time 0](bug-lab-ignores-memory-for-borders.md) | fixed |
+| G514 | [The lab seldom looked at a slow border's window, and convicted its clients](bug-lab-misses-a-borders-window.md) | fixed |
+| G515 | [Behind borders, the lab took a slow sandbox's closed window for a reset](bug-lab-takes-a-closed-window-for-a-reset.md) | fixed |
+| G570 | [A simulated run with borders could not be replayed from its seed](bug-simulation-with-borders-does-not-repeat.md) | fixed |
+| G592 | [On many machines the lab reported config as lost that had taken effect](bug-lab-changes-config-unannounced.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
