@@ -57,7 +57,7 @@ All at 59a8e24, with borders. The half hour had six cores to itself. Its seed wa
 
 | run | seed | verdict |
 | --- | --- | --- |
-| 30 minutes | 18949 | Under way. |
+| 30 minutes | 18949 | **Failed, with eight violations** of three causes; see below. |
 | `tables`, with `--evpn` and c0158eb as the other build | 23026 | No violation. |
 | `racks` | 14794 | No violation. |
 | `borders` | 48163 | No violation. |
@@ -65,6 +65,14 @@ All at 59a8e24, with borders. The half hour had six cores to itself. Its seed wa
 | 24 pauses of gates among 50 drains, aimed at G591 | 8896 | No violation, and no packet lost. |
 | `around` | 93592 | No violation. |
 | `heavy` | 8047 | No violation. |
+
+**The half hour.** It had 191 faults, 452 drains and 4,025 moves. There was an excuse for a loss in 26% of the time, and for some session's reset in 45%. The causes are read from its diaries and logs. Nothing was changed for them, and it was not repeated.
+
+| at | violations | cause |
+| --- | --- | --- |
+| 689 s | A customer lost packets for 2.2 s, and both its routers' sessions, whose hold time is 3 s. | A partition parted its gate and shadow from its owner and standby, and the two running controllers from each other. That is [the known limit](bug-owner-standby-and-controllers-lost.md). The cut-off leader also logged a repair that it cannot have committed; that was not examined. |
+| 250 s | The deleted guest "came back" to both routers. | Probably the audit's mistake. It was deleted 14 ms after a restart, and sent its Cease before the sessions were up, so the routers' first KEEPALIVE would have come after it. The capture was not read. |
+| 1,148 s | Three drains failed "with no fault". | The audit's mistake. All controllers were down. Their machines then lost power, so none noted when that fault ended, and it counted for no time. |
 
 `brief`, `long`, `lasting`, `twice`, the probes and any long run with `--direct` were not played on it.
 
