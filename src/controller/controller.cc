@@ -92,7 +92,8 @@ class Controller::State {
     const Process* leader = ledger_ ? nullptr : election_.other_leader();
     if (leader && !request.forwarded) return reply({.forward_to = leader->endpoint.address});
     if (request.method == "GET" && request.path == "/v1/status") {
-      return reply(ok(leaderless_status_view(options_, election_.has_quorum(), election_.problem())));
+      const std::string& problem = network_.now() < rest_until_ ? bad_state_ : election_.problem();
+      return reply(ok(leaderless_status_view(options_, election_.has_quorum(), problem)));
     }
     reply(refused(election_.has_quorum()
                       ? "a leader is being elected; nothing was changed; try again"
@@ -282,27 +283,40 @@ class Controller::State {
     end_relays();
     generation_ = victory.leader.generation;
     ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
-    store_.read(keys::kState,
-                [this, generation = generation_, elected = victory.revision](Result<Listing> listing) {
-                  if (!ledger_ || generation != generation_) return;
-                  const LongStep step(*ledger_);
-                  // Some releases of etcd can answer a linearizable read with old data, which we would then
-                  // write back.
-                  if (listing && listing->revision < elected)
-                    listing = fail("etcd gave a state from before this election");
-                  on_loaded(std::move(listing));
-                });
+    store_.read(keys::kState, [this, generation = generation_, victory](Result<Listing> listing) {
+      if (!ledger_ || generation != generation_) return;
+      const LongStep step(*ledger_);
+      // Some releases of etcd can answer a linearizable read with old data, which we would then
+      // write back.
+      if (listing && listing->revision < victory.revision)
+        listing = fail("etcd gave a state from before this election");
+      on_loaded(std::move(listing), victory.leader.state_digest);
+    });
   }
 
-  void on_loaded(Result<Listing> listing) {
-    auto unfinished = listing ? finish_staging(*listing) : listing.error();
-    const auto stored = unfinished ? decode_state(*listing) : unfinished.error();
+  Result<Stored> load(Listing listing, std::optional<uint64_t> recorded_digest) {
+    StateDigest digest(listing);
+    auto unfinished = finish_staging(listing);
+    auto stored = unfinished ? decode_state(listing) : unfinished.error();
+    if (!stored) return stored;
+    // An operator who says that writes are lost has chosen to go on with what is left.
+    if (const auto whole = digest.check(recorded_digest); !whole && !stored->history_lost)
+      return whole.error();
+    ledger_->start_from(std::move(digest));
+    ledger_->finish(std::move(*unfinished));
+    return stored;
+  }
+
+  void on_loaded(Result<Listing> listing, std::optional<uint64_t> recorded_digest) {
+    const auto stored = listing ? load(std::move(*listing), recorded_digest) : listing.error();
     if (!stored) {
       spdlog::error("event=cannot_lead cause=\"{}\"", stored.error().message);
-      if (listing) rest_until_ = network_.now() + kRestAfterBadState;  // another release may know better
+      if (listing) {  // another release may know better, and another member's disk be sound
+        rest_until_ = network_.now() + kRestAfterBadState;
+        bad_state_ = stored.error().message;
+      }
       return step_down();
     }
-    ledger_->finish(std::move(*unfinished));
     leader_.emplace(options_, generation_, network_, *ledger_, callers_, *stored);
     leader_->tokens.consult_files(options_, *stored);
     desk_.emplace(*leader_);
@@ -324,6 +338,7 @@ class Controller::State {
   std::map<StreamId, security::Standing> relayed_;  // the callers that have come through a follower
   TokenBucket complaints_;
   Time rest_until_ = Time::min();
+  std::string bad_state_;  // why it rests
   bool leaving_ = false;
 
   // While following.

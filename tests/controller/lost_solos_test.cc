@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/store/records.h"
+#include "edited_state.h"
 #include "ownership/solo.h"
 #include "test_site.h"
 
@@ -33,6 +34,7 @@ class LostSolos : public testing::Test, protected TestSite {
     TermRecord record = *decode<TermRecord>(*etcd.find(keys::term(id)));
     record.crashes = {Incarnation{1}, Incarnation{2}};
     etcd.apply({.puts = {{keys::term(id), encode(record)}}});
+    drop_state_digest(etcd);
     replace_leader();
     run_for(2s);
   }

@@ -1,6 +1,7 @@
 // What deleted customers have left behind must not slow down the creation of others.
 
 #include "controller/store/records.h"
+#include "edited_state.h"
 #include "runtime/system.h"
 #include "test_site.h"
 
@@ -31,6 +32,7 @@ TEST(RecentDeletions, DoNotMultiplyTheCostOfAnApply) {
                                .label = config::Label{500'000 + n}};
     site.etcd.apply({.puts = {{keys::vacated(CustomerId{500'000 + n}), encode(record)}}});
   }
+  drop_state_digest(site.etcd);
   site.replace_leader();
   EXPECT_LT(to_millis(cpu_time_to_check(site, document)), 4 * to_millis(without));
 }

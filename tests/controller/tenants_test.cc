@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/store/records.h"
+#include "edited_state.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -70,6 +71,7 @@ class UpgradedSite : public testing::Test, public TestSite {
       if (entry.key.starts_with("perch/state/vacated/")) rewrite_in_format_4<VacatedRecord>(entry.value);
       etcd.apply({.puts = {{entry.key, entry.value}}});
     }
+    drop_state_digest(etcd);
     for (const std::string& name : names("controller")) start(name);
     EXPECT_TRUE(settles(30s));
   }

@@ -68,7 +68,7 @@ void Election::on_read(const Listing& listing, Time asked_at) {
 
 void Election::stand() {
   next_stand_ = clock_.now() + kStandInterval;
-  const LeaderRecord leader{leader_.generation + 1, self_};
+  const LeaderRecord leader{leader_.generation + 1, self_, leader_.state_digest};
   store_.commit({.compares = {{keys::kLeader, *revision_}}, .puts = {{keys::kLeader, encode(leader)}}},
                 [this, leader](const Commit& commit) {
                   problem_ = commit.reason;

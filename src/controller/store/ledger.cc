@@ -9,7 +9,7 @@ constexpr size_t kMaxQueuedWaiters = 100'000;
 }  // namespace
 
 Ledger::Ledger(Store& store, const LeaderRecord& leader, StoreRevision elected, Time now)
-    : store_(store), leader_(encode(leader)), revision_(elected), sent_at_(now), confirmed_at_(now) {}
+    : store_(store), record_(leader), revision_(elected), sent_at_(now), confirmed_at_(now) {}
 
 void Ledger::write(std::string key, std::optional<std::string> value) {
   Batch& batch = open_batch();
@@ -54,8 +54,14 @@ void Ledger::send(Time now) {
   sent_at_ = now;
 
   // The revision alone is not enough: after etcd is restored the same ones are used again.
-  Transaction transaction{.compares = {{keys::kLeader, revision_, std::exchange(stored_leader_, leader_)}},
-                          .puts = {{keys::kLeader, leader_}}};
+  Transaction transaction{.compares = {{keys::kLeader, revision_, leader_}}};
+  if (digest_) {
+    for (const auto& [key, value] : in_flight_->writes) digest_->write(key, value);
+    record_.state_digest = digest_->value();
+  }
+  leader_ = encode(record_);
+  const LongStep step(*this);  // which tells the store's pulse the new value
+  transaction.puts.push_back({keys::kLeader, leader_});
   for (auto& [key, value] : in_flight_->writes) {
     if (value) {
       transaction.puts.push_back({key, std::move(*value)});
@@ -83,7 +89,7 @@ void Ledger::on_commit(const Commit& commit) {
 
 void Ledger::resign(const LeaderRecord& vacancy) {
   if (std::exchange(resigning_, true)) return;
-  leader_ = encode(vacancy);
+  record_ = {vacancy.generation, vacancy.process, record_.state_digest};
   then([this](Outcome outcome) {
     if (outcome == Outcome::committed) broken_ = "this controller has resigned";
   });

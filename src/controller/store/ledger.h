@@ -16,6 +16,7 @@
 #include "base/time.h"
 #include "controller/store/records.h"
 #include "controller/store/staging.h"
+#include "controller/store/state_digest.h"
 
 namespace perch::controller {
 
@@ -25,6 +26,9 @@ class Ledger {
 
   // `elected` is the revision at which `leader` was written.
   Ledger(Store& store, const LeaderRecord& leader, StoreRevision elected, Time now);
+
+  // Takes the digest of the state as it was read after the election, and keeps it up from then on.
+  void start_from(StateDigest digest) { digest_ = std::move(digest); }
 
   void write(std::string key, std::optional<std::string> value);
   void put(std::string key, const auto& record) { write(std::move(key), encode(record)); }
@@ -67,8 +71,9 @@ class Ledger {
   void on_commit(const Commit& commit);
 
   Store& store_;
-  std::string leader_;
-  std::string stored_leader_ = leader_;  // differs only as it resigns
+  LeaderRecord record_;                   // for the next transaction
+  std::string leader_ = encode(record_);  // the leader key's value, as last sent
+  std::optional<StateDigest> digest_;
   bool resigning_ = false;
   StoreRevision revision_;
   Time sent_at_;

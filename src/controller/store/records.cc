@@ -11,6 +11,8 @@
 namespace perch::controller {
 namespace {
 
+using keys::kEvents;
+
 constexpr std::string_view kCustomers = "perch/state/customer/";
 constexpr std::string_view kTerms = "perch/state/term/";
 constexpr std::string_view kVacated = "perch/state/vacated/";
@@ -21,7 +23,6 @@ constexpr std::string_view kNodes = "perch/state/node/";
 constexpr std::string_view kDrains = "perch/state/drain/";
 constexpr std::string_view kTokens = "perch/state/token/";
 constexpr std::string_view kAudit = "perch/state/audit/";
-constexpr std::string_view kEvents = "perch/state/events/";
 constexpr std::string_view kReceipts = "perch/state/receipt/";
 
 constexpr uint8_t kCompressed = 0x80;  // in the format byte

@@ -22,7 +22,8 @@ using ownership::Term;
 
 struct LeaderRecord {
   uint64_t generation = 0;
-  Process process;  // nobody, once it has resigned
+  Process process;                         // nobody, once it has resigned
+  std::optional<uint64_t> state_digest{};  // see state_digest.h
 };
 
 struct CatalogRecord {
@@ -230,6 +231,7 @@ inline constexpr char kAnsweredSwitches[] = "perch/state/answered-switches";
 inline constexpr char kEra[] = "perch/state/era";
 inline constexpr char kHistoryLost[] = "perch/state/history-lost";  // put by whoever set etcd back
 inline constexpr char kForgottenTicket[] = "perch/state/forgotten-ticket";
+inline constexpr std::string_view kEvents = "perch/state/events/";
 
 std::string revision(Revision revision);
 std::string undo(Revision revision, size_t piece = 0);

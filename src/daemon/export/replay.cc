@@ -21,12 +21,18 @@ struct Database {
   int64_t revision = 1;
   uint64_t raft_index = 0;
   std::set<uint64_t> full_members;  // while any has raised NOSPACE, etcd logs puts but does not apply them
+  std::string outrun_key;           // of which the log knows a later version than the database has
+
+  [[nodiscard]] int64_t revision_of(const std::string& key) const {
+    const auto found = keys.find(key);
+    return found == keys.end() ? 0 : raw(found->second.modified);
+  }
 
   [[nodiscard]] bool holds(const pb::Compare& compare) const {
     const auto found = keys.find(compare.key());
     if (compare.target() == pb::Compare::VALUE)
       return found != keys.end() && found->second.value == compare.value();
-    return compare.mod_revision() == (found == keys.end() ? 0 : raw(found->second.modified));
+    return compare.mod_revision() == revision_of(compare.key());
   }
 
   // Whether there was anything to erase.
@@ -39,6 +45,9 @@ struct Database {
   }
 
   void apply(const pb::TxnRequest& transaction) {
+    for (const pb::Compare& compare : transaction.compare()) {
+      if (compare.mod_revision() > revision_of(compare.key())) outrun_key = compare.key();
+    }
     const bool succeeds =
         std::ranges::all_of(transaction.compare(), [this](const auto& each) { return holds(each); });
     const auto& operations = succeeds ? transaction.success() : transaction.failure();
@@ -155,6 +164,9 @@ Result<Replayed> replay(const fs::path& etcd_folder) {
     }
     database->apply(entry);
   }
+  if (!database->outrun_key.empty())
+    replayed.damage =
+        fmt::format("the database lacks a version of {:?} that the log builds on", database->outrun_key);
 
   replayed.raft_index = database->raft_index;
   replayed.keys.revision = StoreRevision{database->revision};
