@@ -179,6 +179,9 @@ TEST_F(LostWrites, ARestoreTakesOverTheRunningCustomers) {
   make_changes_to_be_lost();
   lose_writes(/*says_so=*/false);
   EXPECT_TRUE(has_problem("config_lost"));
+  for (const std::string& path :
+       std::vector<std::string>{"customers", customer, "identities", "config", "borders"})
+    EXPECT_NE(call("GET", path).dump().find("perch restore"), std::string::npos) << path;
   EXPECT_GT(insist("restore", backup)["revision"], lost_revision_);
   EXPECT_TRUE(sandbox_has_circuit("kept"));
   expect_that_the_site_goes_on();

@@ -31,12 +31,22 @@ std::string site_of_customers(const Target& target, const ConfigFile& file) {
   return *found.begin();
 }
 
+// A site that has lost its config does not tell them. The restore that it is about to get has them all.
+Json identities_of_recipient(Client& client) {
+  try {
+    return client.get("/v1/identities");
+  } catch (const Failure& failure) {
+    if (failure.code != "conflict") throw;
+    return {{"customers", Json::array()}, {"held", Json::array()}, {"has_tenants", true}};
+  }
+}
+
 // The config that the sites would have, of those where that differs from what they have.
 Identities proposals(std::vector<Delivery>& deliveries, Identities& present) {
   Identities proposed;
   for (Delivery& delivery : deliveries) {
     const std::string& site = delivery.client.site().name;
-    if (!present.contains(site)) proposed[site] = present[site] = delivery.client.get("/v1/identities");
+    if (!present.contains(site)) proposed[site] = present[site] = identities_of_recipient(delivery.client);
     overlay(proposed[site], delivery.file.document);
   }
   std::erase_if(proposed, [&](const auto& entry) { return entry.second == present.at(entry.first); });

@@ -5,6 +5,13 @@
 namespace perch::controller {
 namespace {
 
+// A site that awaits its restore must not pass for one without customers.
+template <Answer (*handler)(const Call&)>
+Answer of_config(const Call& call) {
+  if (call.cell().has_lost_config()) return config_is_lost();
+  return handler(call);
+}
+
 constexpr std::array kRoutes{
     Route{"GET", "/v1/moves", list_moves, Needs::leadership},
     Route{"GET", "/v1/status", get_status, Needs::leadership, Access::operations, Reports::of_site},
@@ -22,14 +29,17 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/confirm", confirm, Needs::commit, Access::provisioning},
     Route{"GET", "/v1/backup", get_backup, Needs::barrier, Access::admin},
     Route{"POST", "/v1/restore", restore, Needs::commit},
-    Route{"GET", "/v1/config", get_config, Needs::barrier},
-    Route{"GET", "/v1/identities", list_identities, Needs::barrier},
+    Route{"GET", "/v1/config", of_config<get_config>, Needs::barrier},
+    Route{"GET", "/v1/identities", of_config<list_identities>, Needs::barrier},
     Route{"GET", "/v1/site", get_site, Needs::barrier},
     Route{"DELETE", "/v1/site", delete_site, Needs::commit},
-    Route{"GET", "/v1/customers", list_customers, Needs::barrier, Access::operations, Reports::of_site},
-    Route{"GET", "/v1/borders", list_borders, Needs::barrier, Access::operations, Reports::of_site},
+    Route{"GET", "/v1/customers", of_config<list_customers>, Needs::barrier, Access::operations,
+          Reports::of_site},
+    Route{"GET", "/v1/borders", of_config<list_borders>, Needs::barrier, Access::operations,
+          Reports::of_site},
     Route{"GET", "/v1/placements", list_placements, Needs::barrier, Access::operations, Reports::of_site},
-    Route{"GET", "/v1/customers/*", get_customer, Needs::barrier, Access::customer, Reports::of_customer},
+    Route{"GET", "/v1/customers/*", of_config<get_customer>, Needs::barrier, Access::customer,
+          Reports::of_customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit, Access::provisioning},
     Route{"POST", "/v1/customers/*/move", move_customer, Needs::commit, Access::operations},
     Route{"POST", "/v1/customers/*/pardon", pardon_customer, Needs::commit},
