@@ -15,8 +15,8 @@ using Outcome = std::optional<Problem>;
 
 // Each read() returns a problem with a path from its own node. The callers add theirs on the way out.
 //
-// A key without a value is refused: it is most often a slip, and must not pass for "no filter" or "no
-// password".
+// A key without a value, or with empty text, is refused: it is most often a slip, and must not pass for "no
+// filter" or "no password".
 class TreeReader {
  public:
   explicit TreeReader(const Tree& tree) : tree_(tree) {}
@@ -80,7 +80,10 @@ class TreeReader {
     for (size_t i = 0; i < entries.size(); i += 2) {
       const std::string_view name = tree_.key(entries[i]);
       if (has_key(entries.first(i), name)) return Problem{std::string(name), "given twice", entries[i].line};
-      if (const Outcome problem = read_entry(entries[i], entries[i + 1], value))
+      Outcome problem = read_entry(entries[i], entries[i + 1], value);
+      if (!problem && is_empty_text(entries[i + 1]) && !may_be_empty<T>(name, entries))
+        problem = {"", "is empty; leave it out if there is to be none", entries[i + 1].line};
+      if (problem)
         return problem->under(quotable(name, i == 0 ? "" : tree_.text(entries[i - 2]), entries[i + 1]));
     }
     if constexpr (std::same_as<T, Neighbour>) note_own_keys(entries, value.from_template);
@@ -90,6 +93,18 @@ class TreeReader {
       if (!has_key(entries, key.name)) missing = {std::string(key.name), "is required", node.line};
     });
     return missing;
+  }
+
+  [[nodiscard]] static bool is_empty_text(const Node& node) {
+    return node.kind == Kind::scalar && node.size == 0;
+  }
+
+  template <class T>
+  [[nodiscard]] bool may_be_empty(std::string_view key, std::span<const Node> entries) const {
+    // A neighbour has no other way to do without a policy of its template.
+    if (std::same_as<T, Neighbour> && is_inherited(key) && has_key(entries, "template")) return true;
+    if (key == "name" || key == "template") return true;  // names have rules of their own
+    return key == "description" || key == "shutdown_message";
   }
 
   void note_own_keys(std::span<const Node> entries, TemplateUse& use) const {

@@ -19,6 +19,11 @@ namespace {
 
 constexpr size_t kMaxDepth = 32;
 constexpr size_t kMaxMergedKeys = 64;
+constexpr std::array<std::string_view, 5> kNulls{"", "~", "null", "Null", "NULL"};
+
+// As libyaml expands !!str and its like.
+constexpr std::array<std::string_view, 4> kTypeTags{"tag:yaml.org,2002:str", "tag:yaml.org,2002:int",
+                                                    "tag:yaml.org,2002:float", "tag:yaml.org,2002:bool"};
 
 std::string_view view(const yaml_char_t* text) { return text ? reinterpret_cast<const char*>(text) : ""; }
 uint32_t line_at(const yaml_mark_t& mark) { return static_cast<uint32_t>(mark.line + 1); }
@@ -127,8 +132,9 @@ class Tree::Builder {
     const auto& scalar = event.data.scalar;
     const std::string_view text = text_of({scalar.value, scalar.length});
     // "md5_password: !secret" would otherwise be read as no password.
-    if (view(scalar.tag).starts_with('!')) return "a value that starts with ! needs quotes";
-    const bool null = scalar.plain_implicit && (text.empty() || text == "~" || text == "null");
+    if (scalar.tag != nullptr && (text.empty() || std::ranges::count(kTypeTags, view(scalar.tag)) == 0))
+      return "a value that starts with ! needs quotes";
+    const bool null = scalar.plain_implicit && std::ranges::count(kNulls, text) != 0;
     const Node node{null ? Kind::null : Kind::scalar, line, static_cast<uint32_t>(tree_.text_.size()),
                     static_cast<uint32_t>(text.size())};
     tree_.text_ += text;

@@ -110,6 +110,14 @@ TEST(Document, NamesTheLineAndKeyOfEachMistake) {
       {"acl_in: no-telnet", "acl_in:", "acl_in", "found nothing"},
       {"acl_in: no-telnet", "acl_in: telnet", "circuits[0].acl_in", "not among this customer's acls"},
       {"change me", "!secret", "", "needs quotes"},
+      {"change me", "!!secret", "", "needs quotes"},
+      {"change me", "!!two words", "", "needs quotes"},
+      {"change me", "!!str", "", "needs quotes"},
+      {"change me", "\"\"", "md5_password", "is empty"},
+      {"change me", "|", "md5_password", "is empty"},
+      {"change me", "Null", "md5_password", "found nothing"},
+      {"acl_in: no-telnet", "acl_in: ''", "acl_in", "is empty"},
+      {"import_policy: from-acme", "import_policy: ''", "import_policy", "is empty"},
       {"change me", "\"caf\\u00e9\"", "md5_password", "printable"},
       {"import_policy: from-acme", "import_policy: form-acme", "import_policy", "not among"},
       {"prefix_list: internal", "prefix_list: external", "terms[1].match.prefix_list", "not among"},
@@ -243,6 +251,14 @@ void expect_documented(const std::string& reference) {
       expect_documented<std::remove_cvref_t<decltype(std::declval<T>().*key.member)>>(reference);
     });
   }
+}
+
+TEST(Document, TakesEmptyTextForADescriptionAndToDoWithoutATemplatesPolicy) {
+  const Document document = parsed(R"(customers: [{name: !!str 7, description: "", neighbours:
+      [{address: 10.0.0.2, asn: 65001, template: managed, import_policy: ""}],
+      circuits: [{name: a, vni: 7, switches: [192.0.2.1], addresses: [10.0.0.1/30]}]}])");
+  ASSERT_EQ(document.customers.size(), 1);
+  EXPECT_EQ(to_json(document.customers[0])["neighbours"][0]["import_policy"], "");
 }
 
 TEST(Reference, MentionsEveryKey) { expect_documented<Document>(read_file("docs/config.md")); }
