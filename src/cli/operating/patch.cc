@@ -78,24 +78,34 @@ class SitePatch {
   }
 
   void run() {
+    try {
+      patch_site();
+    } catch (const Failure&) {
+      if (!report_.site.empty()) log_.record(report_);
+      throw;
+    }
+  }
+
+ private:
+  void patch_site() {
     for (const std::string& name : site_.left_out) refuse_if_restart_is_due(name);
     for (const std::string& name : site_.excused) promises_.excuse(name);
     // What an earlier run took away comes back before anything else is taken.
     for (const Json& node : site_.nodes) {
       if (is_away(node.at("name"))) promises_.excuse(node.at("name"));
     }
+    const std::optional<PatchReport> earlier = log_.find_report(site_.name());
+    report_ = earlier ? *earlier : PatchReport{.site = site_.name(), .moves_before = count_moves()};
     wait_for_earlier_commands();
-    const uint64_t moves_before = count_moves();
-    report_.site = site_.name();
     options_.by_rack() ? patch_by_rack() : patch_by_role();
     const auto is_done = [&](const Json& node) { return entry(node.at("name")).stage == Stage::done; };
     if (!std::ranges::all_of(site_.nodes, is_done)) return;  // another site has stopped
     refill();
-    report_.moves = count_moves() - moves_before;
+    report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before;
+    log_.record(report_);
     claim_.finish();
   }
 
- private:
   uint64_t count_moves() { return client_.get("/v1/moves").value("moves", uint64_t{0}); }
 
   void patch_by_role() {
@@ -277,6 +287,7 @@ class SitePatch {
     if (const Names drained = drainable(site_, nodes); !drained.empty())
       client_.post("/v1/undrain", Json{{"nodes", drained}, {"for_patch", true}}.dump());
     ++report_.waves;
+    log_.record(report_);
     for (const std::string& node : nodes) {
       record(node, {Stage::done, "", entry(node).was_drained});
       ++tally_.done;
@@ -435,6 +446,7 @@ class SitePatch {
     progress.show(tally_.done, tally_.total, fmt::format("{}: {}{}", site_.name(), step, tally_.time_left()));
     claim_.renew_now_and_then();
     promises_.check_now_and_then();
+    log_.record(report_);
   }
 
   void record(const std::string& node, const PatchLog::Entry& entry) {
@@ -452,6 +464,15 @@ class SitePatch {
   Promises promises_;
   bool has_earlier_command_ = false;
 };
+
+// An earlier run may have had another --to, or none.
+void forget_nodes_of_other_builds(const Site& site, PatchLog& log) {
+  if (site.build.empty()) return;
+  for (const Json& node : site.nodes) {
+    if (log.find(site.name(), node.at("name")).stage == Stage::done && text_at(node, "build") != site.build)
+      log.record(site.name(), node.at("name"), {});
+  }
+}
 
 // A line for each site that has stopped.
 std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, PatchLog& log, Tally& tally,
@@ -491,6 +512,7 @@ void patch(const Arguments& arguments) {
   for (const Site& site : sites) {
     names.insert(site.name());
     tally.total += site.nodes.size();
+    forget_nodes_of_other_builds(site, log);
     for (const Json& node : site.nodes)
       tally.done += log.find(site.name(), node.at("name")).stage == Stage::done ? 1 : 0;
   }

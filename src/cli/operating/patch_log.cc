@@ -19,6 +19,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(PatchLog::Stage, {{PatchLog::Stage::untouched, "unt
                                                {PatchLog::Stage::command_succeeded, "command_succeeded"},
                                                {PatchLog::Stage::done, "done"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchLog::Entry, stage, incarnation, was_drained)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PatchReport, site, waves, moves_before, longest_pause_s, longest_paused,
+                                   resets_by_routers, resets_by_operators, other_resets)
 
 PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stream_(nullptr, std::fclose) {
   if (std::filesystem::exists(file_) != resume) {
@@ -37,7 +39,11 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
       const auto json = nlohmann::json::parse(line);
       if (json.contains("nonce")) {
         nonce_ = json.at("nonce");
+      } else if (json.contains("report")) {
+        const PatchReport report = json.at("report");
+        reports_[report.site] = report;
       } else if (json.contains("finished")) {
+        reports_.erase(json.at("finished").get<std::string>());
         std::erase_if(entries_, [&](const auto& each) {
           return each.first.first == json.at("finished").get<std::string>();
         });
@@ -68,9 +74,24 @@ void PatchLog::record(const std::string& site, const std::string& node, const En
   append(json.dump());
 }
 
+std::optional<PatchReport> PatchLog::find_report(const std::string& site) const {
+  const std::scoped_lock lock(mutex_);
+  const auto found = reports_.find(site);
+  return found == reports_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void PatchLog::record(const PatchReport& report) {
+  const std::scoped_lock lock(mutex_);
+  PatchReport& kept = reports_[report.site];
+  if (kept == report) return;
+  kept = report;
+  append(nlohmann::json{{"report", report}}.dump());
+}
+
 void PatchLog::forget(const std::string& site) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(entries_, [&](const auto& each) { return each.first.first == site; });
+  reports_.erase(site);
   append(nlohmann::json{{"finished", site}}.dump());
 }
 

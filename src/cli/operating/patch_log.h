@@ -8,6 +8,8 @@
 #include <set>
 #include <string>
 
+#include "cli/operating/patch_report.h"
+
 namespace perch::cli {
 
 // How far `perch patch` has taken each node. A line is appended for each step, so it can stop anywhere.
@@ -28,6 +30,9 @@ class PatchLog {
 
   [[nodiscard]] Entry find(const std::string& site, const std::string& node) const;
   void record(const std::string& site, const std::string& node, const Entry& entry);
+
+  [[nodiscard]] std::optional<PatchReport> find_report(const std::string& site) const;
+  void record(const PatchReport& report);  // writes only if it has changed
 
   // The site's patch is over, so the next begins with every node untouched.
   void forget(const std::string& site);
@@ -52,6 +57,7 @@ class PatchLog {
   std::unique_ptr<FILE, int (*)(FILE*)> stream_;
   mutable std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Entry> entries_;
+  std::map<std::string, PatchReport> reports_;
 };
 
 }  // namespace perch::cli

@@ -28,6 +28,7 @@ Json report_json(const PatchReport& report) {
           {"moves", report.moves},
           {"longest_pause_s", report.longest_pause_s},
           {"resets_by_routers", report.resets_by_routers},
+          {"resets_by_operators", report.resets_by_operators},
           {"other_resets", report.other_resets}};
 }
 
@@ -40,9 +41,10 @@ std::string report_text(const PatchReport& report) {
       "{}: {} waves; {} moves of the owners and gates of {} customers\n"
       "  longest handover: {}\n"
       "  sessions reset by their own routers: {}\n"
+      "  sessions reset by operators: {}\n"
       "  other session resets: {}\n",
       report.site, report.waves, report.moves, report.customers, pause, resets_text(report.resets_by_routers),
-      resets_text(report.other_resets));
+      resets_text(report.resets_by_operators), resets_text(report.other_resets));
 }
 
 }  // namespace perch::cli

@@ -19,13 +19,14 @@ std::string describe(const std::string& name) {
 
 void Promises::expect(const std::string& node) {
   excused_.erase(node);
+  tolerated_.erase(node);
   incarnations_.erase(node);
 }
 
 bool Promises::check() {
   Doubts doubts;
+  check_customers(doubts);  // first, so that the report has the resets that a node's restart has caused
   check_nodes(doubts);
-  check_customers(doubts);
   const auto now = Clock::now();
   checked_at_ = now;
   std::erase_if(doubted_since_, [&](const auto& entry) { return !doubts.contains(entry.first); });
@@ -64,12 +65,12 @@ void Promises::check_nodes(Doubts& doubts) {
 
 void Promises::check_customers(Doubts& doubts) {
   const Json answer = client_.get("/v1/customers");
+  reset_counter_.read_events();
   report_.customers = answer.at("customers").size();
   for (const Json& customer : sandboxes_in(answer)) {
     const std::string name = customer.at("name");
     const std::string subject = describe(name);
     const uint64_t id = customer.at("id");
-    const uint64_t resets = customer.at("resets");
     if (customer.at("state") != "serving") {
       doubts[subject + " is not being served"] = kUnheard;
       continue;
@@ -77,47 +78,28 @@ void Promises::check_customers(Doubts& doubts) {
     if (customer.at("protected_as_site_allows") != true)
       doubts[subject + " is not protected"] = is_recovering_ ? kForEver : kUnprotected;
     const double pause_s = customer.value("pause_s", 0.0);
-    Seen& seen = seen_.try_emplace(id, Seen{resets, pause_s, Clock::now()}).first->second;
-    if (std::exchange(seen.pause_s, pause_s) != pause_s && pause_s > report_.longest_pause_s) {
+    double& last_pause_s = pauses_s_.try_emplace(id, pause_s).first->second;
+    if (std::exchange(last_pause_s, pause_s) != pause_s && pause_s > report_.longest_pause_s) {
       report_.longest_pause_s = pause_s;
       report_.longest_paused = name;
     }
-    if (resets <= seen.resets) continue;
-    const std::optional<bool> were_chosen = were_chosen_by_routers(name, seen.first_at);
-    if (!were_chosen) {
+    if (const auto resets = reset_counter_.take(customer)) {
+      note_resets(name, *resets, doubts);
+    } else {
       doubts[fmt::format("a session of {} was reset, and its sandbox does not say why", subject)] =
           kUnprotected;
-      continue;
     }
-    if (*were_chosen) {
-      report_.resets_by_routers[name] += resets - seen.resets;
-    } else {
-      put_up_with_resets(name, resets - seen.resets);
-    }
-    seen.resets = resets;
   }
 }
 
-void Promises::put_up_with_resets(const std::string& customer, uint64_t resets) {
-  if (resets > resets_left_)
-    give_up(Cause::failed, "a session of {} was reset; see `perch show peers {}`", describe(customer),
-            customer);
-  resets_left_ -= resets;
-  report_.other_resets[customer] += resets;
-}
-
-// Nothing if the customer has been deleted, or has moved, since it was listed. The next listing shows which.
-std::optional<bool> Promises::were_chosen_by_routers(const std::string& customer, Clock::time_point since) {
-  Json peers;
-  try {
-    peers = client_.get(customer_path(customer) + "/show/peers").at("peers");
-  } catch (const Failure&) {
-    return std::nullopt;
-  }
-  return std::ranges::none_of(peers, [&](const Json& peer) {
-    return peer.contains("unexplained_reset_s") &&
-           peer.at("unexplained_reset_s") <= to_seconds(Clock::now() - since);
-  });
+void Promises::note_resets(const std::string& customer, const ResetCounter::Resets& resets, Doubts& doubts) {
+  if (resets.by_routers != 0) report_.resets_by_routers[customer] += resets.by_routers;
+  if (resets.by_operators != 0) report_.resets_by_operators[customer] += resets.by_operators;
+  if (resets.others != 0) report_.other_resets[customer] += resets.others;
+  if (resets.others > resets_left_)
+    doubts[fmt::format("a session of {} was reset; see `perch show peers {}`", describe(customer),
+                       customer)] = 0s;
+  resets_left_ -= std::min(resets.others, resets_left_);
 }
 
 }  // namespace perch::cli

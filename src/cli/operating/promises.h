@@ -6,6 +6,7 @@
 #include <set>
 
 #include "cli/operating/patch_report.h"
+#include "cli/operating/reset_counter.h"
 
 namespace perch::cli {
 
@@ -37,14 +38,7 @@ class Promises {
   using Clock = std::chrono::steady_clock;
   using Doubts = std::map<std::string, Duration>;  // and how long each may last
 
-  struct Seen {
-    uint64_t resets = 0;
-    double pause_s = 0;
-    Clock::time_point first_at;
-  };
-
-  void put_up_with_resets(const std::string& customer, uint64_t resets);
-  std::optional<bool> were_chosen_by_routers(const std::string& customer, Clock::time_point since);
+  void note_resets(const std::string& customer, const ResetCounter::Resets& resets, Doubts& doubts);
   void check_customers(Doubts& doubts);
   void check_nodes(Doubts& doubts);
 
@@ -55,7 +49,8 @@ class Promises {
   bool is_recovering_ = false;  // from the failure of one of those
   std::set<std::string> excused_;
   std::map<std::string, std::string> incarnations_;
-  std::map<uint64_t, Seen> seen_;  // by the id of each customer that has been seen served
+  ResetCounter reset_counter_{client_};
+  std::map<uint64_t, double> pauses_s_;  // by the id of each customer that has been seen served
   std::map<std::string, Clock::time_point> doubted_since_;
   std::optional<Clock::time_point> checked_at_;
 };
