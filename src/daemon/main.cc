@@ -41,13 +41,12 @@ int run(Role role, const Arguments& arguments) {
     return kBadInput;
   }
   if (arguments.only_check) {
-    if (const auto usable = config->etcd ? etcd::check_external(*config) : Ok{}; !usable) {
-      fmt::print(stderr, "perchd: {}\n", usable.error().message);
+    const auto warnings = config->etcd ? etcd::check_external(*config) : etcd::Warnings{};
+    if (!warnings) {
+      fmt::print(stderr, "perchd: {}\n", warnings.error().message);
       return kFailed;
     }
-    if (const std::string warning = config->etcd ? etcd::compaction_warning(*config->etcd) : "";
-        !warning.empty())
-      fmt::print(stderr, "perchd: {}\n", warning);
+    for (const auto& [kind, warning] : *warnings) fmt::print(stderr, "perchd: {}\n", warning);
     fmt::print("{} is valid\n", file);
     return 0;
   }

@@ -238,19 +238,21 @@ EtcdCluster cluster_of_controllers(const NodeConfig& config) {
 struct EtcdState {
   etcd::EtcdStore::Permit may_use;
   std::function<etcd::Standing()> standing;
-  std::function<std::string()> warning = [] { return ""; };
+  std::function<etcd::Warnings()> warnings = [] { return etcd::Warnings(); };
+  etcd::Safeguards safeguards;
 };
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
                         const EtcdState& state) {
-  etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.may_use);
+  etcd::EtcdStore store(config.etcd.value_or(cluster_of_controllers(config)), loop, state.may_use,
+                        state.safeguards);
   // A leader hears every node before it judges any, but not for so long that its heartbeat is late.
   loop.set_stream_slice(100ms);
   PowerHook hook(config.power_status_command, loop);
   controller::Options options = options_for(config, incarnation, hook);
   options.is_voting = [&] { return state.standing().state == etcd::State::voting; };
   options.etcd_problem = [&] { return state.standing().reason; };
-  options.etcd_warning = state.warning;
+  options.etcd_warnings = state.warnings;
   if (config.credentials) {
     const auto files = open_token_files(config);
     if (!files) return files.error();
@@ -282,11 +284,13 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
     const auto standing = [&] {
       const std::string problem = check.problem();
       return etcd::Standing{config.name, problem.empty() ? etcd::State::voting : etcd::State::waiting,
-                            problem};
+                            problem.empty() ? check.strangers() : problem};
     };
     return run_controller(config, incarnation, loop,
-                          {[&](const std::string&) { return check.problem().empty(); }, standing,
-                           [&] { return check.warning(); }});
+                          {.may_use = [&](const std::string&) { return check.problem().empty(); },
+                           .standing = standing,
+                           .warnings = [&] { return check.warnings(); },
+                           .safeguards = {.identity = [&] { return check.identity(); }}});
   }
   const auto supervisor = etcd::Supervisor::start(config);
   if (!supervisor) return supervisor.error();
@@ -294,7 +298,13 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
     return (*supervisor)->has_enough_voters() &&
            (*supervisor)->trusts(Endpoint::parse(member).value_or(Endpoint{}).address);
   };
-  return run_controller(config, incarnation, loop, {may_use, [&] { return (*supervisor)->standing(); }});
+  const auto is_durable = [&](const etcd::pb::MemberListResponse& list) {
+    return (*supervisor)->is_quorum_a_majority(etcd::members_in(list));
+  };
+  return run_controller(config, incarnation, loop,
+                        {.may_use = may_use,
+                         .standing = [&] { return (*supervisor)->standing(); },
+                         .safeguards = {.is_durable = is_durable}});
 }
 
 }  // namespace

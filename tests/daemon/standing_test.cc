@@ -164,7 +164,28 @@ TEST(Membership, OfTwoRetiredVotersOneAtATimeMakesWay) {
 TEST(Standing, ARecordThatTheFirstReleaseStoredIsRead) {
   EXPECT_EQ(parse_record(R"({"cluster":7,"member":5,"moved":{},"outdated":false,"progress":12,)"
                          R"("remembered":{},"certificates":[],"lineage":0,"forcing":false})"),
-            (Record{.cluster = 7, .member = 5, .progress = 12}));
+            (Record{.cluster = 7, .member = 5, .progress = 12, .lineage = 0}));
+}
+
+TEST(Standing, ADiskFromBeforeTheFirstReleaseForcedAClusterIsOldAndNoWitness) {
+  const auto disk = [](const std::string& name, int lineage, int remembered) {
+    Standing standing = member(name);
+    standing.record =
+        parse_record(fmt::format(R"({{"cluster":7,"member":5,"moved":{{}},"outdated":false,"progress":100,)"
+                                 R"("remembered":{{"a":{}}},"certificates":[],"lineage":{}}})",
+                                 remembered, lineage))
+            .value_or(Record{});
+    return parse_standing(to_json(standing)).value_or(Standing{});
+  };
+  const Standing good = disk("a", 9, 0);
+  const Standing old = disk("c", 0, 400);
+  EXPECT_FALSE(remembers_more(old, "a", good.record));
+  EXPECT_TRUE(remembers_more(good, "c", old.record));
+  EXPECT_EQ(start_of(good, {old}), kWait);
+
+  const Standing without_lineage = member("b");
+  EXPECT_FALSE(remembers_more(good, "b", without_lineage.record));
+  EXPECT_EQ(start_of(good, {without_lineage}), Start::resume);
 }
 
 }  // namespace

@@ -509,8 +509,8 @@ Json status_view(const LeaderState& leader) {
   add_paths(leader, status);
   add_era(cell, status);
   add_certificates(leader, status);
-  if (const std::string warning = leader.options.etcd_warning(); !warning.empty())
-    status["problems"].push_back(node_problem("etcd_not_compacted", leader.options.name, warning));
+  for (const auto& [kind, warning] : leader.options.etcd_warnings())
+    status["problems"].push_back(node_problem(kind, leader.options.name, warning));
   add_trial(leader.catalog.history(), status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;

@@ -3,6 +3,7 @@
 // What a controller is told when it starts.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -38,7 +39,9 @@ struct Options {
   PowerStatus power_status;                                       // optional
   std::function<bool()> is_voting = [] { return true; };          // its own etcd member
   std::function<std::string()> etcd_problem = [] { return ""; };  // for the operator, if one is known
-  std::function<std::string()> etcd_warning = [] { return ""; };  // likewise, of an etcd that still works
+  // Likewise, of an etcd that still works. By their kind in the status.
+  using Warnings = std::map<std::string, std::string>;
+  std::function<Warnings()> etcd_warnings = [] { return Warnings(); };
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };

@@ -17,7 +17,7 @@ Endpoint screen_for(const std::shared_ptr<const security::Credentials>& credenti
   static Endpoint endpoint{{INADDR_LOOPBACK}, 0};
   const std::scoped_lock lock(mutex);
   if (screen) return endpoint;
-  if (auto listener = DialScreen::listen()) {
+  if (auto listener = DialScreen::listen(credentials->identity().address)) {
     endpoint = listener->endpoint;
     screen.emplace(std::move(listener->socket), credentials);
   }

@@ -42,6 +42,11 @@ class Client {
   bool answers_probe() { return static_cast<bool>(call(&pb::KV::Stub::Range, quorum_probe())); }
   bool commit_nothing();  // an entry in the log that changes no key
   Result<pb::StatusResponse> status() { return call(&pb::Maintenance::Stub::Status, {}); }
+  [[nodiscard]] const std::string& endpoint() const { return member_; }
+  [[nodiscard]] bool is_connecting() const {
+    return channel_ && channel_->GetState(/*try_to_connect=*/false) == GRPC_CHANNEL_CONNECTING;
+  }
+  [[nodiscard]] const grpc::Status& last_status() const { return status_; }
 
   template <class Stub, class Request, class Response>
   Result<Response> call(grpc::Status (Stub::*method)(grpc::ClientContext*, const Request&, Response*),
@@ -50,16 +55,18 @@ class Client {
     grpc::ClientContext context;
     limit_call(context, timeout);
     Response response;
-    const grpc::Status status = (Stub(channel_).*method)(&context, request, &response);
-    if (status.ok()) return response;
-    channel_.reset();
-    return fail("etcd at {}: {}", member_, status.error_message());
+    status_ = (Stub(channel_).*method)(&context, request, &response);
+    if (status_.ok()) return response;
+    // A connection is left to open, as it may take longer than a call: its first name server may be down.
+    if (!is_connecting()) channel_.reset();
+    return fail("etcd at {}: {}", member_, status_.error_message());
   }
 
  private:
   std::string member_;
   std::optional<EtcdTls> tls_;
   std::shared_ptr<grpc::Channel> channel_;
+  grpc::Status status_;
 };
 
 }  // namespace perch::daemon::etcd

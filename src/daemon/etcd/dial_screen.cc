@@ -2,10 +2,12 @@
 
 #include <netinet/in.h>
 #include <poll.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include "base/reader.h"
+#include "daemon/node_config.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
 
@@ -101,7 +103,19 @@ Result<Buffer> certificate_in_first_flight(Bytes flight) {
   return copy_of(certificate);
 }
 
-Result<DialScreen::Listener> DialScreen::listen() {
+Result<DialScreen::Listener> DialScreen::listen(Ipv4Address own) {
+  // In a site on loopback addresses, those ports may be needed by a controller at 127.0.0.1.
+  if (own.value >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+    const NodeConfig usual;
+    for (const uint16_t port : {usual.etcd_peer_port, usual.etcd_client_port, usual.api_port}) {
+      const Endpoint endpoint{{INADDR_LOOPBACK}, port};
+      if (auto socket = runtime::listen_tcp(endpoint)) return Listener{*std::move(socket), endpoint};
+    }
+    spdlog::warn(
+        "event=loopback_ports_taken cause=\"TCP {} to {} of 127.0.0.1 are in use; a firewall must allow all "
+        "its ports\"",
+        usual.etcd_peer_port, usual.api_port);
+  }
   auto socket = runtime::listen_tcp({{INADDR_LOOPBACK}, 0});
   if (!socket) return socket.error();
   sockaddr_in address{};

@@ -23,7 +23,8 @@ class DialScreen {
     runtime::Descriptor socket;
     Endpoint endpoint;
   };
-  static Result<Listener> listen();  // on loopback
+  // On 127.0.0.1, for the controller at `own`. It prefers the ports that firewalls are told to allow there.
+  static Result<Listener> listen(Ipv4Address own);
 
   // Runs in threads of its own. `refresh` is called from them before each look at the revocation list.
   DialScreen(

@@ -12,15 +12,16 @@ using controller::Outcome;
 using controller::StoreRevision;
 
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kProbeTimeout = 300ms;
+constexpr int kTicksUntilLate = 3;            // not a time, as a pause of our own says nothing of the member
+constexpr Duration kProbeTimeout = 20s;       // outlasts a resolver's wait for two silent name servers
 constexpr Duration kQuorumPatience = 1500ms;  // long enough for an election
 constexpr Duration kShunnedFor = 10s;         // or a member that stalls now and then would get many writes
 constexpr Duration kCallTimeout = 3s;
 constexpr size_t kCallBytesPerSecond = 4 << 20;  // a large transaction gets longer
 constexpr int64_t kKeysPerPage = 512;
 
-bool is_in_state(const std::shared_ptr<grpc::Channel>& channel, grpc_connectivity_state state) {
-  return channel && channel->GetState(/*try_to_connect=*/false) == state;
+grpc::Status other_cluster() {
+  return {grpc::StatusCode::FAILED_PRECONDITION, "it is not of the cluster that holds this site"};
 }
 
 // The first key after all that start with `prefix`. To etcd, "\0" is the end of all keys.
@@ -100,6 +101,7 @@ struct EtcdStore::Call {
   grpc::ClientContext context;
   grpc::Status status;
   Member* member = nullptr;
+  std::shared_ptr<grpc::Channel> channel;
   uint64_t term = 0;
   Time busy_until;  // a large transaction keeps its member from answering probes
 };
@@ -135,8 +137,12 @@ struct EtcdStore::Request {
   }
 };
 
-EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_use)
-    : cluster_(std::move(cluster)), loop_(loop), may_use_(std::move(may_use)), completions_(loop) {
+EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_use, Safeguards safeguards)
+    : cluster_(std::move(cluster)),
+      loop_(loop),
+      may_use_(std::move(may_use)),
+      safeguards_(std::move(safeguards)),
+      completions_(loop) {
   // Debian's Abseil would otherwise keep a graph of every lock that gRPC takes.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   for (const std::string& endpoint : cluster_.endpoints) members_.push_back({endpoint});
@@ -146,6 +152,7 @@ EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_u
 EtcdStore::~EtcdStore() {
   for (const Member& member : members_) {
     if (member.probe) member.probe->context.TryCancel();
+    if (member.late_probe) member.late_probe->context.TryCancel();
   }
   for (const auto& request : requests_) {
     if (request->call) request->call->context.TryCancel();
@@ -176,20 +183,10 @@ void EtcdStore::commit(controller::Transaction transaction, std::function<void(c
          [done = std::move(done)](Request& request) { done(request.outcome()); });
 }
 
-void EtcdStore::Member::connect(const std::optional<EtcdTls>& tls) {
-  const bool has_opened = is_in_state(late_channel, GRPC_CHANNEL_READY);
-  channel = has_opened ? std::exchange(late_channel, nullptr) : open_channel(endpoint, tls);
-  stub = pb::KV::NewStub(channel);
-}
-
-// A new connection for each probe finds a member as soon as it is back. But one is left to finish its
-// handshake, or a member for which that takes longer than a probe may would never be reached.
-void EtcdStore::Member::disconnect() {
-  if (is_in_state(channel, GRPC_CHANNEL_CONNECTING) && !is_in_state(late_channel, GRPC_CHANNEL_CONNECTING) &&
-      !is_in_state(late_channel, GRPC_CHANNEL_READY))
-    late_channel = channel;
-  channel.reset();
-  stub.reset();
+void EtcdStore::Member::use(const std::shared_ptr<grpc::Channel>& next) {
+  if (channel == next) return;
+  channel = next;
+  stub = channel ? pb::KV::NewStub(channel) : nullptr;
 }
 
 void EtcdStore::tick() {
@@ -199,8 +196,12 @@ void EtcdStore::tick() {
       chosen_ = nullptr;
       pulse_.use(nullptr);
     }
-    if (!member.probe) member.disconnect();
-    member.late_channel.reset();
+    member.use(nullptr);
+    if (member.late_probe) member.late_probe->context.TryCancel();
+  }
+  for (Member& member : members_) member.probe_ticks += member.probe ? 1 : 0;
+  for (Member& member : members_) {
+    if (member.probe && member.probe_ticks >= kTicksUntilLate) give_up_on_probe(member);
   }
   if (chosen_ != nullptr) {
     if (!std::exchange(chosen_->has_answered, false) || !requests_.empty()) probe(*chosen_);
@@ -215,40 +216,89 @@ void EtcdStore::tick() {
 
 void EtcdStore::probe(Member& member) {
   if (member.probe || !may_use_(member.endpoint)) return;
-  if (!member.stub) member.connect(cluster_.tls);
+  if (!member.channel) member.use(open_channel(member.endpoint, cluster_.tls));
   const auto call = member.probe = std::make_shared<Call>();
-  const auto response = std::make_shared<pb::RangeResponse>();
+  call->channel = member.channel;
+  member.probe_ticks = 0;
+  pb::TxnRequest request;
+  *request.add_success()->mutable_request_range() = quorum_probe(cluster_.prefix);
+  require_own_cluster(request);
+  const auto response = std::make_shared<pb::TxnResponse>();
   limit_call(call->context, kProbeTimeout);
-  member.stub->AsyncRange(&call->context, quorum_probe(cluster_.prefix), completions_.queue())
-      ->Finish(response.get(), &call->status, Completions::then([this, &member, call, response] {
-                 on_probed(member, call->status, response->header().raft_term());
-               }));
+  member.stub->AsyncTxn(&call->context, request, completions_.queue())
+      ->Finish(response.get(), &call->status,
+               Completions::then([this, &member, call, response] { on_probed(member, call, *response); }));
 }
 
-void EtcdStore::on_probed(Member& member, const grpc::Status& status, uint64_t term) {
-  member.probe.reset();
-  if (status.ok()) {
-    member.failed_probes = 0;
-    member.late_channel.reset();
-    term_ = std::max(term_, term);
-    // Only the chosen member is watched, so no call may be left with another.
-    if (chosen_ == nullptr || (chosen_ != &member && is_preferred(member) && requests_.empty())) {
-      chosen_ = &member;
-      pulse_.use(member.stub);
-      spdlog::debug("event=etcd_member_chosen member={} raft_term={}", member.endpoint, term);
-    }
+// A new connection for the next probe finds a member as soon as it is back.
+void EtcdStore::give_up_on_probe(Member& member) {
+  if (member.late_probe) {
+    member.probe->context.TryCancel();
   } else {
-    ++member.failed_probes;
-    if (!is_worth_another_try(status)) member.disconnect();
-    if (chosen_ == &member) {
-      chosen_ = nullptr;
-      member.lost_at = loop_.now();
-      spdlog::info("event=etcd_member_lost member={} reason=\"{}\"", member.endpoint, status.error_message());
-      for (Member& other : members_) probe(other);
-    }
+    member.late_probe = member.probe;
+  }
+  member.probe.reset();
+  member.use(nullptr);
+  note_failure_of(member, "it does not answer in time");
+}
+
+void EtcdStore::on_probed(Member& member, const std::shared_ptr<Call>& call,
+                          const pb::TxnResponse& response) {
+  const bool is_on_time = call == member.probe;
+  if (is_on_time) member.probe.reset();
+  if (call == member.late_probe) member.late_probe.reset();
+  if (call->status.ok() && is_of_other_cluster(response, /*is_read=*/true)) call->status = other_cluster();
+  if (call->status.ok() && may_use_(member.endpoint)) {
+    // A later probe may be on a connection that has yet to open, and must not count against the member.
+    if (const auto later = std::exchange(member.probe, nullptr)) later->context.TryCancel();
+    member.use(call->channel);
+    note_quorum_at(member, response.header().raft_term());
+  } else if (is_on_time) {
+    if (!is_worth_another_try(call->status)) member.use(nullptr);
+    note_failure_of(member, call->status.error_message());
+  }
+}
+
+void EtcdStore::note_quorum_at(Member& member, uint64_t term) {
+  member.failed_probes = 0;
+  if (member.late_probe) member.late_probe->context.TryCancel();
+  term_ = std::max(term_, term);
+  // Only the chosen member is watched, so no call may be left with another.
+  if (chosen_ == nullptr || (chosen_ != &member && is_preferred(member) && requests_.empty())) {
+    chosen_ = &member;
+    spdlog::debug("event=etcd_member_chosen member={} raft_term={}", member.endpoint, term);
+  }
+  pulse_.use(chosen_->stub);
+  abandon_lost_calls();
+  send_waiting();
+}
+
+void EtcdStore::note_failure_of(Member& member, const std::string& reason) {
+  ++member.failed_probes;
+  if (chosen_ == &member) {
+    chosen_ = nullptr;
+    member.lost_at = loop_.now();
+    spdlog::info("event=etcd_member_lost member={} reason=\"{}\"", member.endpoint, reason);
+    for (Member& other : members_) probe(other);
   }
   abandon_lost_calls();
   send_waiting();
+}
+
+// Makes the transaction fail in a cluster that does not hold the site's claim.
+void EtcdStore::require_own_cluster(pb::TxnRequest& transaction) const {
+  if (!safeguards_.identity) return;
+  pb::Compare& compare = *transaction.add_compare();
+  compare.set_key(cluster_.prefix + kSiteKey);
+  compare.set_target(pb::Compare::CREATE);
+  compare.set_result(pb::Compare::EQUAL);
+  compare.set_create_revision(safeguards_.identity().claimed_at);
+}
+
+// A read has no other compare than that of require_own_cluster().
+bool EtcdStore::is_of_other_cluster(const pb::TxnResponse& response, bool is_read) const {
+  return safeguards_.identity && (response.header().cluster_id() != safeguards_.identity().cluster ||
+                                  (is_read && !response.succeeded()));
 }
 
 bool EtcdStore::is_preferred(const Member& member) const {
@@ -293,24 +343,54 @@ void EtcdStore::refuse_overdue() {
 void EtcdStore::send(const std::shared_ptr<Request>& request) {
   Call& call = *(request->call = std::make_shared<Call>());
   call.member = chosen_;
+  call.channel = chosen_->channel;
   call.term = term_;
+  const int compares = request->transaction.compare_size();
+  require_own_cluster(request->transaction);
   const Duration busy = Duration(1s) * request->transaction.ByteSizeLong() / kCallBytesPerSecond;
   call.busy_until = loop_.now() + busy;
   limit_call(call.context, kCallTimeout + busy);
   chosen_->stub->AsyncTxn(&call.context, request->transaction, completions_.queue())
       ->Finish(&request->response, &call.status,
                Completions::then([this, request] { on_answered(request); }));
+  // It has been serialized, and may be sent again.
+  if (request->transaction.compare_size() > compares) request->transaction.mutable_compare()->RemoveLast();
 }
 
 void EtcdStore::on_answered(const std::shared_ptr<Request>& request) {
-  const grpc::Status& status = request->call->status;
+  grpc::Status& status = request->call->status;
+  if (status.ok() && is_of_other_cluster(request->response, request->is_read())) status = other_cluster();
+  const bool has_succeeded = status.ok() && request->response.succeeded();
   const bool repeatable = is_worth_another_try(status) || (request->is_read() && !is_rejection(status));
-  request->call->member->has_answered = status.ok() && request->response.header().raft_term() == term_;
+  request->call->member->has_answered = has_succeeded && request->response.header().raft_term() == term_;
+  if (has_succeeded && !request->is_read() && safeguards_.is_durable) return confirm(request);
   if (status.ok() || is_compacted(status) || !repeatable) return finish(request);
   const bool was_slow = status.error_code() == grpc::StatusCode::DEADLINE_EXCEEDED ||
                         status.error_code() == grpc::StatusCode::CANCELLED;
   if (was_slow) request->ask_for_less(loop_.now());
   request->call.reset();  // it waits for the next probe
+}
+
+// Members may have been removed by hand a moment ago. The one that has answered has applied the transaction,
+// and so every change of the list before it.
+void EtcdStore::confirm(const std::shared_ptr<Request>& request) {
+  const auto commit = std::exchange(request->call, std::make_shared<Call>());
+  Call& call = *request->call;
+  call.member = commit->member;
+  call.channel = commit->channel;
+  call.term = UINT64_MAX;  // the answer takes no leader, so an election does not lose it
+  call.busy_until = commit->busy_until;
+  call.context.set_deadline(deadline_in(kCallTimeout));
+  const auto list = std::make_shared<pb::MemberListResponse>();
+  pb::Cluster::Stub(call.channel)
+      .AsyncMemberList(&call.context, {}, completions_.queue())
+      ->Finish(
+          list.get(), &call.status, Completions::then([this, request, list] {
+            grpc::Status& status = request->call->status;
+            if (status.ok() && !safeguards_.is_durable(*list))
+              status = {grpc::StatusCode::ABORTED, "its quorum is less than a majority of the controllers"};
+            finish(request);
+          }));
 }
 
 void EtcdStore::finish(const std::shared_ptr<Request>& request) {

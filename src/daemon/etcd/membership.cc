@@ -40,8 +40,12 @@ Result<> remove_member(Client& quorum, const Member& member) {
 Result<std::vector<Member>> list_members(Client& member) {
   const auto list = member.call(&pb::Cluster::Stub::MemberList, {});
   if (!list) return list.error();
+  return members_in(*list);
+}
+
+std::vector<Member> members_in(const pb::MemberListResponse& list) {
   std::vector<Member> members;
-  for (const pb::Member& entry : list->members()) {
+  for (const pb::Member& entry : list.members()) {
     Member member{
         entry.id(), entry.name(), {}, entry.islearner(), {entry.peerurls().begin(), entry.peerurls().end()}};
     if (!has_retired_url(member)) {

@@ -31,6 +31,7 @@ struct Member {
 
 // As up to date as the latest entry that `member` has applied.
 Result<std::vector<Member>> list_members(Client& member);
+std::vector<Member> members_in(const pb::MemberListResponse& list);
 
 // Whether a quorum of the voters that are not retired is a majority of the controllers.
 bool has_enough_voters(const std::vector<Member>& members, size_t controllers);

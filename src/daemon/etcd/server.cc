@@ -19,7 +19,7 @@ Result<Server> Server::start(const NodeConfig& config, const std::filesystem::pa
     if (!error) create_directory(folder, error);
     if (!error) permissions(folder, std::filesystem::perms::owner_all, error);
     if (error) return fail("cannot make {}: {}", folder.string(), error.message());
-    const auto screen = DialScreen::listen();
+    const auto screen = DialScreen::listen(config.address);
     if (!screen) return screen.error();
     // Go leaves the proxy out for loopback addresses, at which only this machine can answer.
     for (const char* variable : {"HTTPS_PROXY", "HTTP_PROXY"})

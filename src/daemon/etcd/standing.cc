@@ -18,6 +18,7 @@ void to_json(nlohmann::json& json, const Record& record) {
           {"progress", record.progress}, {"remembered", record.remembered},
           {"moved", record.moved},       {"certificates", record.certificates},
           {"outdated", record.outdated}, {"is_voter", record.is_voter}};
+  if (record.lineage) json["lineage"] = *record.lineage;
 }
 
 void from_json(const nlohmann::json& json, Record& record) {
@@ -31,6 +32,7 @@ void from_json(const nlohmann::json& json, Record& record) {
   // A disk of 0.1.0 lacks `is_voter`. It has `forcing` if its log was being made into a cluster of one voter.
   record.is_voter = json.value("is_voter", false);
   if (json.value("forcing", false)) record.outdated = true;
+  if (json.contains("lineage")) json.at("lineage").get_to(record.lineage.emplace());
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log, revocation_list)
@@ -55,6 +57,15 @@ std::optional<T> parse(std::string_view json) {
   }
 }
 
+bool is_superseded(const Record& record, const Record& by) {
+  return record.cluster == by.cluster && record.lineage && record.lineage < by.lineage;
+}
+
+// Whether their Raft indexes can be compared.
+bool share_history(const Record& one, const Record& other) {
+  return one.cluster == other.cluster && !is_superseded(one, other) && !is_superseded(other, one);
+}
+
 // A majority of empty disks is not enough: the one that is missing may hold the site's config.
 Result<Start> first_start(const Situation& situation) {
   const size_t answering = situation.others.size() + 1;
@@ -72,8 +83,8 @@ Result<Start> resume_among_witnesses(const Situation& situation) {
   size_t witnesses = 1;
   size_t empty = 0;
   for (const Standing& other : situation.others) {
-    witnesses += other.record.cluster == record.cluster ? 1 : 0;
-    empty += other.record.cluster == 0 ? 1 : 0;
+    witnesses += share_history(other.record, record) ? 1 : 0;
+    empty += other.record.cluster == 0 || is_superseded(other.record, record) ? 1 : 0;
   }
   if (witnesses + empty == situation.controllers) return Start::resume;  // nobody is left to ask
   const size_t majority = situation.controllers / 2 + 1;
@@ -100,15 +111,24 @@ Result<Start> start_without_quorum(const Situation& situation) {
   return first_start(situation);
 }
 
+std::optional<uint64_t> lineage_of_voters(const std::vector<Standing>& others) {
+  std::optional<uint64_t> lineage;
+  for (const Standing& other : others) {
+    if (other.state == State::voting) lineage = std::max(lineage, other.record.lineage);
+  }
+  return lineage;
+}
+
 void remember(Record& record, const Standing& other) {
-  if (record.cluster == 0 || record.cluster != other.record.cluster) return;
+  if (record.cluster == 0 || !share_history(record, other.record)) return;
   uint64_t& highest = record.remembered[other.name];
   highest = std::max(highest, other.record.progress);
 }
 
 bool remembers_more(const Standing& other, const std::string& name, const Record& record) {
+  if (is_superseded(record, other.record)) return true;
   const auto heard = other.record.remembered.find(name);
-  return record.cluster == other.record.cluster && heard != other.record.remembered.end() &&
+  return share_history(record, other.record) && heard != other.record.remembered.end() &&
          heard->second > record.progress;
 }
 

@@ -26,6 +26,10 @@ struct Record {
   bool outdated = false;                       // this disk never votes again
   bool is_voter = false;  // `member` has been listed as one before it was retired, if it was
 
+  // 0.1.0 raised this when it forced a cluster onto one disk, which keeps the cluster's id and uses Raft
+  // indexes again. It is unknown on a disk that 0.2.0 has written.
+  std::optional<uint64_t> lineage{};
+
   bool operator==(const Record&) const = default;
 };
 
@@ -73,9 +77,11 @@ inline constexpr Duration kWitnessPatience = 3s;
 // An error is the reason to wait.
 Result<Start> start_without_quorum(const Situation& situation);
 
+std::optional<uint64_t> lineage_of_voters(const std::vector<Standing>& others);
+
 void remember(Record& record, const Standing& other);
 
-// Whether `other` has heard of more progress from `name` than its disk now shows.
+// Whether `other` has heard of more progress from `name` than its disk now shows, or of a later lineage.
 bool remembers_more(const Standing& other, const std::string& name, const Record& record);
 
 }  // namespace perch::daemon::etcd

@@ -98,7 +98,7 @@ Result<std::vector<Standing>> Supervisor::hear_others() {
   });
   for (const Standing& other : others) {
     remember(record_, other);
-    if (other.record.is_voter) known_voters_.insert(other.record.member);
+    if (other.record.is_voter) note_voter(other.record.member);
     trust_.learn(other.record.certificates);
   }
   record_.certificates = trust_.certificates();
@@ -144,7 +144,7 @@ Result<Supervisor::Flags> Supervisor::try_to_start(Duration waited) {
     if (!member.is_learner || member.is_retired() || member.address == config_.address) continue;
     if (const auto evicted = evict_learner(*quorum, member, others); !evicted) return evicted.error();
   }
-  return rejoin(*quorum, *members);
+  return rejoin(*quorum, *members, others);
 }
 
 // etcd 3.4 has room for one learner, so one that does not finish must make way. Each learner gets the whole
@@ -193,7 +193,8 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
 }
 
 // The log is set aside only after a quorum has committed entries without it.
-Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members) {
+Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<Member>& members,
+                                             const std::vector<Standing>& others) {
   if (has_failed_on_disk_ && !record_.outdated) spdlog::warn("event=etcd_disk_unreadable");
   record_.outdated = true;
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
@@ -221,7 +222,8 @@ Result<Supervisor::Flags> Supervisor::rejoin(Client& quorum, const std::vector<M
              .member = added->member().id(),
              .progress = status->raftindex(),
              .moved = record_.moved,
-             .certificates = record_.certificates};
+             .certificates = record_.certificates,
+             .lineage = lineage_of_voters(others)};
   if (const auto saved = disk_.save(record_); !saved) return saved.error();
   spdlog::info("event=etcd_start how=join");
 
@@ -353,8 +355,8 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
   auto members = list_members(member);
   if (!members) return members;
   if (const Member* own = find_own(*members); own != nullptr && !own->is_learner) record_.is_voter = true;
-  if (record_.is_voter) known_voters_.insert(record_.member);
-  for (Member& each : *members) each.may_be_learner &= !known_voters_.contains(each.id);
+  if (record_.is_voter) note_voter(record_.member);
+  settle_doubts(*members);
   for (const Member& other : *members) {
     if (!is_trusted(other)) distrusted_.try_emplace(other.id, other.urls);
     const auto listed = std::ranges::find(config_.controllers, other.name, &controller::Peer::name);
@@ -365,7 +367,7 @@ Result<std::vector<Member>> Supervisor::read_members(Client& member) {
       return fail("{} has been replaced, and is now at {}", other.name, other.address);
     record_.moved[other.name] = other.address.value;
   }
-  has_enough_voters_ = min_quorum(*members) > config_.controllers.size() / 2;
+  has_enough_voters_ = is_quorum_a_majority(*members);
   return members;
 }
 
@@ -408,6 +410,21 @@ bool Supervisor::is_trusted(const Member& member) const {
 const Member* Supervisor::find_own(const std::vector<Member>& members) const {
   const auto own = std::ranges::find(members, record_.member, &Member::id);
   return own != members.end() && own->address == config_.address ? &*own : nullptr;
+}
+
+bool Supervisor::is_quorum_a_majority(std::vector<Member> members) const {
+  settle_doubts(members);
+  return min_quorum(members) > config_.controllers.size() / 2;
+}
+
+void Supervisor::note_voter(uint64_t member) {
+  const std::scoped_lock lock(mutex_);
+  known_voters_.insert(member);
+}
+
+void Supervisor::settle_doubts(std::vector<Member>& members) const {
+  const std::scoped_lock lock(mutex_);
+  for (Member& each : members) each.may_be_learner &= !known_voters_.contains(each.id);
 }
 
 void Supervisor::note_answer(Time asked_at) {

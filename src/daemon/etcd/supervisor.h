@@ -25,10 +25,11 @@ class Supervisor {
 
   Supervisor(const NodeConfig& config, std::filesystem::path program, Disk disk);
 
-  // These three from any thread. A new cluster begins with one voter, and must not be used until it has
+  // These four from any thread. A new cluster begins with one voter, and must not be used until it has
   // enough.
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool has_enough_voters() const { return has_enough_voters_; }
+  [[nodiscard]] bool is_quorum_a_majority(std::vector<Member> members) const;  // of the controllers
   [[nodiscard]] bool trusts(Ipv4Address member) const { return trust_.admits(member); }
 
  private:
@@ -45,7 +46,8 @@ class Supervisor {
   Result<std::vector<Standing>> hear_others();
   Result<Flags> try_to_start(Duration waited);
   Result<Flags> start_alone(const std::vector<Standing>& others, Duration waited);
-  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members);
+  Result<Flags> rejoin(Client& quorum, const std::vector<Member>& members,
+                       const std::vector<Standing>& others);
   Result<> evict_learner(Client& quorum, const Member& learner, const std::vector<Standing>& others);
   Result<> check_version(const std::vector<Standing>& others);
 
@@ -58,6 +60,8 @@ class Supervisor {
   [[nodiscard]] bool is_trusted(const Member& member) const;
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
+  void note_voter(uint64_t member);
+  void settle_doubts(std::vector<Member>& members) const;
   void note_answer(Time asked_at);
   void publish(State state, std::string reason = {});
 
@@ -79,10 +83,10 @@ class Supervisor {
   bool must_reconnect_ = false;    // its member may have connections to a revoked controller
   std::map<uint64_t, std::vector<std::string>> distrusted_;  // members, and where it has dialled them
   bool has_same_data_ = false;                               // as a learner, since its member was started
-  std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;
+  std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
   Standing published_;
   Time answered_at_{};
   std::stop_token stop_;
