@@ -86,4 +86,14 @@ Result<Descriptor> claim_folder(const std::filesystem::path& folder) {
   return lock;
 }
 
+std::set<std::filesystem::path> files_in(const std::filesystem::path& folder, std::string_view extension,
+                                         std::error_code& error) {
+  using std::filesystem::directory_iterator;
+  std::set<std::filesystem::path> files;
+  for (directory_iterator file(folder, error); file != directory_iterator(); file.increment(error)) {
+    if (file->path().extension() == extension) files.insert(*file);
+  }
+  return files;
+}
+
 }  // namespace perch::daemon

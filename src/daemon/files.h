@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 
 #include "base/result.h"
@@ -19,5 +20,8 @@ Result<> append_to_file(const std::filesystem::path& file, std::string_view text
 
 // Makes the folder if need be, and keeps other processes out of it while the descriptor lives.
 Result<runtime::Descriptor> claim_folder(const std::filesystem::path& folder);
+
+std::set<std::filesystem::path> files_in(const std::filesystem::path& folder, std::string_view extension,
+                                         std::error_code& error);
 
 }  // namespace perch::daemon

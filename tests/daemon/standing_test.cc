@@ -62,6 +62,40 @@ TEST(Standing, ResumingWaitsAMomentForMissingWitnesses) {
   EXPECT_EQ(at_once({member("b")}), kWait);
 }
 
+TEST(Standing, JustAMajorityWithTheLongestLogHoldTheFirstElection) {
+  const auto stopped = [](const std::string& name, LogEnd end) {
+    Standing standing = member(name);
+    standing.log_end = end;
+    return parse_standing(to_json(standing)).value_or(Standing{});
+  };
+  const auto running = [](const std::string& name, State state) {
+    Standing standing = member(name);
+    standing.state = state;
+    return standing;
+  };
+  const auto who_sits_out = [](const std::vector<Standing>& answering, size_t controllers = 3) {
+    std::string names;
+    for (const Standing& self : answering) {
+      Situation situation{.self = self, .others = answering, .controllers = controllers};
+      std::erase_if(situation.others, [&](const Standing& other) { return other.name == self.name; });
+      if (should_sit_out_election(situation)) names += self.name;
+    }
+    return names;
+  };
+  const Standing a = stopped("a", {2, 90});
+  const Standing b = stopped("b", {3, 50});
+  const Standing c = stopped("c", {3, 51});
+  EXPECT_EQ(who_sits_out({a, b, c}), "a");
+  EXPECT_EQ(who_sits_out({a, b}), "");
+  EXPECT_EQ(who_sits_out({a, b, c, stopped("d", {3, 50}), stopped("e", {3, 50})}, 5), "ae");
+  EXPECT_TRUE(
+      should_sit_out_election({a, {running("b", State::starting), running("c", State::starting)}, 3}));
+  EXPECT_TRUE(should_sit_out_election({b, {running("a", State::stalled), c}, 3}));
+  EXPECT_FALSE(should_sit_out_election({c, {running("a", State::stalled), b}, 3}));
+  EXPECT_FALSE(should_sit_out_election({a, {running("b", State::stalled), running("c", State::voting)}, 3}));
+  EXPECT_FALSE(should_sit_out_election({a, {b, blank("c")}, 3}));
+}
+
 TEST(Standing, AWitnessKeepsTheMostThatItEverHeard) {
   Standing witness = member("b");
   Standing old = member("a");

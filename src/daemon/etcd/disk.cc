@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/etcd/command.h"
+#include "daemon/export/wal.h"
 #include "daemon/files.h"
 
 namespace perch::daemon::etcd {
@@ -47,6 +48,16 @@ Result<> Disk::save(const Record& record) {
 bool Disk::has_log() const {
   std::error_code error;
   return !std::filesystem::is_empty(etcd_folder_ / "member" / "wal", error) && !error;
+}
+
+LogEnd Disk::read_log_end() const {
+  std::error_code error;
+  const std::set<std::filesystem::path> files = files_in(etcd_folder_ / "member" / "wal", ".wal", error);
+  wal::Entries entries;
+  for (auto file = files.rbegin(); file != files.rend() && entries.empty(); ++file) {
+    if (const auto bytes = read_file(*file)) (void)wal::read_entries(*bytes, 0, entries);
+  }
+  return entries.empty() ? LogEnd{} : LogEnd{entries.rbegin()->second.term(), entries.rbegin()->first};
 }
 
 Result<> Disk::set_log_aside() {

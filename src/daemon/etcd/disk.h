@@ -15,6 +15,7 @@ class Disk {
   Result<> save(const Record& record);
 
   [[nodiscard]] bool has_log() const;
+  [[nodiscard]] LogEnd read_log_end() const;  // as far as the log can be read; only while no member runs
 
   // Makes room for a new member. etcd's files go into a new folder, set-aside-N, which `perchd export` can
   // read and only the operator deletes.

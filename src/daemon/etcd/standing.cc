@@ -35,7 +35,22 @@ void from_json(const nlohmann::json& json, Record& record) {
   if (json.contains("lineage")) json.at("lineage").get_to(record.lineage.emplace());
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, name, state, reason, record, has_log, revocation_list)
+void to_json(nlohmann::json& json, const Standing& standing) {
+  json = {{"name", standing.name},       {"state", standing.state},
+          {"reason", standing.reason},   {"record", standing.record},
+          {"has_log", standing.has_log}, {"revocation_list", standing.revocation_list}};
+  if (standing.log_end) json["log_end"] = *standing.log_end;
+}
+
+void from_json(const nlohmann::json& json, Standing& standing) {
+  json.at("name").get_to(standing.name);
+  json.at("state").get_to(standing.state);
+  json.at("reason").get_to(standing.reason);
+  json.at("record").get_to(standing.record);
+  json.at("has_log").get_to(standing.has_log);
+  json.at("revocation_list").get_to(standing.revocation_list);
+  if (json.contains("log_end")) json.at("log_end").get_to(standing.log_end.emplace());
+}
 
 namespace {
 
@@ -109,6 +124,22 @@ Result<Start> start_without_quorum(const Situation& situation) {
   if (was_member(situation.self) || std::ranges::any_of(situation.others, was_member))
     return resume_among_witnesses(situation);
   return first_start(situation);
+}
+
+bool should_sit_out_election(const Situation& situation) {
+  const Standing& self = situation.self;
+  size_t ahead = 0;
+  size_t have_voted = 0;
+  for (const Standing& other : situation.others) {
+    if (!other.has_log || other.record.outdated || !share_history(other.record, self.record)) continue;
+    // One that tells no end is running, or may start at any time.
+    ahead +=
+        !other.log_end || std::tie(other.log_end, self.name) > std::tie(self.log_end, other.name) ? 1 : 0;
+    have_voted += other.state == State::voting || other.state == State::stalled ? 1 : 0;
+  }
+  // A majority that have had a leader, and have none now, cannot elect one without us.
+  const size_t majority = situation.controllers / 2 + 1;
+  return ahead >= majority && have_voted < majority;
 }
 
 std::optional<uint64_t> lineage_of_voters(const std::vector<Standing>& others) {

@@ -41,6 +41,9 @@ enum class State : uint8_t {
   stalled,  // a voter that has not
 };
 
+// The Raft term and index of a log's last entry. Raft elects by this order.
+using LogEnd = std::pair<uint64_t, uint64_t>;
+
 // What a controller tells the others.
 struct Standing {
   std::string name;
@@ -48,7 +51,8 @@ struct Standing {
   std::string reason;  // why it waits, or what else is wrong
   Record record;
   bool has_log = false;
-  std::string revocation_list;  // PEM, or empty. It is signed, so it does not matter who passes it on
+  std::string revocation_list;      // PEM, or empty. It is signed, so it does not matter who passes it on
+  std::optional<LogEnd> log_end{};  // while its member is not running
 };
 
 std::string to_string(State state);
@@ -76,6 +80,11 @@ inline constexpr Duration kWitnessPatience = 3s;
 
 // An error is the reason to wait.
 Result<Start> start_without_quorum(const Situation& situation);
+
+// Whether a controller that may resume should first let the others elect a leader. A disk that is old, but
+// not exposed, could otherwise join a laggard in outvoting the only log that has a write. If just a majority
+// run, the winner needs every vote, and so has the longest log among them.
+bool should_sit_out_election(const Situation& situation);
 
 std::optional<uint64_t> lineage_of_voters(const std::vector<Standing>& others);
 

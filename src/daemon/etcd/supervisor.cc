@@ -21,7 +21,8 @@ constexpr Duration kRestartPause = 500ms;
 constexpr int kMaxPauseDoublings = 4;  // after joins that have failed
 constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
-constexpr Duration kJoinPatience = 5s;  // a new cluster that all join needs no placeholder
+constexpr Duration kJoinPatience = 5s;       // a new cluster that all join needs no placeholder
+constexpr Duration kElectionPatience = 10s;  // for others to read their logs and elect a leader
 constexpr Duration kExitPatience = 2s;
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
@@ -68,6 +69,7 @@ Standing Supervisor::standing() const {
 
 void Supervisor::run() {
   for (Time since = monotonic_now(); !stop_.stop_requested();) {
+    if (!log_end_ && !must_reconnect_) log_end_ = disk_.read_log_end();
     // A voter that is only to lose its connections needs no witnesses for its disk.
     const auto flags = std::exchange(must_reconnect_, false) ? Flags{"--initial-cluster-state=existing"}
                                                              : try_to_start(monotonic_now() - since);
@@ -77,6 +79,8 @@ void Supervisor::run() {
       pause(stop_, kEagerInterval);
       continue;
     }
+    log_end_.reset();
+    sits_out_since_.reset();
     publish(State::starting);
     const Result<Version> version = version_of(program_);
     version_ = version ? *version : Version{};
@@ -180,12 +184,22 @@ Result<> Supervisor::check_version(const std::vector<Standing>& others) {
 
 Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& others, Duration waited) {
   const auto& founder = std::ranges::min_element(config_.controllers, {}, &controller::Peer::name)->name;
-  const Result<Start> start = start_without_quorum({{.record = record_, .has_log = disk_.has_log()},
-                                                    others,
-                                                    config_.controllers.size(),
-                                                    founder == config_.name,
-                                                    waited});
-  if (!start) return start.error();
+  const Situation situation{
+      {.name = config_.name, .record = record_, .has_log = disk_.has_log(), .log_end = log_end_},
+      others,
+      config_.controllers.size(),
+      founder == config_.name,
+      waited};
+  const Result<Start> start = start_without_quorum(situation);
+  if (!start) {
+    sits_out_since_.reset();
+    return start.error();
+  }
+  if (*start == Start::resume && should_sit_out_election(situation)) {
+    if (!sits_out_since_) sits_out_since_ = monotonic_now();
+    if (monotonic_now() < *sits_out_since_ + kElectionPatience)
+      return fail("the controllers with the longest logs are electing a leader");
+  }
   spdlog::info("event=etcd_start how={}", *start == Start::found ? "found" : "resume");
   if (*start == Start::resume) return Flags{"--initial-cluster-state=existing"};
   if (const auto moved = disk_.set_log_aside(); !moved) return moved.error();
@@ -434,7 +448,7 @@ void Supervisor::note_answer(Time asked_at) {
 
 void Supervisor::publish(State state, std::string reason) {
   state_ = state;
-  Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log()};
+  Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log(), "", log_end_};
   {
     const std::scoped_lock lock(mutex_);
     published_ = std::move(latest);

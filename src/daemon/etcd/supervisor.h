@@ -75,6 +75,8 @@ class Supervisor {
   State state_ = State::waiting;  // never `stalled`
   std::string logged_;
   AwaitedLearner awaited_;
+  std::optional<LogEnd> log_end_;  // while the member is not running
+  std::optional<Time> sits_out_since_;
   Version version_;  // of the program, when the member was last started
   bool has_failed_on_disk_ = false;
   bool is_learners_copy_ = false;  // this process began the log, and has not asked for its promotion

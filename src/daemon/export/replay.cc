@@ -114,14 +114,6 @@ Result<Database> parse_database(std::string_view file) {
   return database;
 }
 
-std::set<fs::path> files_in(const fs::path& folder, std::string_view extension, std::error_code& error) {
-  std::set<fs::path> files;
-  for (fs::directory_iterator file(folder, error); file != fs::directory_iterator(); file.increment(error)) {
-    if (file->path().extension() == extension) files.insert(*file);
-  }
-  return files;
-}
-
 // A member that was being sent a snapshot has a newer database beside its own.
 Result<Database> read_latest_database(const fs::path& folder) {
   std::error_code error;
