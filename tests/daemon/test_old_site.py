@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 import yaml
-from controller_site import PERCHD, Site, eventually, start
+from controller_site import PERCHD, Site, eventually, export, start
 
 ARCHIVES = sorted(Path(__file__).with_name("old_site").glob("*.tar.xz"))
 CERTIFICATE = re.compile("-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----\n", re.S)
@@ -103,6 +103,15 @@ def test_the_site_goes_on_from_its_disks(old):
     old.perch("rollback", "--wait", "--timeout=60")
     assert_as_before(old, "before-last-change", "get", "config")
     assert "shop" in old.perch("show", "circuits", "bakery")
+
+
+def test_each_of_its_disks_is_exported_whole(old):
+    before = json.loads((old.folder / "backup").read_text())["customers"]
+    for controller in old:
+        file = old.folder / f"{controller.name}.backup"
+        result = export(controller.data, file)
+        assert (result.returncode, result.stderr) == (0, "")
+        assert only_keys_of(before, json.loads(file.read_text())["customers"]) == before
 
 
 def test_its_backup_is_restored_to_empty_disks(old):

@@ -24,6 +24,10 @@ struct LeaderRecord {
   uint64_t generation = 0;
   Process process;                         // nobody, once it has resigned
   std::optional<uint64_t> state_digest{};  // see state_digest.h
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &state_digest ? kTenantFormat : Format{};
+  }
 };
 
 struct CatalogRecord {
