@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/boxed.h"
 #include "base/ids.h"
 #include "base/random.h"
 #include "bgp/channel.h"
@@ -161,7 +162,7 @@ class Session {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(settings_, channels_, last_ending_, last_failure_, idle_until_, connect_at_, changed_at_,
+    archive(settings_, channels_, last_ending_.pointer(), last_failure_.pointer(), idle_until_, connect_at_, changed_at_,
             unexplained_reset_at_, resets_, failures_, awaits_bfd_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
@@ -194,8 +195,8 @@ class Session {
 
   SessionSettings settings_;
   absl::InlinedVector<Channel, 1> channels_;
-  std::unique_ptr<Ending> last_ending_;
-  std::unique_ptr<Ending> last_failure_;  // of an attempt since then, under the present settings
+  Boxed<Ending> last_ending_;
+  Boxed<Ending> last_failure_;  // of an attempt since then, under the present settings
   Time idle_until_ = kNever;
   Time connect_at_{};
   Time changed_at_{};  // into or out of Established

@@ -62,14 +62,14 @@ bool Border::may_be_client(const IpAddress& address) const {
 }
 
 Peer* Border::find(const IpAddress& address) {
-  const auto found = address.family == Family::ipv4 ? peers_.find(address.v4()) : peers_.end();
-  return found == peers_.end() ? nullptr : &found->second.peer;
+  Entry* entry = address.family == Family::ipv4 ? peers_.find(address.v4()) : nullptr;
+  return entry != nullptr ? &entry->peer : nullptr;
 }
 
 Peer& Border::add_peer(PeerContext& context, Ipv4Address address) {
   const config::BorderPeer* config = config_of(address);
   if (config != nullptr) outside_.insert(address);
-  return peers_.emplace(address, Entry{Peer(context, address, config)}).first->second.peer;
+  return peers_[address].peer = Peer(context, address, config);
 }
 
 // ---- Inputs
@@ -172,7 +172,8 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
   refusals_.send(out);
   bgp::CircuitSink sink(site().core.vni, out);
   sibling_.poll(now, sink);
-  for (Cost cost = 0; !timers_.empty() && timers_.begin()->first <= now && cost + sink.cost() < kPollCost;
+  const Cost until = rib_.spent() + kPollCost;
+  for (Cost cost = 0; !timers_.empty() && timers_.begin()->first <= now && rib_.spent() + cost + sink.cost() < until;
        cost += kPolledPeerCost) {
     const Ipv4Address address = timers_.begin()->second;
     PeerContext context = context_at(now);
@@ -216,6 +217,8 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
   fresh.rib_.charge(rib_.spent());
   fresh.history_ = std::move(history_);
   const bool has_lost_state = outage && !running_;
+  fresh.scrap_ = std::move(scrap_);
+  fresh.scrap_.push_back(exchange_bulk({}));
   *this = std::move(fresh);
 
   running_ = true;
@@ -264,21 +267,26 @@ void Border::shut_down(Time now) {
 }
 
 bool Border::has_taken_leave() const {
-  return !running_ && std::ranges::all_of(peers_, [](const auto& entry) {
+  return !running_ && std::all_of(peers_.begin(), peers_.end(), [](const auto& entry) {
     return entry.second.peer.session().has_said_all();
   });
 }
 
 bool Border::is_closing(Ipv4Address peer) const {
-  const auto found = peers_.find(peer);
-  return found != peers_.end() && found->second.peer.session().is_closing_for_good();
+  const Entry* entry = peers_.find(peer);
+  return entry != nullptr && entry->peer.session().is_closing_for_good();
 }
 
-bool Border::finish_loading(bool is_sound) {
+bool Border::has_sound_peers() const {
+  bool is_sound = rib_.peer_count() == peers_.size();
   for (const auto& [address, entry] : peers_)
     is_sound &= entry.peer.address() == address && rib_.has_peer(address);
   for (const Ipv4Address address : outside_) is_sound &= peers_.contains(address);
-  if (!is_sound || rib_.peer_count() != peers_.size()) {
+  return is_sound;
+}
+
+bool Border::finish_loading(bool is_sound) {
+  if (!is_sound || !has_sound_peers()) {
     peers_.clear();
     return false;
   }
@@ -292,10 +300,10 @@ bool Border::finish_loading(bool is_sound) {
 // The action may forget its peer.
 void Border::for_each_peer(absl::FunctionRef<void(Peer&)> action) {
   for (auto next = peers_.begin(); next != peers_.end();) {
-    auto& [key, entry] = *next++;
-    const Ipv4Address address = key;
-    action(entry.peer);
+    const Ipv4Address address = (*next).first;
+    action(peers_.at(address).peer);
     if (peers_.contains(address)) update_status(address);
+    next = peers_.upper_bound(address);
   }
 }
 
@@ -340,6 +348,7 @@ void Border::flush_outvoted_reflectors() {
       const Peer& other = peers_.at(live).peer;
       if (live != lost && other.is_reflector() && other.is_in_step()) rib_.flush_stale_beside(lost, live);
     }
+    update_status(lost);
   }
 }
 
@@ -398,13 +407,13 @@ void Border::update_status(Ipv4Address address) {
   set_status(address, entry,
              {.deadline = peer.next_deadline(rib_),
               .stale_since = peer.is_client() ? peer.stale_since() : kNever,
-              .buffered_bytes = static_cast<uint32_t>(session.allocated_bytes()),
+              .buffered_bytes = static_cast<uint32_t>(peer.allocated_bytes()),
               .is_up = !peer.is_client() && session.established() != nullptr,
               .is_in_step = !peer.is_client() && peer.is_in_step(),
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
-              .can_read = session.has_input(),
+              .can_read = peer.can_read(rib_),
               .is_backlogged = peer.is_client() && is_half_unread(session),
-              .can_write = can_send_updates(peer) || peer.can_send_end_of_rib(rib_, restart_),
+              .can_write = can_send_updates(peer) || peer.owes_stale_pes() || peer.can_send_end_of_rib(rib_, restart_),
               .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address)});
 }
 

@@ -15,6 +15,33 @@
 namespace perch::border {
 
 class Border {
+  // What is asked about a peer too often to go and look.
+  struct PeerStatus {
+    Time deadline = kNever;
+    Time stale_since = kNever;  // of a client
+    uint32_t buffered_bytes = 0;
+    bool is_up = false;  // these three, only of a peer outside
+    bool is_in_step = false;
+    bool is_stale = false;
+    bool can_read = false;
+    bool is_backlogged = false;  // a client, over half of whose receive buffer is unread
+    bool can_write = false;
+    bool is_incomplete = false;
+  };
+
+  struct Entry {
+    Peer peer;
+    PeerStatus status;
+
+    auto parts() { return peer.parts(); }
+    [[nodiscard]] static Cost copy_cost() { return Peer::copy_cost(); }
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(peer);
+    }
+  };
+
  public:
   // Says nothing until restart().
   Border(std::shared_ptr<const config::Packed> config, uint64_t seed);
@@ -36,7 +63,7 @@ class Border {
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
-    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty();
+    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || !scrap_.empty();
   }
 
   // These cover the sessions to the outside. A client's is its own customer's to report.
@@ -50,7 +77,33 @@ class Border {
 
   [[nodiscard]] nlohmann::json describe_peers(Time now, const bgp::PeerSelection& selection) const;
   [[nodiscard]] const Rib& rib() const { return rib_; }
-  bool dismantle() { return rib_.dismantle(); }
+
+  // All that grows with the routes and the peers (bulk.cc). It is copied in constant time, and a copy stays as
+  // it is while the border works on. A slice of it is a Bulk too.
+  struct Bulk {
+    Rib rib;
+    PagedMap<Ipv4Address, Entry> peers;
+    std::set<Ipv4Address> outside;
+
+    // Each returns true if that was the last slice.
+    bool take_slice(Cost allowance, Bulk& slice);
+    bool dismantle();
+
+    auto parts() { return std::tuple_cat(rib.parts(), std::tie(peers)); }
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      Rib::AsSlice slice{rib};
+      archive(slice, peers, outside);
+    }
+  };
+
+  // Without its own bulk, a border is good only for being saved.
+  Bulk exchange_bulk(Bulk bulk);
+  // For a border that was loaded without its bulk. False if the slice is unsound.
+  bool add_slice(Bulk slice, bool is_last);
+  // Frees a slice; true when little is left. Nothing but this and the destructor may be called afterwards.
+  bool dismantle();
 
   // Everything but the config. The RIB's pages become attachments.
   template <class Archive>
@@ -60,30 +113,6 @@ class Border {
   }
 
  private:
-  // What is asked about a peer too often to go and look.
-  struct PeerStatus {
-    Time deadline = kNever;
-    Time stale_since = kNever;  // of a client
-    uint32_t buffered_bytes = 0;
-    bool is_up = false;  // these three, only of a peer outside
-    bool is_in_step = false;
-    bool is_stale = false;
-    bool can_read = false;
-    bool is_backlogged = false;  // a client, over half of whose receive buffer is unread
-    bool can_write = false;
-    bool is_incomplete = false;
-  };
-
-  struct Entry {
-    Peer peer;
-    PeerStatus status;
-
-    template <class Archive>
-    void fields(Archive& archive) {
-      archive(peer);
-    }
-  };
-
   // Who was served last.
   struct Turns {
     Ipv4Address outside;
@@ -98,6 +127,8 @@ class Border {
   }
 
   bool finish_loading(bool is_sound);
+  [[nodiscard]] bool has_sound_peers() const;
+  void free_scrap();
   PeerContext context_at(Time now);
   [[nodiscard]] const config::Site& site() const { return config_->outline().site; }
   [[nodiscard]] const config::BorderPeer* config_of(Ipv4Address address) const;
@@ -130,7 +161,7 @@ class Border {
   std::shared_ptr<const config::Packed> config_;
   config::BorderId id_;
   Rib rib_;
-  std::map<Ipv4Address, Entry> peers_;
+  PagedMap<Ipv4Address, Entry> peers_;
   std::set<Ipv4Address> outside_;  // those that are not clients
   bgp::Refusals refusals_;
   Sibling sibling_;
@@ -161,6 +192,8 @@ class Border {
   bool has_outside_changed_ = false;  // false between inputs
 
   uint32_t sessions_lost_ = 0;  // only for metrics, and not saved
+  std::vector<Bulk> scrap_;     // from before restarts, and yet to be freed
+  uint64_t open_links_ = 0;     // of the slices that have been added
 };
 
 }  // namespace perch::border

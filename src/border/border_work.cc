@@ -14,8 +14,14 @@ constexpr size_t kPacedPrefixes = 1024;
 
 void Border::work(Time now, bgp::SegmentSink& out) {
   PeerContext context = context_at(now);
+  free_scrap();
   rib_.sweep(bgp::kPhaseCost);
-  take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) { peer.read(context, allowance); });
+  std::set<Ipv4Address> gone;
+  take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) {
+    peer.read(context, allowance);
+    if (peer.is_gone()) gone.insert(peer.address());
+  });
+  for (const Ipv4Address address : gone) forget_if_gone(context, address);
   read_backlogged_client(context);
   conclude(now);
   take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
@@ -63,6 +69,7 @@ void Border::write(PeerContext& context, Peer& peer, Cost allowance) {
     peer.send_updates(context, allowance, SIZE_MAX);
   }
   peer.send_end_of_rib(context);
+  peer.name_stale_pes(context);
 }
 
 bool Border::can_send_updates(const Peer& peer) const {

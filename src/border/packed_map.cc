@@ -178,11 +178,11 @@ size_t PackedMap::find_page(Bytes key) const {
   for (size_t count = heads_.size(); count > 1; count -= count / 2)
     last += heads_[last + count / 2] <= head ? count / 2 : 0;
   if (heads_[last] != head) return last;
-  const auto above = std::partition_point(
-      pages_.begin() + (std::ranges::lower_bound(heads_, head) - heads_.begin()),
-      pages_.begin() + static_cast<ptrdiff_t>(last) + 1,
+  const Page* above = std::partition_point(
+      pages_->begin() + (std::ranges::lower_bound(heads_, head) - heads_.begin()),
+      pages_->begin() + static_cast<ptrdiff_t>(last) + 1,
       [&](const Page& candidate) { return !is_less(key, first_key(run_at(*candidate.content.buffer, 0))); });
-  return std::max<size_t>(above - pages_.begin(), 1) - 1;
+  return std::max<size_t>(above - pages_->begin(), 1) - 1;
 }
 
 // The last run that begins at or below the key, or else the very first.
@@ -255,7 +255,7 @@ void PackedMap::update(Bytes key, absl::FunctionRef<Value(Value)> edit) {
                  next.value);
   }
   if (empty()) {
-    pages_.push_back({{std::make_shared<Buffer>(kRunHeaderBytes)}});
+    pages_.edit().push_back({{std::make_shared<Buffer>(kRunHeaderBytes)}});
     heads_.push_back(0);
     bytes_ += kRunHeaderBytes;
   }
@@ -266,7 +266,7 @@ void PackedMap::replace_in_run(const Place& place, size_t to, Bytes bytes) {
   const size_t run_bytes = run_at(page(place.page), place.run).size() + bytes.size() - (to - place.entry);
   splice(place.page, run_bytes == 0 ? place.run : place.entry, to, bytes);
   if (run_bytes != 0)
-    store_be(&(*pages_[place.page].content.buffer)[place.run], static_cast<uint16_t>(run_bytes));
+    store_be(&(*pages_.edit()[place.page].content.buffer)[place.run], static_cast<uint16_t>(run_bytes));
   if (run_bytes > kMaxRunBytes) split_run(place);
   if (place.entry == kRunHeaderBytes) heads_[place.page] = head_of(first_key(run_at(page(place.page), 0)));
   rebalance(place.page);
@@ -290,12 +290,12 @@ void PackedMap::split_run(const Place& place) {
     start.bytes(first.written());
     const size_t entries_at = place.run + kRunHeaderBytes;
     splice(place.page, entries_at + from, entries_at + run.size() - in.remaining(), start.written());
-    return store_be(&(*pages_[place.page].content.buffer)[place.run], static_cast<uint16_t>(from));
+    return store_be(&(*pages_.edit()[place.page].content.buffer)[place.run], static_cast<uint16_t>(from));
   }
 }
 
 void PackedMap::splice(size_t page, size_t from, size_t to, Bytes bytes) {
-  std::shared_ptr<Buffer>& buffer = pages_[page].content.buffer;
+  std::shared_ptr<Buffer>& buffer = pages_.edit()[page].content.buffer;
   const size_t old_size = buffer->size();
   const size_t size = old_size + bytes.size() - (to - from);
   bytes_ += size - old_size;
@@ -317,12 +317,13 @@ void PackedMap::splice(size_t page, size_t from, size_t to, Bytes bytes) {
 
 void PackedMap::rebalance(size_t index) {
   const Bytes bytes = page(index);
-  const auto position = pages_.begin() + static_cast<ptrdiff_t>(index);
+  auto& pages = pages_.edit();
+  Page* const position = pages.begin() + static_cast<ptrdiff_t>(index);
   const auto head = heads_.begin() + static_cast<ptrdiff_t>(index);
   if (bytes.empty()) {
-    pages_.erase(position);
+    pages.erase(position);
     heads_.erase(head);
-    if (pages_.empty()) *this = {};
+    if (pages.empty()) *this = {};
   } else if (bytes.size() > kMaxPageBytes) {
     size_t middle = run_after(bytes, 0);
     while (run_after(bytes, middle) < bytes.size() / 2) middle = run_after(bytes, middle);
@@ -330,25 +331,25 @@ void PackedMap::rebalance(size_t index) {
     heads_.insert(head + 1, head_of(first_key(run_at(bytes, middle))));
     Page upper{{std::make_shared<Buffer>(copy_of(bytes.subspan(middle)))}};
     position->content.buffer = std::make_shared<Buffer>(copy_of(bytes.first(middle)));
-    pages_.insert(position + 1, std::move(upper));
+    pages.insert(position + 1, std::move(upper));
   } else if (index > 0 && bytes.size() <= kMinPageBytes) {
     splice(index - 1, page(index - 1).size(), page(index - 1).size(), bytes);
     bytes_ -= bytes.size();
-    pages_.erase(position);
+    pages.erase(position);
     heads_.erase(head);
   }
 }
 
 void PackedMap::list_heads() {
   heads_.clear();
-  for (size_t index = 0; index < pages_.size(); ++index)
+  for (size_t index = 0; index < pages_->size(); ++index)
     heads_.push_back(head_of(first_key(run_at(page(index), 0))));
 }
 
 bool PackedMap::visit(Bytes from, Visitor visitor) const {
   if (empty()) return true;
   bool begun = false;
-  for (Place place = find_run(from); place.page < pages_.size(); place = {.page = place.page + 1}) {
+  for (Place place = find_run(from); place.page < pages_->size(); place = {.page = place.page + 1}) {
     for (const Bytes bytes = page(place.page); place.run < bytes.size();
          place.run = run_after(bytes, place.run)) {
       Key key;
@@ -364,6 +365,6 @@ bool PackedMap::visit(Bytes from, Visitor visitor) const {
 }
 
 // The allocator rounds a page up by a tenth on average.
-uint64_t PackedMap::memory_bytes() const { return bytes_ + bytes_ / 10 + pages_.size() * kPageOverheadBytes; }
+uint64_t PackedMap::memory_bytes() const { return bytes_ + bytes_ / 10 + pages_->size() * kPageOverheadBytes; }
 
 }  // namespace perch::border

@@ -10,6 +10,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/archive.h"
+#include "border/paged.h"
 
 namespace perch::border {
 
@@ -34,14 +35,16 @@ class PackedMap {
   // whether it reached the end.
   bool visit(Bytes from, Visitor visitor) const;
 
-  [[nodiscard]] bool empty() const { return pages_.empty(); }
+  [[nodiscard]] bool empty() const { return pages_->empty(); }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(pages_, bytes_);
     if constexpr (Archive::kLoading) {
+      archive(pages_.edit(), bytes_);
       if (archive.ok()) list_heads();
+    } else {
+      archive(*pages_, bytes_);
     }
   }
 
@@ -58,7 +61,7 @@ class PackedMap {
 
   struct Place;
 
-  [[nodiscard]] Bytes page(size_t index) const { return *pages_[index].content.buffer; }
+  [[nodiscard]] Bytes page(size_t index) const { return *(*pages_)[index].content.buffer; }
   [[nodiscard]] size_t find_page(Bytes key) const;
   [[nodiscard]] Place find_run(Bytes key) const;
   [[nodiscard]] Place locate(Bytes key) const;
@@ -68,7 +71,7 @@ class PackedMap {
   void rebalance(size_t page);
   void list_heads();
 
-  std::vector<Page> pages_;
+  CopyOnWrite<absl::InlinedVector<Page, 1>> pages_;
   std::vector<uint64_t> heads_;  // the start of each page's first key, so that a search touches one page
   uint64_t bytes_ = 0;
 };

@@ -109,8 +109,8 @@ void Peer::note_fault(Time fault) {
 
 void Peer::expect(PeerContext& context, std::span<const Target> imports) {
   for (const Target target : imports)
-    add_membership(context.rib, {Membership::kWholeLength, context.config.site.asn, target});
-  for (auto& [membership, is_stale] : memberships_) is_stale = true;
+    add_membership(context, {Membership::kWholeLength, context.config.site.asn, target});
+  mark_memberships_stale();
   memberships_by_ = context.now + kOfferToClients;
 }
 
@@ -131,7 +131,7 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
 void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   const Time now = context.now;
   if (now >= stale_.deadline()) stale_.on_deadline(now, routes(context.rib));
-  if (now >= memberships_by_) end_memberships(context.rib);
+  if (now >= memberships_by_ && memberships_by_ != kOverdue) end_memberships(context.rib);
   refresh_if_due(context);
 
   Listener listener(*this, context);
@@ -161,7 +161,7 @@ Time Peer::next_deadline(const Rib& rib) const {
   if (session_.established() != nullptr && rib.lacks_routes_of(address()))
     refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
   return std::min(
-      {session_.next_deadline(), stale_.deadline(), memberships_by_, end_of_rib_deadline(), refresh_at});
+      {session_.next_deadline(), stale_.deadline(), memberships_by_ != kOverdue ? memberships_by_ : kNever, end_of_rib_deadline(), refresh_at});
 }
 
 bool Peer::continues_predecessor(const PeerContext& context) const {
@@ -204,7 +204,7 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
     memberships_by_ = context.now + (is_reflector() ? kMembershipsWithin : kEndOfRibAfter);
     send_all_memberships(context);
   } else {
-    add_membership(rib, {});
+    add_membership(context, {});
     end_memberships(rib);
   }
   start_export(rib);
@@ -214,7 +214,7 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
 void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool graceful) {
   Rib& rib = context.rib;
   rib.stop_export(address());
-  for (auto& [membership, is_stale] : memberships_) is_stale = true;
+  mark_memberships_stale();
   memberships_by_ = channel.last_heard() + kOfferToClients;
   owes_end_of_rib_ = owes_end_of_memberships_ = has_short_offer_ = renews_offer_ = false;
   has_fallen_silent_ = context.now >= channel.last_heard() + channel.hold_time();

@@ -64,6 +64,7 @@ class Peer {
   [[nodiscard]] Time next_deadline(const Rib& rib) const;
 
   // peer_input.cc
+  [[nodiscard]] bool can_read(const Rib& rib) const;
   void read(PeerContext& context, Cost allowance);
 
   // peer_output.cc
@@ -75,6 +76,8 @@ class Peer {
     border::send_membership(now, session_, target, is_announced);
   }
   void tell_of_stale_routes(const PeerContext& context);  // see bgp::kRelaysStaleRoutes
+  [[nodiscard]] bool owes_stale_pes() const { return stale_pes_from_.has_value(); }
+  void name_stale_pes(const PeerContext& context);  // a slice of them
   void ask_for_routes(PeerContext& context);
 
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
@@ -97,6 +100,13 @@ class Peer {
     return !session_.has_connections() && !has_stale_routes() && memberships_.empty();
   }
 
+  // Beside what the RIB counts.
+  [[nodiscard]] uint64_t allocated_bytes() const;
+
+  // See pour.h.
+  auto parts() { return std::tie(memberships_); }
+  [[nodiscard]] static Cost copy_cost() { return 8 * kMicrosecond; }
+
   template <class Archive>
   void fields(Archive& archive) {
     archive(session_, stale_, memberships_, counters_, stale_since_, end_of_rib_by_, memberships_by_,
@@ -104,12 +114,16 @@ class Peer {
             owes_end_of_memberships_);
     archive(fed_targets_, ended_targets_, awaits_restart_, has_fallen_silent_, has_short_offer_,
             renews_offer_);
+    archive.advisory(stale_pes_from_);
     archive.require(session_.established() != nullptr ||
                     (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_));
   }
 
  private:
   class Listener;
+
+  // As `memberships_by_`, while those of earlier sessions are being removed.
+  static constexpr Time kOverdue{};
 
   [[nodiscard]] bool continues_predecessor(const PeerContext& context) const;
   [[nodiscard]] bgp::Open offer(const PeerContext& context) const;
@@ -123,8 +137,9 @@ class Peer {
   std::optional<Path> path_in(const PeerContext& context, const bgp::Channel& channel,
                               const bgp::Update& update, Bytes body);
   void on_end_of_rib(PeerContext& context, bgp::AfiSafi kind);
-  void add_membership(Rib& rib, const Membership& membership);
+  void add_membership(const PeerContext& context, const Membership& membership);
   void remove_membership(Rib& rib, const Membership& membership);
+  void mark_memberships_stale();
   void end_memberships(Rib& rib);
 
   // peer_output.cc
@@ -142,13 +157,14 @@ class Peer {
 
   bgp::Session session_;
   bgp::StaleRoutes stale_;
-  std::map<Membership, bool> memberships_;  // and whether each is from an earlier session
+  PagedMap<Membership, bool> memberships_;  // and whether each is from an earlier session
   bgp::PeerCounters counters_;
   Time stale_since_ = kNever;     // when it was last heard in the first session that has left stale routes
   Time end_of_rib_by_ = kNever;   // while a peer outside may hold routes from an earlier session
   Time memberships_by_ = kNever;  // while it has yet to say that it has named all its targets
   Time refresh_at_ = kNever;      // while the RIB lacks routes of this peer
   Time may_refresh_at_{};
+  std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
   std::optional<config::PeerRole> role_;  // none for a client
   bgp::AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed

@@ -10,8 +10,22 @@ using bgp::AfiSafi;
 
 constexpr Cost kMessageCost = 500;
 constexpr Cost kMessageByteCost = 3;
+constexpr Cost kMembershipCost = 1000;
 
 constexpr size_t kMultiprotocol = 1;
+
+// What a membership takes, and how much of that the RIB counts.
+constexpr uint64_t kMembershipBytes = 330;
+constexpr uint64_t kInterestBytes = 96;
+
+// One peer's may take a thirty-second of the border's memory. The least is more than any sandbox names.
+size_t most_memberships(const config::Site& site) {
+  const uint64_t memory_bytes = site.borders ? uint64_t{site.borders->memory_mb} << 20 : 0;
+  return std::clamp<size_t>(memory_bytes / 32 / kMembershipBytes, 256, 100'000);
+}
+
+// Stands for all that a peer has named beyond that. No peer can send it, and so none can withdraw it.
+constexpr Membership kAllOthers{.length = 0, .origin = 1};
 
 // For part of a target the peer is sent all routes, and discards those that it did not ask for.
 Target wanted_by(const Membership& membership) {
@@ -38,11 +52,20 @@ void take_runs(bgp::BasicUpdateSlice<Rib>& slice, const Rib& rib, const bgp::Nlr
 
 }  // namespace
 
+uint64_t Peer::allocated_bytes() const {
+  return session_.allocated_bytes() + memberships_.size() * (kMembershipBytes - kInterestBytes);
+}
+
+bool Peer::can_read(const Rib& rib) const {
+  return (session_.has_input() || memberships_by_ == kOverdue) && !rib.is_congested(address());
+}
+
 void Peer::read(PeerContext& context, Cost allowance) {
   const Cost until = context.rib.spent() + allowance;
   Listener listener(*this, context, until);
   const bgp::SessionContext lent = listener.lend();
-  while (context.rib.spent() < until && session_.read(lent)) context.rib.charge(kMessageCost);
+  if (memberships_by_ == kOverdue) end_memberships(context.rib);
+  while (context.rib.spent() < until && !context.rib.is_congested(address()) && session_.read(lent)) context.rib.charge(kMessageCost);
 }
 
 std::optional<bgp::Notification> Peer::Listener::on_update(bgp::Channel& channel, Bytes body) {
@@ -60,13 +83,14 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
     if (channel.families().has(AfiSafi::rt_constraint)) {
       const auto changes = bgp::read_memberships(attributes_of(body));
       if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
+      rib.charge(kMembershipCost * (changes->withdrawn.size() + changes->announced.size()));
       for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
       for (const Membership& membership : changes->announced) {
         if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
             membership.origin == bgp::kEndOfTarget) {
           rib.flush_stale_with(address(), membership.target);
         } else {
-          add_membership(rib, membership);
+          add_membership(context, membership);
         }
       }
     }
@@ -119,23 +143,31 @@ void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
 }
 
 // A client is sent only what it names, whatever else it may ask for.
-void Peer::add_membership(Rib& rib, const Membership& membership) {
-  if (is_client() && wanted_by(membership) == kEveryTarget) return;
-  if (memberships_.insert_or_assign(membership, false).second)
-    rib.add_interest(address(), wanted_by(membership));
+void Peer::add_membership(const PeerContext& context, const Membership& membership) {
+  const bool has_room =
+      memberships_.size() < most_memberships(context.config.site) || memberships_.contains(membership);
+  const Membership& kept = has_room ? membership : kAllOthers;
+  if (is_client() && wanted_by(kept) == kEveryTarget) return;
+  if (!memberships_.contains(kept)) context.rib.add_interest(address(), wanted_by(kept));
+  memberships_[kept] = false;
 }
 
 void Peer::remove_membership(Rib& rib, const Membership& membership) {
-  if (memberships_.erase(membership) != 0) rib.remove_interest(address(), wanted_by(membership));
+  if (memberships_.erase(membership)) rib.remove_interest(address(), wanted_by(membership));
 }
 
-// Removes those that are from an earlier session.
+void Peer::mark_memberships_stale() { memberships_.fill(true); }
+
+// Removes a slice of those that are from an earlier session, and leaves the rest to read().
 void Peer::end_memberships(Rib& rib) {
-  memberships_by_ = kNever;
-  std::erase_if(memberships_, [&](const auto& entry) {
-    if (entry.second) rib.remove_interest(address(), wanted_by(entry.first));
-    return entry.second;
-  });
+  constexpr size_t kRemovedAtOnce = 256;
+  std::vector<Membership> stale;
+  for (auto next = memberships_.begin(); next != memberships_.end() && stale.size() < kRemovedAtOnce; ++next) {
+    if ((*next).second) stale.push_back((*next).first);
+  }
+  for (const Membership& membership : stale) remove_membership(rib, membership);
+  rib.charge(kMembershipCost * stale.size());
+  memberships_by_ = stale.size() == kRemovedAtOnce ? kOverdue : kNever;
 }
 
 }  // namespace perch::border

@@ -118,7 +118,12 @@ void send_membership(Time now, bgp::Session& session, Target target, bool is_ann
 
 void Peer::tell_of_stale_routes(const PeerContext& context) {
   send_membership(context.now, bgp::kRelaysStaleRoutes, context.relays_stale_routes);
-  for (const Ipv4Address pe : context.rib.stale_next_hops(address(), context.stale_reflectors))
+  stale_pes_from_ = context.stale_reflectors.empty() ? std::nullopt : std::optional(TableKey{});
+}
+
+void Peer::name_stale_pes(const PeerContext& context) {
+  if (!owes_stale_pes()) return;
+  for (const Ipv4Address pe : context.rib.stale_next_hops(address(), context.stale_reflectors, stale_pes_from_))
     send_membership(context.now, bgp::notice(bgp::Notice::stale_pe, pe), true);
 }
 

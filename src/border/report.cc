@@ -124,7 +124,7 @@ nlohmann::json Border::describe_peers(Time now, const bgp::PeerSelection& select
     first = {};
   }
   for (auto each = peers_.lower_bound(first); each != peers_.end(); ++each) {
-    if (each->second.peer.is_client() && !add(each->first, site().core.vni)) break;
+    if ((*each).second.peer.is_client() && !add((*each).first, site().core.vni)) break;
   }
   return page;
 }

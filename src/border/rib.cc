@@ -1,5 +1,7 @@
 #include "border/rib.h"
 
+#include <ranges>
+
 #include "routing/packed_prefixes.h"
 
 namespace perch::border {
@@ -8,6 +10,7 @@ namespace {
 using Action = Source::Action;
 
 constexpr Cost kRouteCost = 300;
+constexpr Cost kTableCost = 2000;  // to add or remove one
 constexpr Cost kPathCost = 700;
 constexpr Cost kPathByteCost = 2;
 constexpr Cost kSourceCost = 10;
@@ -40,7 +43,8 @@ const Source* next_to_sweep(const RdTable& routes) {
 // ---- Peers
 
 void Rib::add_peer(Ipv4Address peer, bool is_client) {
-  PERCH_CHECK(peers_.emplace(peer, Peer{.is_client = is_client}).second);
+  PERCH_CHECK(!peers_.contains(peer));
+  peers_[peer].is_client = is_client;
   memory_bytes_ += kPeerBytes;
 }
 
@@ -60,7 +64,7 @@ void Rib::add_interest(Ipv4Address address, Target target) {
   TargetUse& use = targets_[target];
   use.peers.insert(address);
   if (peer.is_client && ++use.clients == 1) on_first_import(target);
-  review_subscriptions(address, target);
+  if (peer.rules) add_walk(address, {.task = Task::review, .tables = use.tables});
 }
 
 void Rib::remove_interest(Ipv4Address address, Target target) {
@@ -68,19 +72,14 @@ void Rib::remove_interest(Ipv4Address address, Target target) {
   if (--peer.interests.at(target) > 0) return;
   memory_bytes_ -= 2 * kTargetBytes;
   peer.interests.erase(target);
-  review_subscriptions(address, target);
   TargetUse& use = targets_.at(target);
-  use.peers.erase(address);
-  if (peer.is_client && --use.clients == 0) on_last_import(target);
-  drop_if_unused(target);
-}
-
-std::vector<Target> Rib::imported_targets() const {
-  std::vector<Target> imported;
-  for (const auto& [target, use] : targets_) {
-    if (use.clients != 0) imported.push_back(target);
+  if (peer.rules && !use.tables.empty()) {
+    add_walk(address, {.task = Task::review, .tables = use.tables});
+    narrowing_.insert(address);
   }
-  return imported;
+  use.peers.erase(address);
+  if (peer.is_client && --use.clients == 0) on_last_import(address, target);
+  drop_if_unused(target);
 }
 
 std::vector<Target> Rib::interests(Ipv4Address peer) const {
@@ -89,9 +88,9 @@ std::vector<Target> Rib::interests(Ipv4Address peer) const {
   return targets;
 }
 
-std::set<Ipv4Address> Rib::peers_that_want(Target target) const {
-  const auto use = targets_.find(target);
-  return use == targets_.end() ? std::set<Ipv4Address>() : use->second.peers;
+PagedSet<Ipv4Address> Rib::peers_that_want(Target target) const {
+  const TargetUse* use = targets_.find(target);
+  return use != nullptr ? use->peers : PagedSet<Ipv4Address>();
 }
 
 std::vector<Target> Rib::targets_sent_by(Ipv4Address peer) const {
@@ -102,13 +101,11 @@ std::vector<Target> Rib::targets_sent_by(Ipv4Address peer) const {
 }
 
 bool Rib::is_imported(const Targets& targets) const {
-  return std::ranges::any_of(targets, [&](Target target) {
-    const auto use = targets_.find(target);
-    return use != targets_.end() && use->second.clients != 0;
-  });
+  return std::ranges::any_of(targets, [&](Target target) { return imported_.contains(target); });
 }
 
 void Rib::on_first_import(Target target) {
+  imported_.insert(target);
   news_.imports.emplace_back(target, true);
   for (const Ipv4Address address : discarding_) {
     Peer& peer = peers_.at(address);
@@ -118,24 +115,15 @@ void Rib::on_first_import(Target target) {
   }
 }
 
-void Rib::on_last_import(Target target) {
+void Rib::on_last_import(Ipv4Address client, Target target) {
+  imported_.erase(target);
   news_.imports.emplace_back(target, false);
-  for (const TableKey key : targets_.at(target).tables) {
-    for (Source& source : tables_.at(key).routes.sources()) {
-      Source::Kind& kind = source.kind;
-      if (source.routes == 0 || kind.from_client || kind.action == Action::flush || is_imported(kind.targets))
-        continue;
-      if (keeps_unimported(kind.peer)) continue;
-      kind.action = Action::flush;
-      note_discarded(kind.peer, kind.targets);
-      sweeps_.insert(key);
-    }
-  }
+  add_walk(client, {.task = Task::discard_unimported, .tables = tables_with(target)});
 }
 
 void Rib::note_discarded(Ipv4Address peer, const Targets& targets) {
-  std::set<Target>& discarded = peers_.at(peer).discarded;
-  for (const Target target : targets) memory_bytes_ += discarded.insert(target).second ? kTargetBytes : 0;
+  PagedSet<Target>& discarded = peers_.at(peer).discarded;
+  for (const Target target : targets) memory_bytes_ += discarded.insert(target) ? kTargetBytes : 0;
   discarding_.insert(peer);
 }
 
@@ -161,8 +149,8 @@ bool Rib::keeps_unimported(Ipv4Address peer) const {
 bool Rib::has_room(const Targets& targets, uint64_t share) const {
   const uint64_t most = share * (memory_limit_ - std::min(memory_limit_, memory_bytes_));
   return memory_bytes_ < most || std::ranges::any_of(targets, [&](Target target) {
-           const auto use = targets_.find(target);
-           return (use == targets_.end() ? 0 : use->second.bytes) < most;
+           const TargetUse* use = targets_.find(target);
+           return (use != nullptr ? use->bytes : 0) < most;
          });
 }
 
@@ -173,14 +161,16 @@ bool Rib::admit(const Source::Kind& kind) {
     return false;
   }
   if (has_room(kind.targets, kShareOfFreeMemory)) return true;
-  peers_.at(kind.peer).lacking.insert(kind.targets.begin(), kind.targets.end());
+  for (const Target target : kind.targets) peers_.at(kind.peer).lacking.insert(target);
   news_.peers.insert(kind.peer);
   return false;
 }
 
 // With half the share, so that a VPN which stays at its limit is not asked for again and again.
 bool Rib::would_gain_by_refresh(Ipv4Address peer) const {
-  return std::ranges::any_of(peers_.at(peer).lacking,
+  // Where so many VPNs each have twice what is free, next to nothing is.
+  constexpr size_t kMostConsidered = 1024;
+  return std::ranges::any_of(peers_.at(peer).lacking | std::views::take(kMostConsidered),
                              [&](Target target) { return has_room({target}, kShareOfFreeMemory / 2); });
 }
 
@@ -193,9 +183,10 @@ void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::spa
                           .long_lived_stale = has_community(path, routing::kLlgrStale),
                           .targets = targets_of(path)};
   if (!admit(kind)) return withdraw(address, key, prefixes);
+  catch_up(address, key);
   Table& table = find_or_add_table(key);
   for (const Target target : kind.targets) add_target(key, table, target);
-  if (peer.sourced.insert(key).second) table.senders.insert(address);
+  if (peer.sourced.insert(key)) table.senders.insert(address);
   change(key, table, kind, &path, prefixes);
 }
 
@@ -205,9 +196,11 @@ void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefi
 }
 
 Rib::Table& Rib::find_or_add_table(TableKey key) {
-  const auto [place, added] = tables_.try_emplace(key);
-  if (added) add_target(key, place->second, kEveryTarget);
-  return place->second;
+  if (Table* table = tables_.find(key)) return *table;
+  spent_ += kTableCost;
+  Table& table = tables_[key];
+  add_target(key, table, kEveryTarget);
+  return table;
 }
 
 // No route of the table has had the target, so its peers can begin to be sent such routes without a walk.
@@ -238,10 +231,44 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
 void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Path* path, Bytes prefixes) {
   const RecordNumber old_end = table.routes.end();
   RdTable::BestChanges changes;
-  table.routes.change(kind, path, prefixes, changes);
+  edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes); });
   tell_subscribers(key, table, old_end, kind.targets, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
             kSourceCost * table.routes.sources().size() + kRouteCost * changes.size();
+}
+
+// Whatever changes the number or the kind of a table's routes goes through here, which keeps the peers' counts.
+void Rib::edit_routes(Table& table, absl::FunctionRef<void()> edit) {
+  const Tally before = tally(table.routes);
+  edit();
+  const Tally after = tally(table.routes);
+  if (after == before) return;
+  count_routes(after, 1);
+  count_routes(before, -1);
+}
+
+Rib::Tally Rib::tally(const RdTable& routes) {
+  Tally tally;
+  for (const Source& source : routes.sources()) {
+    if (source.routes == 0 || source.kind.action == Action::flush) continue;
+    auto* found = std::ranges::find(tally, source.kind.peer, &Tally::value_type::first);
+    if (found == tally.end()) found = &tally.emplace_back(source.kind.peer, RouteCounts{});
+    found->second.received += source.routes;
+    found->second.stale += source.kind.stale ? source.routes : 0;
+  }
+  return tally;
+}
+
+void Rib::count_routes(const Tally& tally, int sign) {
+  for (const auto& [peer, counts] : tally) add_counts(peer, counts, sign);
+}
+
+void Rib::add_counts(Ipv4Address peer, const RouteCounts& more, int sign) {
+  RouteCounts& counts = counts_[peer];
+  counts.received += sign * more.received;
+  counts.stale += sign * more.stale;
+  counts.advertised += sign * more.advertised;
+  if (counts == RouteCounts{}) counts_.erase(peer);
 }
 
 // Brings the accounts up to date after a change, and removes a table that is of no more use.
@@ -255,11 +282,11 @@ void Rib::settle(TableKey key, Table& table) {
   for (const Target target : table.targets) targets_.at(target).bytes += growth;
   if (!table.routes.empty()) return;
   // A subscription to an empty table ends once it has sent its withdrawals, and comes back here then.
-  if (std::ranges::any_of(table.subscribers, [](const auto& each) { return each.second.owes_withdrawals(); }))
+  if (std::any_of(table.subscribers.begin(), table.subscribers.end(), [](const auto& each) { return each.second.owes_withdrawals(); }))
     return;
-  while (!table.subscribers.empty()) unsubscribe(table.subscribers.begin()->first, key);
+  while (!table.subscribers.empty()) unsubscribe(table.subscribers.first_key(), key);
   for (const Ipv4Address address : table.senders) {
-    if (const auto peer = peers_.find(address); peer != peers_.end()) peer->second.sourced.erase(key);
+    if (Peer* peer = peers_.find(address)) peer->sourced.erase(key);
   }
   for (const Target target : table.targets) {
     targets_.at(target).tables.erase(key);
@@ -267,93 +294,38 @@ void Rib::settle(TableKey key, Table& table) {
     drop_if_unused(target);
   }
   memory_bytes_ -= bytes;
+  spent_ += kTableCost;
   sweeps_.erase(key);
   tables_.erase(key);
 }
 
 // ---- Stale routes
 
-void Rib::edit_sources(Ipv4Address peer, Family family, absl::FunctionRef<void(Source::Kind&)> edit) {
-  for (const TableKey key : peers_.at(peer).sourced) {
-    if (key.family != family) continue;
-    RdTable& routes = tables_.at(key).routes;
-    for (Source& source : routes.sources()) {
-      if (source.routes != 0 && source.kind.peer == peer && source.kind.action != Action::flush)
-        edit(source.kind);
-    }
-    if (next_to_sweep(routes) != nullptr) sweeps_.insert(key);
-  }
-}
-
-void Rib::flush(Ipv4Address peer, Family family) {
-  edit_sources(peer, family, [](Source::Kind& kind) { kind.action = Action::flush; });
-}
-
-void Rib::mark_stale(Ipv4Address peer, Family family) {
-  edit_sources(peer, family, [](Source::Kind& kind) { kind.stale = true; });
-}
-
-void Rib::flush_stale(Ipv4Address peer, Family family) {
-  edit_sources(peer, family, [](Source::Kind& kind) {
-    if (kind.stale) kind.action = Action::flush;
-  });
-}
-
-void Rib::retain_stale(Ipv4Address peer, Family family) {
-  edit_sources(peer, family, [](Source::Kind& kind) {
-    if (kind.stale && !kind.long_lived_stale) kind.action = Action::tag_stale;
-  });
-}
-
-void Rib::flush_stale_beside(Ipv4Address peer, Ipv4Address other) {
-  for (const TableKey key : peers_.at(peer).sourced) {
-    const std::span<Source> sources = tables_.at(key).routes.sources();
-    const auto is_live = [&](const Source& each) {
-      return each.routes != 0 && each.kind.peer == other && each.kind.action == Action::keep;
-    };
-    if (std::ranges::none_of(sources, is_live)) continue;
-    for (Source& source : sources) {
-      if (source.routes == 0 || source.kind.peer != peer || !source.kind.stale) continue;
-      source.kind.action = Action::flush;
-      sweeps_.insert(key);
-    }
-  }
-}
-
-void Rib::flush_stale_with(Ipv4Address peer, Target target) {
-  const auto use = targets_.find(target);
-  if (use == targets_.end()) return;
-  for (const TableKey key : use->second.tables) {
-    for (Source& source : tables_.at(key).routes.sources()) {
-      Source::Kind& kind = source.kind;
-      spent_ += kVisitCost;
-      if (source.routes == 0 || kind.peer != peer || !kind.stale ||
-          !std::ranges::binary_search(kind.targets, target))
-        continue;
-      kind.action = Action::flush;
-      sweeps_.insert(key);
-    }
-  }
-}
-
 // Only other sandboxes' matter to a client, and each of those has an RD and so a source of its own.
-std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders) const {
+std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders,
+                                           std::optional<TableKey>& from) {
+  constexpr Cost kSliceCost = 100 * kMicrosecond;
   std::set<Ipv4Address> next_hops;
-  if (senders.empty()) return next_hops;
-  for (const TableKey key : peers_.at(client).subscribed) {
-    for (const Source& source : tables_.at(key).routes.sources()) {
+  const PagedSet<TableKey>& subscribed = peers_.at(client).subscribed;
+  auto next = subscribed.lower_bound(from.value_or(TableKey{}));
+  for (const Cost until = spent_ + kSliceCost; next != subscribed.end() && spent_ < until; ++next) {
+    for (const Source& source : std::as_const(tables_).at(*next).routes.sources()) {
       const Source::Kind& kind = source.kind;
-      if (source.best_routes != 0 && kind.stale && kind.action != Action::flush &&
-          std::ranges::binary_search(senders, kind.peer))
+      spent_ += kPathCost;
+      if (source.best_routes != 0 && kind.action != Action::flush && std::ranges::binary_search(senders, kind.peer) &&
+          (kind.stale || is_to_be_marked_stale(kind.peer, *next)))
         next_hops.insert(source.first.next_hop);
     }
   }
+  from = next != subscribed.end() ? std::optional(*next) : std::nullopt;
   return next_hops;
 }
 
 // Tables take turns, so a small customer's routes do not wait for a large one's.
 void Rib::sweep(Cost allowance) {
-  for (const Cost until = spent_ + allowance; has_sweeps() && spent_ < until;) {
+  const Cost until = spent_ + allowance;
+  advance_walks(sweeps_.empty() ? allowance : allowance / 2);
+  while (!sweeps_.empty() && spent_ < until) {
     const TableKey key = next_in_turn(sweeps_, last_swept_);
     Table& table = tables_.at(key);
     sweep_table(key, table);
@@ -391,65 +363,12 @@ void Rib::sweep_table(TableKey key, Table& table) {
 
 void Rib::visit_tables(TableKey from, absl::FunctionRef<bool(TableKey, const RdTable&)> visitor) const {
   auto next = tables_.lower_bound(from);
-  while (next != tables_.end() && visitor(next->first, next->second.routes)) ++next;
+  while (next != tables_.end() && visitor((*next).first, (*next).second.routes)) ++next;
 }
 
-RouteCounts Rib::counts(Ipv4Address address) const {
-  const Peer& peer = peers_.at(address);
-  RouteCounts counts;
-  for (const TableKey key : peer.subscribed) {
-    const Table& table = tables_.at(key);
-    const Filter& filter = table.subscribers.at(address).filter();
-    for (const Source& source : table.routes.sources())
-      counts.advertised += filter.passes(source.kind) ? source.best_routes : 0;
-  }
-  for (const TableKey key : peer.sourced) {
-    for (const Source& source : tables_.at(key).routes.sources()) {
-      if (source.kind.peer != address || source.kind.action == Action::flush) continue;
-      counts.received += source.routes;
-      counts.stale += source.kind.stale ? source.routes : 0;
-    }
-  }
-  return counts;
-}
-
-bool Rib::dismantle() {
-  constexpr uint64_t kSliceBytes = 4 << 20;
-  for (uint64_t freed = 0; !tables_.empty() && freed < kSliceBytes; tables_.erase(tables_.begin()))
-    freed += tables_.begin()->second.charged_bytes * 2;
-  return tables_.empty();
-}
-
-// Whether all that one part names is there in the other.
-bool Rib::is_consistent() const {
-  const auto has_table = [&](TableKey key) { return tables_.contains(key); };
-  const auto has_peer = [&](Ipv4Address address) { return peers_.contains(address); };
-  const auto has_target = [&](Target target) { return targets_.contains(target); };
-  const auto key = [](const auto& entry) { return entry.first; };
-  const auto value = [](const auto& entry) -> const auto& { return entry.second; };
-  const auto peer_fits = [&](const auto& entry) {
-    const auto& [address, peer] = entry;
-    const auto is_subscribed = [&, &address = address](TableKey key) {
-      return has_table(key) && tables_.at(key).subscribers.contains(address);
-    };
-    return std::ranges::all_of(peer.sourced, has_table) &&
-           std::ranges::all_of(peer.subscribed, is_subscribed) &&
-           std::ranges::includes(peer.subscribed, peer.to_refresh) &&
-           std::ranges::includes(peer.subscribed, peer.to_send) &&
-           std::ranges::includes(peer.subscribed, peer.feeding) &&
-           std::ranges::all_of(peer.interests, has_target, key);
-  };
-  const auto table_fits = [&](const Table& table) {
-    const auto exports = [&](Ipv4Address address) { return has_peer(address) && peers_.at(address).rules; };
-    return std::ranges::all_of(table.targets, has_target) &&
-           std::ranges::all_of(table.subscribers, exports, key);
-  };
-  const auto target_fits = [&](const TargetUse& use) {
-    return std::ranges::all_of(use.tables, has_table) && std::ranges::all_of(use.peers, has_peer);
-  };
-  return std::ranges::all_of(peers_, peer_fits) && std::ranges::all_of(tables_, table_fits, value) &&
-         std::ranges::all_of(targets_, target_fits, value) && std::ranges::all_of(sweeps_, has_table) &&
-         std::ranges::all_of(discarding_, has_peer);
+RouteCounts Rib::counts(Ipv4Address peer) const {
+  const RouteCounts* counts = counts_.find(peer);
+  return counts != nullptr ? *counts : RouteCounts{};
 }
 
 }  // namespace perch::border

@@ -6,14 +6,14 @@
 // change of a route looks only at the subscribers that want it, so it costs the same however many peers there
 // are.
 //
-// It is deterministic. What concerns many routes is only noted, and then done by sweep() and pull() a slice
-// at a time.
+// It is deterministic. What concerns many routes or many tables is only noted, and then done by sweep() and
+// pull() a slice at a time. All that is large is paged, so a RIB is copied in constant time.
 
-#include <map>
 #include <set>
 
 #include "base/cost.h"
 #include "bgp/afi_safi.h"
+#include "border/paged.h"
 #include "border/subscription.h"
 
 namespace perch::border {
@@ -30,7 +30,9 @@ struct ExportRules {
 struct RouteCounts {
   uint64_t received = 0;  // and stored, stale ones included
   uint64_t stale = 0;
-  uint64_t advertised = 0;  // or about to be
+  uint64_t advertised = 0;  // as of each table's last turn at being sent
+
+  bool operator==(const RouteCounts&) const = default;
 };
 
 // What the peers must hear of, since the last take_news().
@@ -53,10 +55,10 @@ class Rib {
   // These are counted: a target is wanted until it has been removed as often as it was added.
   void add_interest(Ipv4Address peer, Target target);
   void remove_interest(Ipv4Address peer, Target target);
-  [[nodiscard]] std::vector<Target> imported_targets() const;  // that any client wants
+  [[nodiscard]] const PagedSet<Target>& imported_targets() const { return imported_; }  // that any client wants
 
   [[nodiscard]] std::vector<Target> interests(Ipv4Address peer) const;
-  [[nodiscard]] std::set<Ipv4Address> peers_that_want(Target target) const;
+  [[nodiscard]] PagedSet<Ipv4Address> peers_that_want(Target target) const;
   [[nodiscard]] std::vector<Target> targets_sent_by(Ipv4Address peer) const;
 
   // --- Routes in
@@ -65,6 +67,9 @@ class Rib {
   void announce(Ipv4Address peer, TableKey key, const Path& path, std::span<const Prefix> prefixes,
                 bool external = false);
   void withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes);
+
+  // So much is yet to be done for the peer that no more of its messages should be read.
+  [[nodiscard]] bool is_congested(Ipv4Address peer) const;
 
   // As in routing::Table.
   void flush(Ipv4Address peer, Family family);
@@ -77,20 +82,21 @@ class Rib {
 
   void flush_stale_with(Ipv4Address peer, Target target);
   // The next hops of the stale routes of those `senders`, which are in order, that a client is sent.
-  [[nodiscard]] std::set<Ipv4Address> stale_next_hops(Ipv4Address client,
-                                                      std::span<const Ipv4Address> senders) const;
+  // It reads a slice of the client's tables, and leaves `from` at the next, if there is one.
+  std::set<Ipv4Address> stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders,
+                                        std::optional<TableKey>& from);
 
   // Whether routes that are wanted, and that this peer has sent, were not kept; and whether they would be
   // now.
   [[nodiscard]] bool lacks_routes_of(Ipv4Address peer) const { return !peers_.at(peer).lacking.empty(); }
   [[nodiscard]] bool would_gain_by_refresh(Ipv4Address peer) const;
-  [[nodiscard]] const std::set<Target>& lacking_targets(Ipv4Address peer) const {
+  [[nodiscard]] const PagedSet<Target>& lacking_targets(Ipv4Address peer) const {
     return peers_.at(peer).lacking;
   }
   // The peer is about to send all its routes again.
   void forget_discarded(Ipv4Address peer);
 
-  [[nodiscard]] bool has_sweeps() const { return !sweeps_.empty(); }
+  [[nodiscard]] bool has_sweeps() const { return !sweeps_.empty() || !walks_.empty(); }
   void sweep(Cost allowance);
 
   // --- Routes out (rib_export.cc)
@@ -107,11 +113,14 @@ class Rib {
 
   // Appends UPDATEs until a limit is passed, which the peer is then taken to have. Returns their prefixes.
   size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out);
-  [[nodiscard]] bool has_updates(Ipv4Address peer) const { return !peers_.at(peer).to_send.empty(); }
+  // A peer that exchanges one target for another waits, or it would briefly lose the routes that have both.
+  [[nodiscard]] bool has_updates(Ipv4Address peer) const {
+    return !peers_.at(peer).to_send.empty() && !narrowing_.contains(peer);
+  }
   // Null if the peer is sent nothing of that table.
   [[nodiscard]] const Filter* filter_of(Ipv4Address peer, TableKey key) const;
   // It has not yet been sent every table that it asked for.
-  [[nodiscard]] bool is_feeding(Ipv4Address peer) const { return !peers_.at(peer).feeding.empty(); }
+  [[nodiscard]] bool is_feeding(Ipv4Address peer) const { return !peers_.at(peer).feeding.empty() || walks_.contains(peer); }
   // The peer is feeding until it has been sent all that is pending for it now.
   void count_pending_as_feed(Ipv4Address peer);
 
@@ -133,50 +142,119 @@ class Rib {
   [[nodiscard]] Cost spent() const { return spent_; }  // by this copy
   void charge(Cost cost) { spent_ += cost; }           // for work that is done on its behalf
 
-  // Frees a slice; true when little is left. Nothing but this and the destructor may be called afterwards.
-  bool dismantle();
-
+  // The whole RIB, as every release reads it. That has no place for walks, so they are saved as done.
   template <class Archive>
   void fields(Archive& archive) {
-    archive(tables_, peers_, targets_, discarding_, sweeps_, last_swept_, memory_bytes_, memory_limit_,
-            unimported_limit_, routes_);
-    if constexpr (Archive::kLoading) archive.require(is_consistent());
+    if constexpr (Archive::kLoading) {
+      common_fields(archive);
+      archive.require(archive.ok() && finish_loading());
+    } else {
+      Rib walked = *this;
+      walked.advance_walks(kUnlimited);
+      walked.common_fields(archive);
+    }
   }
+
+  // --- Copies in slices (pour.h, rib_copy.cc)
+
+  auto parts() { return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_); }
+
+  // Saves or loads a RIB that is only a slice of one, exactly as it is.
+  struct AsSlice {
+    Rib& rib;
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(rib.walks_, rib.last_walker_, rib.narrowing_, rib.counts_, rib.imported_);
+      rib.common_fields(archive);
+    }
+  };
+
+  // Slices make a sound RIB if each fits those before it, and their open links add up to zero.
+  [[nodiscard]] bool fits(const Rib& earlier) const;
+  [[nodiscard]] uint64_t open_links() const;
 
  private:
   struct Table {
     RdTable routes;
     std::set<Target> targets;       // that any of its routes has had
     std::set<Ipv4Address> senders;  // that have sent any
-    std::map<Ipv4Address, Subscription> subscribers;
+    // One that its peer does not list as `subscribed` is of a session that has ended, and awaits a walk.
+    PagedMap<Ipv4Address, Subscription> subscribers;
     std::set<Ipv4Address> narrowing;  // those of them that may hold routes which they no longer want
     RecordNumber sweep_cursor = 0;
     uint64_t counted_routes = 0;
     uint64_t charged_bytes = 0;
+
+    auto parts() { return std::tie(subscribers); }
+    [[nodiscard]] Cost copy_cost() const { return (3 + routes.sources().size()) * kMicrosecond + charged_bytes / 8; }
   };
 
   struct Peer {
     bool is_client = false;
     bool has_rt_constraint = false;  // in its latest session
-    std::map<Target, uint32_t> interests;
-    std::set<TableKey> sourced;
-    std::set<Target> discarded;  // of routes that were not kept, as no client imported them
-    std::set<Target> lacking;    // of routes that were not kept, and are wanted
+    PagedMap<Target, uint32_t> interests;
+    PagedSet<TableKey> sourced;
+    PagedSet<Target> discarded;  // of routes that were not kept, as no client imported them
+    PagedSet<Target> lacking;    // of routes that were not kept, and are wanted
 
     std::optional<ExportRules> rules;  // while it is sent routes
-    std::set<TableKey> subscribed;
-    std::set<TableKey> to_send;
-    std::set<TableKey> feeding;     // those of them that it has not caught up with since it asked for them
-    std::set<TableKey> to_refresh;  // when it has
+    PagedSet<TableKey> subscribed;
+    PagedSet<TableKey> to_send;
+    PagedSet<TableKey> feeding;     // those of them that it has not caught up with since it asked for them
+    PagedSet<TableKey> to_refresh;  // when it has
     TableKey last_sent;
+
+    auto parts() {
+      return std::tie(interests, sourced, discarded, lacking, subscribed, to_send, feeding, to_refresh);
+    }
+    [[nodiscard]] static Cost copy_cost() { return kMicrosecond; }
   };
 
   struct TargetUse {
-    std::set<TableKey> tables;
-    std::set<Ipv4Address> peers;
+    PagedSet<TableKey> tables;
+    PagedSet<Ipv4Address> peers;
     uint32_t clients = 0;  // among those
     uint64_t bytes = 0;    // of its tables
+
+    auto parts() { return std::tie(tables, peers); }
+    [[nodiscard]] static Cost copy_cost() { return kMicrosecond / 2; }
   };
+
+  enum class Task : uint8_t {
+    flush,  // these six, for the peer's own routes
+    mark_stale,
+    flush_stale,
+    retain_stale,
+    flush_stale_beside,
+    flush_stale_with,
+    discard_unimported,
+    review,  // these three, for its subscriptions
+    refresh,
+    unsubscribe,
+  };
+
+  struct Walk {
+    Task task{};
+    PagedSet<TableKey> tables;           // that are left
+    PagedMap<Target, uint32_t> targets;  // whose tables come after those
+    std::optional<Family> family;        // if it is only for one
+    Ipv4Address other;                   // of flush_stale_beside
+    Target target{};                     // of flush_stale_with
+
+    auto parts() { return std::tie(tables, targets); }
+    [[nodiscard]] bool has_ended() const { return tables.empty() && targets.empty(); }
+    void edit(Source::Kind& kind) const;
+  };
+
+  using Walks = PagedMap<uint64_t, Walk>;  // numbered in their order, with no gaps
+  using Tally = absl::InlinedVector<std::pair<Ipv4Address, RouteCounts>, 4>;
+
+  template <class Archive>
+  void common_fields(Archive& archive) {
+    archive(tables_, peers_, targets_, discarding_, sweeps_, last_swept_, memory_bytes_, memory_limit_,
+            unimported_limit_, routes_);
+  }
 
   // rib.cc
   Table& find_or_add_table(TableKey key);
@@ -184,7 +262,10 @@ class Rib {
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path, Bytes prefixes);
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path,
               std::span<const Prefix> prefixes);
-  void edit_sources(Ipv4Address peer, Family family, absl::FunctionRef<void(Source::Kind&)> edit);
+  void edit_routes(Table& table, absl::FunctionRef<void()> edit);
+  [[nodiscard]] static Tally tally(const RdTable& routes);
+  void count_routes(const Tally& tally, int sign);
+  void add_counts(Ipv4Address peer, const RouteCounts& more, int sign = 1);
   void sweep_table(TableKey key, Table& table);
   void settle(TableKey key, Table& table);
   [[nodiscard]] bool is_imported(const Targets& targets) const;
@@ -192,26 +273,47 @@ class Rib {
   [[nodiscard]] bool keeps_unimported(Ipv4Address peer) const;
   bool admit(const Source::Kind& kind);
   void on_first_import(Target target);
-  void on_last_import(Target target);
+  void on_last_import(Ipv4Address client, Target target);
   void note_discarded(Ipv4Address peer, const Targets& targets);
   void drop_if_unused(Target target);
-  [[nodiscard]] bool is_consistent() const;
+
+  // rib_walks.cc
+  [[nodiscard]] PagedSet<TableKey> tables_with(Target target) const;
+  void walk_routes(Ipv4Address peer, Task task, Family family);
+  void add_walk(Ipv4Address peer, Walk walk);
+  void advance_walks(Cost allowance);
+  void take_step(Ipv4Address peer);
+  void catch_up(Ipv4Address peer, TableKey key);
+  void visit(Ipv4Address peer, Walk& walk, TableKey key);
+  void discard_if_unimported(Source::Kind& kind);
+  [[nodiscard]] bool is_to_be_marked_stale(Ipv4Address peer, TableKey key) const;
+
+  // rib_copy.cc
+  bool finish_loading();
 
   // rib_export.cc
   Subscription* subscribe(Ipv4Address address, TableKey key, Table& table);
   void unsubscribe(Ipv4Address address, TableKey key);
   [[nodiscard]] static Filter empty_filter(Ipv4Address address, const Peer& peer);
-  void review_subscriptions(Ipv4Address address, Target target);
+  [[nodiscard]] bool is_subscribed(Ipv4Address address, TableKey key) const;
+  void drop_ended_subscription(Ipv4Address address, TableKey key, Table& table);
+  void review_subscription(Ipv4Address address, TableKey key, Table& table);
+  void refresh_subscription(Ipv4Address address, TableKey key);
   void begin_refresh(Ipv4Address address, TableKey key);
   void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                         std::span<const BestChange> changes);
   void on_caught_up(Ipv4Address address, TableKey key, Table& table);
 
-  std::map<TableKey, Table> tables_;
-  std::map<Ipv4Address, Peer> peers_;
-  std::map<Target, TargetUse> targets_;
-  std::set<Ipv4Address> discarding_;  // the peers with discarded targets
-  std::set<TableKey> sweeps_;
+  PagedMap<TableKey, Table> tables_;
+  PagedMap<Ipv4Address, Peer> peers_;
+  PagedMap<Target, TargetUse> targets_;
+  PagedSet<Target> imported_;
+  std::set<Ipv4Address> discarding_;           // the peers with discarded targets
+  PagedMap<Ipv4Address, RouteCounts> counts_;  // these two outlast a peer that is removed
+  PagedMap<Ipv4Address, Walks> walks_;
+  Ipv4Address last_walker_;
+  PagedSet<Ipv4Address> narrowing_;  // peers whose filters may pass targets that they no longer want
+  PagedSet<TableKey> sweeps_;
   TableKey last_swept_;
   uint64_t memory_bytes_ = 0;
   uint64_t memory_limit_ = UINT64_MAX >> 8;
@@ -224,7 +326,7 @@ class Rib {
 
 // The member after `last`, going round. The set must not be empty.
 template <class T>
-T next_in_turn(const std::set<T>& set, T& last) {
+T next_in_turn(const auto& set, T& last) {
   const auto next = set.upper_bound(last);
   return last = next == set.end() ? *set.begin() : *next;
 }

@@ -36,29 +36,35 @@ void Rib::start_export(Ipv4Address address, ExportRules rules) {
   if (peer.rules == rules) return;
   peer.rules = rules;
   peer.has_rt_constraint = rules.families.has(bgp::AfiSafi::rt_constraint);
-  for (const auto& [target, count] : peer.interests) review_subscriptions(address, target);
+  add_walk(address, {.task = Task::review, .targets = peer.interests});
 }
 
 void Rib::stop_export(Ipv4Address address) {
   Peer& peer = peers_.at(address);
-  while (!peer.subscribed.empty()) {
-    const TableKey key = *peer.subscribed.begin();
-    unsubscribe(address, key);
-    settle(key, tables_.at(key));
-  }
+  add_walk(address, {.task = Task::unsubscribe, .tables = peer.subscribed});
+  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh}) set->clear();
+  add_counts(address, {.advertised = counts(address).advertised}, -1);
+  narrowing_.erase(address);
   peer.rules.reset();
 }
 
-void Rib::refresh(Ipv4Address address, Family family) {
-  Peer& peer = peers_.at(address);
-  for (const TableKey key : peer.subscribed) {
-    if (key.family != family) continue;
-    // A refresh waits for the pass that is under way, or a peer that asks often would never see one end.
-    if (peer.feeding.contains(key)) {
-      peer.to_refresh.insert(key);
-    } else {
-      begin_refresh(address, key);
-    }
+void Rib::drop_ended_subscription(Ipv4Address address, TableKey key, Table& table) {
+  if (!table.subscribers.contains(address) || is_subscribed(address, key)) return;
+  unsubscribe(address, key);
+  if (table.routes.empty()) settle(key, table);
+}
+
+void Rib::refresh(Ipv4Address peer, Family family) {
+  add_walk(peer, {.task = Task::refresh, .tables = peers_.at(peer).subscribed, .family = family});
+}
+
+// A refresh waits for the pass that is under way, or a peer that asks often would never see one end.
+void Rib::refresh_subscription(Ipv4Address address, TableKey key) {
+  if (!is_subscribed(address, key)) return;
+  if (Peer& peer = peers_.at(address); peer.feeding.contains(key)) {
+    peer.to_refresh.insert(key);
+  } else {
+    begin_refresh(address, key);
   }
 }
 
@@ -72,9 +78,12 @@ void Rib::begin_refresh(Ipv4Address address, TableKey key) {
 }
 
 const Filter* Rib::filter_of(Ipv4Address peer, TableKey key) const {
-  const auto& subscribers = tables_.at(key).subscribers;
-  const auto found = subscribers.find(peer);
-  return found == subscribers.end() ? nullptr : &found->second.filter();
+  return is_subscribed(peer, key) ? &tables_.at(key).subscribers.at(peer).filter() : nullptr;
+}
+
+bool Rib::is_subscribed(Ipv4Address address, TableKey key) const {
+  const Peer* peer = peers_.find(address);
+  return peer != nullptr && peer->subscribed.contains(key);
 }
 
 // With no targets, so that it passes nothing.
@@ -87,40 +96,44 @@ Subscription* Rib::subscribe(Ipv4Address address, TableKey key, Table& table) {
   Peer& peer = peers_.at(address);
   if (!peer.rules || !peer.rules->families.has(bgp::vpn(key.family))) return nullptr;
   spent_ += kSubscribeCost;
-  const auto [place, is_new] = table.subscribers.try_emplace(address, empty_filter(address, peer));
-  if (is_new) {
-    peer.subscribed.insert(key);
-    memory_bytes_ += place->second.memory_bytes();
-  }
-  return &place->second;
+  if (peer.subscribed.contains(key)) return &table.subscribers.at(address);
+  if (table.subscribers.contains(address)) unsubscribe(address, key);
+  peer.subscribed.insert(key);
+  Subscription& added = table.subscribers[address] = Subscription(empty_filter(address, peer));
+  memory_bytes_ += added.memory_bytes();
+  return &added;
 }
 
 void Rib::unsubscribe(Ipv4Address address, TableKey key) {
-  memory_bytes_ -= tables_.at(key).subscribers.extract(address).mapped().memory_bytes();
-  tables_.at(key).narrowing.erase(address);
+  Table& table = tables_.at(key);
+  const Subscription ended = std::move(table.subscribers.at(address));
+  memory_bytes_ -= ended.memory_bytes();
+  spent_ += kSubscribeCost;
+  table.subscribers.erase(address);
+  table.narrowing.erase(address);
+  if (!is_subscribed(address, key)) return;
+  add_counts(address, {.advertised = ended.advertised()}, -1);
   Peer& peer = peers_.at(address);
-  for (std::set<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
+  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
     set->erase(key);
   news_.peers.insert(address);
 }
 
-// The peer has begun or ceased to want the target.
-void Rib::review_subscriptions(Ipv4Address address, Target target) {
+// The peer's rules have changed, or it has begun or ceased to want one of the table's targets.
+void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
+  Subscription* subscription = has_peer(address) ? subscribe(address, key, table) : nullptr;
+  if (subscription == nullptr) return;
   Peer& peer = peers_.at(address);
-  for (const TableKey key : targets_.at(target).tables) {
-    Table& table = tables_.at(key);
-    Subscription* subscription = subscribe(address, key, table);
-    if (subscription == nullptr) continue;
-    Filter filter = empty_filter(address, peer);
-    for (const Target each : table.targets) {
-      if (peer.interests.contains(each)) filter.targets.push_back(each);
-    }
-    subscription->wake(table.routes.end());
-    subscription->set_filter(std::move(filter), table.routes);
-    if (subscription->holds_unwanted_routes()) table.narrowing.insert(address);
-    peer.to_send.insert(key);
-    peer.feeding.insert(key);
+  Filter filter = empty_filter(address, peer);
+  for (const Target each : table.targets) {
+    if (peer.interests.contains(each)) filter.targets.push_back(each);
   }
+  spent_ += kSubscriberCost * table.targets.size();
+  subscription->wake(table.routes.end());
+  subscription->set_filter(std::move(filter), table.routes);
+  if (subscription->holds_unwanted_routes()) table.narrowing.insert(address);
+  peer.to_send.insert(key);
+  peer.feeding.insert(key);
 }
 
 // `old_end` is where the table's log ended before the changes.
@@ -129,16 +142,18 @@ void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, con
   if (old_end == table.routes.end() && changes.empty()) return;
   absl::InlinedVector<Ipv4Address, 32> concerned(table.narrowing.begin(), table.narrowing.end());
   for (const Target target : targets_changed(table.routes, announced, changes)) {
-    if (const auto use = targets_.find(target); use != targets_.end())
-      concerned.insert(concerned.end(), use->second.peers.begin(), use->second.peers.end());
+    if (const TargetUse* use = std::as_const(targets_).find(target))
+      std::ranges::copy(use->peers, std::back_inserter(concerned));
   }
+  std::ranges::copy(narrowing_, std::back_inserter(concerned));
   sort_and_deduplicate(concerned);
   spent_ += (kSubscriberCost + kToldChangeCost * changes.size()) * concerned.size();
   for (const Ipv4Address address : concerned) {
-    const auto found = table.subscribers.find(address);
-    if (found == table.subscribers.end()) continue;
-    Subscription& subscription = found->second;
-    if (subscription.wake(old_end)) {
+    Subscription* found = table.subscribers.find(address);
+    if (found == nullptr) continue;
+    Subscription& subscription = *found;
+    if (subscription.wake(old_end) && is_subscribed(address, key)) {
+      spent_ += kSubscribeCost;
       peers_.at(address).to_send.insert(key);
       news_.peers.insert(address);
     }
@@ -166,6 +181,9 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
     const Sent sent = subscription.send(
         key, table.routes, std::min(kPrefixesInATurn, limit.prefixes - prefixes), limit.bytes, out);
     memory_bytes_ += subscription.memory_bytes();
+    const uint64_t counted = subscription.advertised();
+    subscription.recount(table.routes);
+    if (subscription.advertised() != counted) add_counts(address, {.advertised = subscription.advertised() - counted});
     prefixes += sent.prefixes;
     spent_ += sent.cost;
     if (subscription.is_idle()) on_caught_up(address, key, table);

@@ -77,6 +77,11 @@ void Filter::add(Target target) {
 
 uint64_t Subscription::memory_bytes() const { return kSubscriptionBytes + withdrawals_.size(); }
 
+void Subscription::recount(const RdTable& table) {
+  advertised_ = 0;
+  for (const Source& source : table.sources()) advertised_ += filter_.passes(source.kind) ? source.best_routes : 0;
+}
+
 bool Subscription::wake(RecordNumber end_of_log) {
   if (!is_idle()) return false;
   cursor_ = end_of_log;

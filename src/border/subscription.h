@@ -55,16 +55,22 @@ class Subscription {
   // Appends UPDATEs for about so many prefixes, or until `out` has about so many bytes.
   Sent send(TableKey key, const RdTable& table, size_t most_prefixes, size_t most_bytes, Buffer& out);
 
+  // The routes that passed the filter at the last recount().
+  [[nodiscard]] uint32_t advertised() const { return advertised_; }
+  void recount(const RdTable& table);
+
   [[nodiscard]] bool is_idle() const { return cursor_ == kIdle; }
   // The peer may hold routes that its filter no longer passes.
   [[nodiscard]] bool holds_unwanted_routes() const { return earlier_ && earlier_->cursor != 0; }
   [[nodiscard]] bool owes_withdrawals() const { return withdrawals_.size() != 0; }
   [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
+  [[nodiscard]] static Cost copy_cost() { return kMicrosecond; }
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(filter_, earlier_, withdrawals_, cursor_, sends_repeats_);
+    archive.advisory(advertised_);
   }
 
  private:
@@ -87,6 +93,7 @@ class Subscription {
   std::optional<EarlierPass> earlier_;
   tcp::ByteQueue withdrawals_;  // packed prefixes
   RecordNumber cursor_ = kIdle;
+  uint32_t advertised_ = 0;
   bool sends_repeats_ = false;  // some record ahead repeats a route that the peer has not been sent
 };
 

@@ -82,7 +82,7 @@ void Holding::on_fetch(Time now, runtime::StreamId stream, const Fetch& fetch) {
     // it.
     if (!journal_.has_history() || is_from_other_build())
       return host_.channels.send(stream, {customer_, NoCopy{fetch.request}});
-    uploads_.emplace_back(stream, fetch.request, *sandbox_, host_);
+    uploads_.emplace_back(stream, fetch, *sandbox_, host_);
   }
   const auto found = std::ranges::find(uploads_, stream, &Upload::stream);
   if (found != uploads_.end() && found->request() == fetch.request) found->on_fetch(now, host_);

@@ -69,6 +69,7 @@ struct Unfollow {};
 struct Fetch {
   Request request{};
   bool first = false;
+  bool takes_slices = false;  // of a border; see sandbox/copy.h
 };
 struct Chunk {
   Request request{};

@@ -15,6 +15,19 @@ size_t bytes_in_flight(size_t idle) {
 
 }  // namespace
 
+Upload::Upload(runtime::StreamId stream, const Fetch& first, sandbox::Sandbox& source, Surroundings& host)
+    : stream_(stream),
+      request_(first.request),
+      sender_(source.start_copy().release(), Scrap{&host.scrapyard}),
+      share_(host.uploads) {
+  if (!first.takes_slices) sender_->send_border_whole();
+}
+
+void Upload::Scrap::operator()(sandbox::CopySender* sender) const {
+  std::unique_ptr<sandbox::CopySender> owned(sender);
+  if (!owned->dismantle()) scrapyard->add(std::move(owned));
+}
+
 bool Upload::is_within_share() const { return share_.has_room(bytes_in_flight(credits_)); }
 
 Time Upload::due_at() const {
@@ -54,7 +67,7 @@ Download::Download(CustomerId customer, const ownership::Process& source, Surrou
       host_(host),
       stream_(host.channels.open(source, Lane::copy)),
       request_(host.next_request()) {
-  for (int i = 0; i < kWindowChunks; ++i) host.channels.send(stream_, {customer, Fetch{request_, i == 0}});
+  for (int i = 0; i < kWindowChunks; ++i) host.channels.send(stream_, {customer, Fetch{.request = request_, .first = i == 0, .takes_slices = true}});
 }
 
 Download::~Download() {

@@ -11,8 +11,7 @@ namespace perch::host {
 
 class Upload {
  public:
-  Upload(runtime::StreamId stream, Request request, sandbox::Sandbox& source, const Surroundings& host)
-      : stream_(stream), request_(request), sender_(source.start_copy()), share_(host.uploads) {}
+  Upload(runtime::StreamId stream, const Fetch& first, sandbox::Sandbox& source, Surroundings& host);
 
   [[nodiscard]] runtime::StreamId stream() const { return stream_; }
   [[nodiscard]] Request request() const { return request_; }
@@ -32,11 +31,17 @@ class Upload {
   bool send_chunk(Time now, CustomerId customer, Position position, Surroundings& host);
 
  private:
+  // A copy that is given up may be all that still holds much of a border.
+  struct Scrap {
+    Scrapyard* scrapyard;
+    void operator()(sandbox::CopySender* sender) const;
+  };
+
   [[nodiscard]] bool is_within_share() const;
 
   runtime::StreamId stream_;
   Request request_;
-  std::unique_ptr<sandbox::CopySender> sender_;
+  std::unique_ptr<sandbox::CopySender, Scrap> sender_;
   Position snapshot_at_;
   Pacer::Share share_;
   int credits_ = 0;

@@ -49,6 +49,7 @@ class ControlPlane {
   [[nodiscard]] const forwarding::Links& links() const { return links_; }
   [[nodiscard]] const bgp::Speaker& speaker() const { return speaker_; }
   [[nodiscard]] const border::Border* border() const { return border_.get(); }  // null for a customer
+  [[nodiscard]] border::Border* border() { return border_.get(); }
   [[nodiscard]] bgp::Summary bgp_summary() const {
     return with_bgp([](const auto& bgp) { return bgp.summary(); });
   }

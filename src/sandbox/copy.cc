@@ -5,14 +5,18 @@
 #include "sandbox/snapshot.h"
 
 // A chunk is the format version and the size of a chunk of the table, four bytes each, and then that chunk.
-// Once the table has ended, a list of the snapshot's attachments follows. The last chunk goes on with the
-// config and the snapshot. Each is sealed.
+// Once the table has ended, a list of the snapshot's attachments follows. The chunk with the last of those
+// goes on with the config and the snapshot. If slices follow, it ends with `true`, and each of them is sent
+// likewise: its attachments, itself, and `true` unless it is the last. Each chunk is sealed.
 
 namespace perch::sandbox {
 namespace {
 
 constexpr size_t kHeaderBytes = 8;
 constexpr size_t kAttachedBytesInAChunk = 128 << 10;  // they are only copied, so a chunk takes more
+constexpr Cost kSlicedByteCost = 30;
+
+using Bulk = border::Border::Bulk;
 
 }  // namespace
 
@@ -22,10 +26,21 @@ struct CopySender::State {
   void take_snapshot(Time now) {
     table.reset();
     config = source.control.config();
+    border::Border* border = sends_slices ? source.control.border() : nullptr;
+    if (border != nullptr) bulk = border->exchange_bulk({});
     snapshot = Snapshot::of(now, source);
+    if (border != nullptr) border->exchange_bulk(*bulk);
   }
 
-  // True if that was all of it.
+  void take_slice(size_t size) {
+    Bulk slice;
+    if (bulk->take_slice(size * kSlicedByteCost, slice)) bulk.reset();
+    TaggedSaver out(snapshot->state, TaggedSaver::Fields::critical);
+    out.collect_attachments(snapshot->attachments);
+    out(slice);
+  }
+
+  // True if that ends the copy.
   bool send_snapshot(Buffer& chunk) {
     Attachments& left = snapshot->attachments;
     size_t count = 0;
@@ -34,19 +49,26 @@ struct CopySender::State {
     Saver out(chunk);
     out(count);
     for (; count > 0; --count, left.pop_front()) out(left.front().bytes());
-    if (left.empty()) out(save_config(*config), snapshot->state);
-    return left.empty();
+    if (!left.empty()) return false;
+    if (config) out(save_config(*std::exchange(config, nullptr)));
+    out(std::exchange(snapshot->state, {}));
+    if (bulk) out(true);
+    return !bulk;
   }
 
   Sandbox::State& source;
   std::optional<routing::TableSender> table;     // until the snapshot
-  std::optional<Snapshot> snapshot;              // with the attachments that are not yet sent
-  std::shared_ptr<const config::Packed> config;  // as of the snapshot
+  std::optional<Snapshot> snapshot;              // or a later slice; what is not yet sent of it
+  std::shared_ptr<const config::Packed> config;  // as of the snapshot, until that is sent
+  std::optional<Bulk> bulk;  // what is left of a border's
+  bool sends_slices = true;
 };
 
 CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source.state_)) {}
 
 CopySender::~CopySender() = default;
+
+void CopySender::send_border_whole() { state_->sends_slices = false; }
 
 CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   State& state = *state_;
@@ -55,6 +77,8 @@ CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   if (state.table) {
     const bool ended = state.table->next(size, chunk.bytes);
     if (ended) state.take_snapshot(now);
+  } else if (state.bulk && state.snapshot->state.empty()) {
+    state.take_slice(size);
   }
   const auto table_bytes = static_cast<uint32_t>(chunk.bytes.size() - kHeaderBytes);
   if (state.snapshot) chunk.last = state.send_snapshot(chunk.bytes);
@@ -71,9 +95,32 @@ bool CopySender::is_spoiled() const { return state_->table && state_->table->is_
 
 bool CopySender::has_snapshot() const { return state_->snapshot.has_value(); }
 
+bool CopySender::dismantle() {
+  state_->table.reset();
+  return !state_->bulk || state_->bulk->dismantle();
+}
+
 struct CopyReceiver::State {
+  Result<> add_snapshot(Time now, Bytes saved_config, Bytes snapshot, Formats spoken) {
+    const auto config = load_config(saved_config, spoken);
+    if (!config) return config.error();
+    copy = std::make_unique<Sandbox::State>(*config, *std::exchange(table, std::nullopt), 0);
+    return Snapshot::restore(now, snapshot, attachments, *copy);
+  }
+
+  Result<> add_slice(Bytes saved, bool is_last) {
+    TaggedLoader in(saved, &attachments);
+    auto slice = in.get<Bulk>();
+    if (!in.finish()) return fail("a slice of the border is refused: {}", to_string(in.refusal()));
+    border::Border* border = copy->control.border();
+    if (border == nullptr || !border->add_slice(std::move(slice), is_last))
+      return fail("a slice of the border does not fit the others");
+    return Ok{};
+  }
+
   routing::TableReceiver receiver;
   std::optional<routing::Table> table;  // once it has ended
+  std::unique_ptr<Sandbox::State> copy;  // from the snapshot on, with that table
   Attachments attachments;
 };
 
@@ -89,7 +136,7 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
   const Bytes table_chunk = header.take(header.u32());
   if (!header.ok()) return fail("a chunk of the copy is cut short");
   if (!spoken.has(format)) return fail("the copy has format {}, and we speak {}", format, to_string(spoken));
-  if (!state_->table) {
+  if (!state_->table && !state_->copy) {
     auto table = state_->receiver.add(table_chunk);
     if (!table) return table.error();
     if (!*table) return std::unique_ptr<Sandbox>();
@@ -101,17 +148,19 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
     state_->attachments.push_back({std::make_shared<Buffer>(copy_of(bytes))});
   if (!in.ok()) return fail("the copy's buffers are malformed");
   if (in.empty()) return std::unique_ptr<Sandbox>();
-  const auto config = load_config(in.get<Bytes>(), spoken);
-  if (!config) return config.error();
-  const auto snapshot = in.get<Bytes>();
+  const Bytes config = state_->copy ? Bytes() : in.get<Bytes>();
+  const auto saved = in.get<Bytes>();
+  const bool is_last = in.empty() || !in.get<bool>();
   if (!in.ok() || !in.empty()) return fail("the copy's snapshot is malformed");
-  auto copy = std::make_unique<Sandbox::State>(*config, *std::exchange(state_->table, std::nullopt), 0);
-  const auto restored = Snapshot::restore(now, snapshot, std::exchange(state_->attachments, {}), *copy);
-  if (!restored) return restored.error();
-  return std::unique_ptr<Sandbox>(new Sandbox(std::move(copy)));
+  const Result<> added =
+      state_->copy ? state_->add_slice(saved, is_last) : state_->add_snapshot(now, config, saved, spoken);
+  state_->attachments.clear();
+  if (!added) return added.error();
+  return std::unique_ptr<Sandbox>(is_last ? new Sandbox(std::move(state_->copy)) : nullptr);
 }
 
 bool CopyReceiver::dismantle() {
+  if (state_->copy) return state_->copy->control.dismantle();
   return state_->table ? state_->table->dismantle() : state_->receiver.dismantle();
 }
 

@@ -6,6 +6,9 @@
 // left, the rest of the state is saved in one step, the *snapshot*. The copy will be exact as of that moment,
 // and needs only the journal from there on. The snapshot shares the TCP buffers instead of copying them, and
 // further chunks bring them if they are many.
+//
+// A border's RIB and peers are too large for that step. They are set aside as they are at the snapshot, which
+// takes constant time, and follow it in slices.
 
 #include "sandbox/sandbox.h"
 
@@ -15,6 +18,9 @@ class CopySender {
  public:
   explicit CopySender(Sandbox& source);
   ~CopySender();
+
+  // For a receiver whose build knows no slices. A border is then saved, and loaded, in one step.
+  void send_border_whole();
 
   struct Chunk {
     Buffer bytes;
@@ -32,6 +38,9 @@ class CopySender {
 
   // The sandbox has restarted while its table was being sent, so the copy must be given up.
   [[nodiscard]] bool is_spoiled() const;
+
+  // As Sandbox::dismantle(), for a copy that is given up. From the first call on it needs no source.
+  bool dismantle();
 
  private:
   struct State;

@@ -7,6 +7,7 @@
 
 #include <string>
 
+#include "base/boxed.h"
 #include "tcp/receiver.h"
 #include "tcp/sender.h"
 
@@ -107,7 +108,7 @@ class Connection {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(sender_, receiver_, md5_key_, state_deadline_, last_challenge_, reset_due_, tuple_, mss_, state_,
+    a(sender_, receiver_, md5_key_.pointer(), state_deadline_, last_challenge_, reset_due_, tuple_, mss_, state_,
       failure_, syns_sent_, acks_due_, syn_due_, scaled_);
     a.require(state_ <= State::time_wait && failure_ <= Failure::aborted &&
               tuple_.local.family == tuple_.remote.family);
@@ -143,7 +144,7 @@ class Connection {
 
   Sender sender_;
   Receiver receiver_;
-  std::unique_ptr<std::string> md5_key_;
+  Boxed<std::string> md5_key_;
   Time state_deadline_ = kNever;  // of the SYN while opening; of the whole connection once we have closed
   Time last_challenge_ = Time::min();
   std::optional<Sequence> reset_due_;

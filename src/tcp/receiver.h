@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/boxed.h"
 #include "tcp/byte_queue.h"
 #include "tcp/segment.h"
 
@@ -49,7 +50,7 @@ class Receiver {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(pending_, next_, edge_, capacity_, scale_, finished_);
+    a(pending_.pointer(), next_, edge_, capacity_, scale_, finished_);
     a.require(consistent());
   }
 
@@ -66,7 +67,7 @@ class Receiver {
   [[nodiscard]] uint32_t room() const;
   [[nodiscard]] bool consistent() const;
 
-  std::unique_ptr<Pending> pending_;
+  Boxed<Pending> pending_;
   Sequence next_;  // RCV.NXT
   Sequence edge_;  // the furthest that we have allowed the peer to send
   uint32_t capacity_ = 0;

@@ -3,6 +3,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/boxed.h"
 #include "tcp/byte_queue.h"
 #include "tcp/flight.h"
 
@@ -67,7 +68,7 @@ class Sender {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(backlog_, unacknowledged_, next_, window_sequence_, window_, largest_window_, congestion_window_,
+    a(backlog_.pointer(), unacknowledged_, next_, window_sequence_, window_, largest_window_, congestion_window_,
       slow_start_threshold_, capacity_, retransmissions_, round_trip_, mss_, scale_, sack_permitted_,
       finishing_);
     a.require(consistent());
@@ -108,7 +109,7 @@ class Sender {
   [[nodiscard]] std::pair<Timer, Time> choose_timer(Time now) const;
   [[nodiscard]] bool consistent() const;
 
-  std::unique_ptr<Backlog> backlog_;
+  Boxed<Backlog> backlog_;
   Sequence unacknowledged_;   // SND.UNA
   Sequence next_;             // SND.NXT
   Sequence window_sequence_;  // SND.WL1

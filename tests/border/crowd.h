@@ -66,7 +66,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
                                   .buffer_kb = 128,
                                   .families = kVpnFamilies | constraint,
                                   .passive = !is_client,
-                                  .md5_password = routing::Shared(std::string(is_client ? "site" : ""))};
+                                  .md5_password = routing::Shared(std::string(is_client && address != kOtherSite ? "site" : ""))};
     Router& router = routers_.try_emplace(address, std::move(settings)).first->second;
     router.session.start(now_);
     return router;

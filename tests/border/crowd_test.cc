@@ -84,6 +84,26 @@ TEST(Crowd, AVpnThatFillsTheBorderCostsNoSessionAndNoOtherVpnARoute) {
   EXPECT_EQ(crowd.at(Crowd::kReflector).refreshes, 0) << "it would not fit now either";
 }
 
+TEST(Crowd, APeerThatNamesTooManyTargetsIsSentEveryRouteAndTakesLittleMemory) {
+  Crowd crowd(config::BorderId::a, 4);
+  for (const Ipv4Address address : {Crowd::kOtherSite, Crowd::client(1), Crowd::client(2)}) crowd.add(address);
+  crowd.run_for(1s);
+  for (const Ipv4Address address : {Crowd::kOtherSite, Crowd::client(2)}) {
+    Buffer messages;
+    for (uint32_t number = 1; number <= 50'000; ++number)
+      bgp::encode_membership(messages, 64500, target(number), address);
+    crowd.send(address, messages);
+  }
+  crowd.run_for(1s);
+  EXPECT_LT(crowd.border().summary().memory_bytes, 1 << 19);
+
+  crowd.announce(Crowd::client(1), 1, {{target(50'000)}}, 1);
+  crowd.run_for(1s);
+  EXPECT_EQ(crowd.at(Crowd::kOtherSite).prefixes, 1);
+  EXPECT_EQ(crowd.at(Crowd::client(2)).prefixes, 0) << "a client is never sent every VPN's routes";
+  EXPECT_EQ(crowd.border().resets(), 0);
+}
+
 TEST(Crowd, TheBordersTakeTurnsToRefreshAReflectorOnceAMinuteAtMost) {
   for (const config::BorderId id : config::kBorderIds) {
     Crowd crowd(id, 1);

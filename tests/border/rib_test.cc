@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "bgp/update.h"
+#include "border/pour.h"
 #include "paths.h"
 
 namespace perch::border {
@@ -57,9 +58,29 @@ Heard pull(Rib& rib, Ipv4Address peer, View& view, Rib::PullLimit limit = kEvery
   return apply_updates(messages, view);
 }
 
+Buffer exactly(Rib& rib) { return save(Rib::AsSlice{rib}); }
+
+Rib copied_in_slices(Rib left) {
+  Rib copy;
+  uint64_t open_links = 0;
+  for (bool is_last = false; !is_last;) {
+    Rib sent;
+    is_last = Pourer(3 * kMicrosecond).pour(left, sent);
+    const Buffer bytes = exactly(sent);
+    Rib received;
+    Rib::AsSlice slice{received};
+    Loader{bytes}(slice);
+    EXPECT_TRUE(received.fits(copy));
+    open_links += received.open_links();
+    Pourer(kUnlimited).pour(received, copy);
+  }
+  EXPECT_EQ(open_links, 0);
+  return copy;
+}
+
 class Trial {
  public:
-  explicit Trial(uint64_t seed) : random_{seed}, keeps_unimported_(seed % 2 == 0) {
+  Trial(uint64_t seed, Cost sweep_cost) : random_{seed}, sweep_cost_(sweep_cost), keeps_unimported_(seed % 2 == 0) {
     rib_.set_memory_limits(1 << 30, keeps_unimported_ ? 1 << 30 : 0);
     for (uint32_t number = 1; number <= 5; ++number) {
       peers_[{number}] = {.is_client = number <= 3, .takes_stale = number != 5};
@@ -74,12 +95,13 @@ class Trial {
     const uint64_t choice = random_.below(100);
     if (choice < 40) return change_routes(address, family);
     if (choice < 70) return void(pull(rib_, address, peer.view, {1 + random_.below(100), 2000, 30'000}));
-    if (choice < 80) return rib_.sweep(20'000);
+    if (choice < 80) return rib_.sweep(sweep_cost_);
     if (choice < 86) return toggle_interest(address);
     if (choice < 88) return toggle_export(address);
     if (choice < 90) return rib_.refresh(address, family);
     if (choice < 91) return void(rib_ = load<Rib>(save(rib_)).value());
     if (choice < 95) return age_routes(address, family);
+    if (choice == 98) return go_on_with_a_copy();
     if (choice == 99) return send_again(address);
     if (choice < 96) return rib_.count_pending_as_feed(address);
     if (choice < 98 && !peer.is_client) {
@@ -89,6 +111,7 @@ class Trial {
   }
 
   void settle_and_check() {
+    rib_.sweep(kUnlimited);
     for (auto& [address, peer] : peers_) {
       if (rib_.lacks_routes_of(address)) send_again(address);
     }
@@ -98,6 +121,10 @@ class Trial {
       ASSERT_FALSE(rib_.has_updates(address));
       ASSERT_TRUE(peer.view == expected_at(address)) << "at peer " << address.value;
       ASSERT_EQ(rib_.counts(address).advertised, peer.view.size());
+      if (!peer.is_client && !keeps_unimported_) continue;
+      ASSERT_EQ(rib_.counts(address).received, peer.sent.size());
+      ASSERT_EQ(rib_.counts(address).stale,
+                std::ranges::count_if(peer.stale, [&sent = peer.sent](const RouteKey& key) { return sent.contains(key); }));
     }
   }
 
@@ -123,6 +150,12 @@ class Trial {
     std::set<RouteKey> stale;
     View view;
   };
+
+  void go_on_with_a_copy() {
+    const Buffer before = exactly(rib_);
+    rib_ = copied_in_slices(rib_);
+    EXPECT_TRUE(exactly(rib_) == before);
+  }
 
   void change_routes(Ipv4Address address, Family family) {
     ModelPeer& peer = peers_.at(address);
@@ -219,16 +252,17 @@ class Trial {
   }
 
   Random random_;
+  Cost sweep_cost_;
   bool keeps_unimported_;
   Rib rib_;
   std::map<Ipv4Address, ModelPeer> peers_;
 };
 
-TEST(Rib, SendsEachPeerWhatAModelSaysThroughAnyMixOfChanges) {
+void compare_with_model(Cost sweep_cost) {
   const char* seeds = std::getenv("PERCH_FUZZ_SEEDS");
   for (uint64_t seed = 1; seed <= (seeds != nullptr ? std::stoull(seeds) : 20); ++seed) {
     SCOPED_TRACE(seed);
-    Trial trial(seed);
+    Trial trial(seed, sweep_cost);
     for (int round = 0; round < 8; ++round) {
       for (int step = 0; step < 300; ++step) trial.step();
       ASSERT_NO_FATAL_FAILURE(trial.settle_and_check());
@@ -236,6 +270,10 @@ TEST(Rib, SendsEachPeerWhatAModelSaysThroughAnyMixOfChanges) {
     trial.check_nothing_is_left();
   }
 }
+
+TEST(Rib, SendsEachPeerWhatAModelSaysThroughAnyMixOfChanges) { compare_with_model(20'000); }
+
+TEST(Rib, DoesSoThoughChangesOvertakeItsWalks) { compare_with_model(1); }
 
 class OneClient : public testing::Test {
  protected:
@@ -267,6 +305,7 @@ TEST_F(OneClient, ANewSessionGetsNeighbouringRoutesOfOnePathTogether) {
   announce(6000, 1);
   rib.stop_export(kOutside);
   rib.start_export(kOutside, {kBothFamilies});
+  rib.sweep(kUnlimited);
   const Heard heard = pull(rib, kOutside, view);
   EXPECT_EQ(view.size(), 6000);
   EXPECT_LT(heard.messages, 60);
@@ -318,7 +357,7 @@ TEST_F(OneClient, AVpnThatFloodsFromOutsideUnderManyRdsLeavesRoomForOthers) {
   announce(3000, 100);
   EXPECT_LT(rib.memory_bytes(), kLimit);
   EXPECT_EQ(rib.counts(kClient).received, 3000);
-  EXPECT_EQ(rib.lacking_targets(kOutside), std::set{target(2)});
+  EXPECT_TRUE(std::ranges::equal(rib.lacking_targets(kOutside), std::set{target(2)}));
   EXPECT_FALSE(rib.would_gain_by_refresh(kOutside));
   for (uint32_t number = 1; number < 30'000; ++number) flood(number, false);
   EXPECT_TRUE(rib.would_gain_by_refresh(kOutside));
@@ -344,6 +383,7 @@ TEST_F(OneClient, ATableCostsNothingForTheClientsThatImportOnlyTheDefaultRouteOf
         rib.add_peer({number}, true);
         rib.add_interest({number}, target(2));
         rib.start_export({number}, {kBothFamilies});
+        rib.sweep(kUnlimited);
         EXPECT_EQ(pull(rib, {number}, view).prefixes, rd);
       }
     };

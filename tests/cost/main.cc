@@ -1,4 +1,4 @@
-// A fuzzer for cost. Each seed plays a hostile customer against a whole sandbox, and fails if one step of a
+// A fuzzer for cost. Each seed plays a hostile customer against a whole sandbox, or a large backbone against a border, and fails if one step of a
 // host takes too long, if the sandbox passes its memory limit, or if it counts its memory wrongly.
 
 #include <map>
@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 
 #include "actions.h"
+#include "borders.h"
 #include "largest.h"
 #include "rig.h"
 
@@ -25,10 +26,13 @@ struct Options {
   double seconds = 0;
   double slower = 1;
   bool largest = false;
+  bool borders = false;
   bool verbose = false;
 };
 
 using Story = std::function<void(Stopwatch& watch, bool verbose)>;
+
+void play_customer(uint64_t seed, Stopwatch& watch, bool verbose) { play(seed, watch, verbose); }
 
 double in_ms(Duration duration) { return to_seconds(duration) * 1e3; }
 
@@ -38,7 +42,8 @@ class Fuzzer {
 
   int run() {
     for (const uint64_t seed : options_.seeds) try_seed(seed);
-    for (const Largest& each : options_.largest ? largest_configs() : std::vector<Largest>())
+    if (options_.largest && options_.borders) try_story("the largest border", play_largest_border);
+    for (const Largest& each : options_.largest && !options_.borders ? largest_configs() : std::vector<Largest>())
       try_story(each.name, [&](Stopwatch& watch, bool /*verbose*/) { play(each, watch); });
     const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options_.seconds);
     for (std::random_device random; std::chrono::steady_clock::now() < end;) try_seed(random());
@@ -50,7 +55,7 @@ class Fuzzer {
  private:
   void try_seed(uint64_t seed) {
     try_story(fmt::format("seed {}", seed),
-              [seed](Stopwatch& watch, bool verbose) { play(seed, watch, verbose); });
+              std::bind_front(options_.borders ? play_border : play_customer, seed));
   }
 
   void try_story(const std::string& name, const Story& story) {
@@ -114,6 +119,7 @@ int main(int argc, char** argv) {
   app.add_option("--seconds", options.seconds, "Then play random seeds for this long");
   app.add_option("--slower", options.slower, "Multiply the bounds on time by this");
   app.add_flag("--largest", options.largest, "Also play the largest configs that docs/config.md allows");
+  app.add_flag("--borders", options.borders, "Play borders in place of customers");
   app.add_flag("--verbose", options.verbose, "Say what each seed does");
   CLI11_PARSE(app, argc, argv);
   return perch::cost_fuzz::Fuzzer(std::move(options)).run();

@@ -77,19 +77,26 @@ void Rig::add_routers() {
                              open_of(neighbour.asn, neighbour.address, {AfiSafi::ipv4, AfiSafi::ipv6}));
     router.next_hops = {neighbour.address, address_on(circuit, static_cast<uint32_t>(1 + n), Family::ipv6)};
     router.md5_password = neighbour.md5_password;
-  }
-  for (const Ipv4Address reflector : config.site.reflectors) {
-    const IpAddress address = IpAddress::from(reflector);
-    FakeRouter& router = routers.emplace_back(
-        bgp::Envelope{config.site.core.vni, IpAddress::from(*customer.identity.address), address},
-        open_of(kSiteAsn, address, {AfiSafi::vpnv4, AfiSafi::vpnv6}));
-    router.next_hops = {test::ip("100.65.0.9"), test::ip("100.65.0.9")};
-    router.tag = {config::RouteDistinguisher{99}, config::Label{2099}};
-  }
-  for (size_t n = 0; FakeRouter & router : routers) {
     router.remembers = false;
-    router_at_[router.envelope.remote] = n++;
+    router_at_[neighbour.address] = routers.size() - 1;
   }
+  for (const Ipv4Address reflector : config.site.reflectors) add_backbone_router(reflector, false);
+  if (!config.site.borders) return;
+  for (const config::BorderPeer& peer : config.site.borders->peers)
+    add_backbone_router(peer.address, peer.role == config::PeerRole::site);
+}
+
+FakeRouter& Rig::add_backbone_router(Ipv4Address address, bool has_rt_constraint) {
+  const IpAddress remote = IpAddress::from(address);
+  const bgp::AfiSafiSet constraint = has_rt_constraint ? bgp::AfiSafiSet{AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
+  router_at_[remote] = routers.size();
+  FakeRouter& router = routers.emplace_back(
+      bgp::Envelope{config.site.core.vni, IpAddress::from(*config.customer.identity.address), remote},
+      open_of(kSiteAsn, remote, bgp::AfiSafiSet{AfiSafi::vpnv4, AfiSafi::vpnv6} | constraint));
+  router.next_hops = {test::ip("100.65.0.9"), test::ip("100.65.0.9")};
+  router.tag = {config::RouteDistinguisher{99}, config::Label{2099}};
+  router.remembers = false;
+  return router;
 }
 
 void Rig::configure() {

@@ -25,9 +25,10 @@ class Rig {
   Rig(config::Router initial, Stopwatch& watch);
 
   config::Router config;                          // edit it, then configure()
-  std::vector<bgp::testing::FakeRouter> routers;  // the customer's, then two reflectors
+  std::vector<bgp::testing::FakeRouter> routers;  // the customer's, then two reflectors; or a border's peers
   bool collector_reads = true;
 
+  bgp::testing::FakeRouter& add_backbone_router(Ipv4Address address, bool has_rt_constraint);
   void configure();
   // Until nothing is left to do, but for so many rounds at most.
   void run(size_t rounds);

@@ -22,6 +22,7 @@ void add_sandbox(Layout& layout) {
   const auto config = std::make_shared<const config::Packed>(Vpn::provider_edge(0, {}));
   layout.add("sandbox", sandbox::ControlPlane(config, {}, 0));
   layout.add("border", border::Border(config, 0));
+  layout.add<border::Border::Bulk>("border-slice");
   layout.add<forwarding::Meters>("meters");
   layout.add<forwarding::WaitingPacket>("waiting-packet");
   layout.add<routing::Ledger>("table-ledger");
