@@ -162,8 +162,8 @@ class Session {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(settings_, channels_, last_ending_.pointer(), last_failure_.pointer(), idle_until_, connect_at_, changed_at_,
-            unexplained_reset_at_, resets_, failures_, awaits_bfd_);
+    archive(settings_, channels_, last_ending_.pointer(), last_failure_.pointer(), idle_until_, connect_at_,
+            changed_at_, unexplained_reset_at_, resets_, failures_, awaits_bfd_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
   }

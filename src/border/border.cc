@@ -173,7 +173,8 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
   bgp::CircuitSink sink(site().core.vni, out);
   sibling_.poll(now, sink);
   const Cost until = rib_.spent() + kPollCost;
-  for (Cost cost = 0; !timers_.empty() && timers_.begin()->first <= now && rib_.spent() + cost + sink.cost() < until;
+  for (Cost cost = 0;
+       !timers_.empty() && timers_.begin()->first <= now && rib_.spent() + cost + sink.cost() < until;
        cost += kPolledPeerCost) {
     const Ipv4Address address = timers_.begin()->second;
     PeerContext context = context_at(now);
@@ -413,7 +414,8 @@ void Border::update_status(Ipv4Address address) {
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = peer.can_read(rib_),
               .is_backlogged = peer.is_client() && is_half_unread(session),
-              .can_write = can_send_updates(peer) || peer.owes_stale_pes() || peer.can_send_end_of_rib(rib_, restart_),
+              .can_write =
+                  can_send_updates(peer) || peer.owes_stale_pes() || peer.can_send_end_of_rib(rib_, restart_),
               .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address)});
 }
 

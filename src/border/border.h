@@ -78,8 +78,8 @@ class Border {
   [[nodiscard]] nlohmann::json describe_peers(Time now, const bgp::PeerSelection& selection) const;
   [[nodiscard]] const Rib& rib() const { return rib_; }
 
-  // All that grows with the routes and the peers (bulk.cc). It is copied in constant time, and a copy stays as
-  // it is while the border works on. A slice of it is a Bulk too.
+  // All that grows with the routes and the peers (bulk.cc). It is copied in constant time, and a copy stays
+  // as it is while the border works on. A slice of it is a Bulk too.
   struct Bulk {
     Rib rib;
     PagedMap<Ipv4Address, Entry> peers;

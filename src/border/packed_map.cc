@@ -365,6 +365,8 @@ bool PackedMap::visit(Bytes from, Visitor visitor) const {
 }
 
 // The allocator rounds a page up by a tenth on average.
-uint64_t PackedMap::memory_bytes() const { return bytes_ + bytes_ / 10 + pages_->size() * kPageOverheadBytes; }
+uint64_t PackedMap::memory_bytes() const {
+  return bytes_ + bytes_ / 10 + pages_->size() * kPageOverheadBytes;
+}
 
 }  // namespace perch::border

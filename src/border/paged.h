@@ -3,15 +3,15 @@
 // An ordered set and map that are copied in constant time. A copy shares all with the original, and whichever
 // of them changes first copies the list of pages, the one page and the one value that it touches.
 //
-// So a border can be set aside as it is, and a walk can take a set of tables as its list of what is left to do.
-// A change ends all iterators. References to a map's values last, unless the values are plain numbers or
+// So a border can be set aside as it is, and a walk can take a set of tables as its list of what is left to
+// do. A change ends all iterators. References to a map's values last, unless the values are plain numbers or
 // structures of them.
-
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 #include <memory>
 #include <utility>
+
+#include <absl/container/inlined_vector.h>
 
 #include "base/check.h"
 

@@ -160,8 +160,9 @@ Time Peer::next_deadline(const Rib& rib) const {
   Time refresh_at = kNever;
   if (session_.established() != nullptr && rib.lacks_routes_of(address()))
     refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
-  return std::min(
-      {session_.next_deadline(), stale_.deadline(), memberships_by_ != kOverdue ? memberships_by_ : kNever, end_of_rib_deadline(), refresh_at});
+  return std::min({session_.next_deadline(), stale_.deadline(),
+                   memberships_by_ != kOverdue ? memberships_by_ : kNever, end_of_rib_deadline(),
+                   refresh_at});
 }
 
 bool Peer::continues_predecessor(const PeerContext& context) const {

@@ -165,8 +165,8 @@ class Peer {
   Time refresh_at_ = kNever;      // while the RIB lacks routes of this peer
   Time may_refresh_at_{};
   std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
-  std::optional<config::PeerRole> role_;  // none for a client
-  bgp::AfiSafiSet awaited_;               // the End-of-RIBs that have yet to come in this session
+  std::optional<config::PeerRole> role_;    // none for a client
+  bgp::AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed
   uint32_t ended_targets_ = 0;      // and those for which it has had End-of-RIB
   bool awaits_restart_ = false;     // routes that we have got back since its session began are not yet so

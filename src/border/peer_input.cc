@@ -65,7 +65,8 @@ void Peer::read(PeerContext& context, Cost allowance) {
   Listener listener(*this, context, until);
   const bgp::SessionContext lent = listener.lend();
   if (memberships_by_ == kOverdue) end_memberships(context.rib);
-  while (context.rib.spent() < until && !context.rib.is_congested(address()) && session_.read(lent)) context.rib.charge(kMessageCost);
+  while (context.rib.spent() < until && !context.rib.is_congested(address()) && session_.read(lent))
+    context.rib.charge(kMessageCost);
 }
 
 std::optional<bgp::Notification> Peer::Listener::on_update(bgp::Channel& channel, Bytes body) {
@@ -162,7 +163,8 @@ void Peer::mark_memberships_stale() { memberships_.fill(true); }
 void Peer::end_memberships(Rib& rib) {
   constexpr size_t kRemovedAtOnce = 256;
   std::vector<Membership> stale;
-  for (auto next = memberships_.begin(); next != memberships_.end() && stale.size() < kRemovedAtOnce; ++next) {
+  for (auto next = memberships_.begin(); next != memberships_.end() && stale.size() < kRemovedAtOnce;
+       ++next) {
     if ((*next).second) stale.push_back((*next).first);
   }
   for (const Membership& membership : stale) remove_membership(rib, membership);

@@ -123,7 +123,8 @@ void Peer::tell_of_stale_routes(const PeerContext& context) {
 
 void Peer::name_stale_pes(const PeerContext& context) {
   if (!owes_stale_pes()) return;
-  for (const Ipv4Address pe : context.rib.stale_next_hops(address(), context.stale_reflectors, stale_pes_from_))
+  for (const Ipv4Address pe :
+       context.rib.stale_next_hops(address(), context.stale_reflectors, stale_pes_from_))
     send_membership(context.now, bgp::notice(bgp::Notice::stale_pe, pe), true);
 }
 

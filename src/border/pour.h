@@ -14,8 +14,8 @@ namespace perch::border {
 
 class Pourer {
  public:
-  // Costs are those of saving or loading what is poured. A value that is more than a few numbers says what its
-  // fields cost by `copy_cost()`.
+  // Costs are those of saving or loading what is poured. A value that is more than a few numbers says what
+  // its fields cost by `copy_cost()`.
   explicit Pourer(Cost allowance) : allowance_(allowance) {}
 
   // Each returns whether it has moved all that was left.

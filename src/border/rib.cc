@@ -237,7 +237,8 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
             kSourceCost * table.routes.sources().size() + kRouteCost * changes.size();
 }
 
-// Whatever changes the number or the kind of a table's routes goes through here, which keeps the peers' counts.
+// Whatever changes the number or the kind of a table's routes goes through here, which keeps the peers'
+// counts.
 void Rib::edit_routes(Table& table, absl::FunctionRef<void()> edit) {
   const Tally before = tally(table.routes);
   edit();
@@ -282,7 +283,8 @@ void Rib::settle(TableKey key, Table& table) {
   for (const Target target : table.targets) targets_.at(target).bytes += growth;
   if (!table.routes.empty()) return;
   // A subscription to an empty table ends once it has sent its withdrawals, and comes back here then.
-  if (std::any_of(table.subscribers.begin(), table.subscribers.end(), [](const auto& each) { return each.second.owes_withdrawals(); }))
+  if (std::any_of(table.subscribers.begin(), table.subscribers.end(),
+                  [](const auto& each) { return each.second.owes_withdrawals(); }))
     return;
   while (!table.subscribers.empty()) unsubscribe(table.subscribers.first_key(), key);
   for (const Ipv4Address address : table.senders) {
@@ -312,7 +314,8 @@ std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const I
     for (const Source& source : std::as_const(tables_).at(*next).routes.sources()) {
       const Source::Kind& kind = source.kind;
       spent_ += kPathCost;
-      if (source.best_routes != 0 && kind.action != Action::flush && std::ranges::binary_search(senders, kind.peer) &&
+      if (source.best_routes != 0 && kind.action != Action::flush &&
+          std::ranges::binary_search(senders, kind.peer) &&
           (kind.stale || is_to_be_marked_stale(kind.peer, *next)))
         next_hops.insert(source.first.next_hop);
     }

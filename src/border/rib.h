@@ -55,7 +55,9 @@ class Rib {
   // These are counted: a target is wanted until it has been removed as often as it was added.
   void add_interest(Ipv4Address peer, Target target);
   void remove_interest(Ipv4Address peer, Target target);
-  [[nodiscard]] const PagedSet<Target>& imported_targets() const { return imported_; }  // that any client wants
+  [[nodiscard]] const PagedSet<Target>& imported_targets() const {
+    return imported_;
+  }  // that any client wants
 
   [[nodiscard]] std::vector<Target> interests(Ipv4Address peer) const;
   [[nodiscard]] PagedSet<Ipv4Address> peers_that_want(Target target) const;
@@ -120,7 +122,9 @@ class Rib {
   // Null if the peer is sent nothing of that table.
   [[nodiscard]] const Filter* filter_of(Ipv4Address peer, TableKey key) const;
   // It has not yet been sent every table that it asked for.
-  [[nodiscard]] bool is_feeding(Ipv4Address peer) const { return !peers_.at(peer).feeding.empty() || walks_.contains(peer); }
+  [[nodiscard]] bool is_feeding(Ipv4Address peer) const {
+    return !peers_.at(peer).feeding.empty() || walks_.contains(peer);
+  }
   // The peer is feeding until it has been sent all that is pending for it now.
   void count_pending_as_feed(Ipv4Address peer);
 
@@ -157,7 +161,9 @@ class Rib {
 
   // --- Copies in slices (pour.h, rib_copy.cc)
 
-  auto parts() { return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_); }
+  auto parts() {
+    return std::tie(tables_, targets_, peers_, sweeps_, walks_, narrowing_, counts_, imported_);
+  }
 
   // Saves or loads a RIB that is only a slice of one, exactly as it is.
   struct AsSlice {
@@ -187,7 +193,9 @@ class Rib {
     uint64_t charged_bytes = 0;
 
     auto parts() { return std::tie(subscribers); }
-    [[nodiscard]] Cost copy_cost() const { return (3 + routes.sources().size()) * kMicrosecond + charged_bytes / 8; }
+    [[nodiscard]] Cost copy_cost() const {
+      return (3 + routes.sources().size()) * kMicrosecond + charged_bytes / 8;
+    }
   };
 
   struct Peer {

@@ -6,7 +6,9 @@
 namespace perch::border {
 namespace {
 
-uint64_t link(Target target, TableKey key) { return mix(mix(mix(raw(target)) + raw(key.rd)) + raw(key.family)); }
+uint64_t link(Target target, TableKey key) {
+  return mix(mix(mix(raw(target)) + raw(key.rd)) + raw(key.family));
+}
 uint64_t link(Target target, Ipv4Address peer) { return mix(mix(~raw(target)) + peer.value); }
 
 }  // namespace
@@ -34,19 +36,21 @@ bool Rib::fits(const Rib& earlier) const {
     const Ipv4Address address = entry.first;
     const Peer& peer = entry.second;
     const auto has_subscription = [&](TableKey key) {
-      return std::ranges::any_of(std::array{earlier.tables_.find(key), tables_.find(key)}, [&](const Table* table) {
-        return table != nullptr && table->subscribers.contains(address);
-      });
+      return std::ranges::any_of(
+          std::array{earlier.tables_.find(key), tables_.find(key)},
+          [&](const Table* table) { return table != nullptr && table->subscribers.contains(address); });
     };
     const auto is_listed = [&](TableKey key) {
       return earlier.is_subscribed(address, key) || peer.subscribed.contains(key);
     };
-    return std::ranges::all_of(peer.sourced, has_table) && std::ranges::all_of(peer.subscribed, has_subscription) &&
+    return std::ranges::all_of(peer.sourced, has_table) &&
+           std::ranges::all_of(peer.subscribed, has_subscription) &&
            std::ranges::all_of(peer.to_send, is_listed) && std::ranges::all_of(peer.feeding, is_listed) &&
            std::ranges::all_of(peer.to_refresh, is_listed);
   };
   return std::all_of(peers_.begin(), peers_.end(), peer_fits) && std::ranges::all_of(sweeps_, has_table) &&
-         std::ranges::all_of(discarding_, [&](Ipv4Address each) { return earlier.has_peer(each) || has_peer(each); });
+         std::ranges::all_of(discarding_,
+                             [&](Ipv4Address each) { return earlier.has_peer(each) || has_peer(each); });
 }
 
 bool Rib::finish_loading() {

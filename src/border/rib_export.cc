@@ -42,7 +42,8 @@ void Rib::start_export(Ipv4Address address, ExportRules rules) {
 void Rib::stop_export(Ipv4Address address) {
   Peer& peer = peers_.at(address);
   add_walk(address, {.task = Task::unsubscribe, .tables = peer.subscribed});
-  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh}) set->clear();
+  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
+    set->clear();
   add_counts(address, {.advertised = counts(address).advertised}, -1);
   narrowing_.erase(address);
   peer.rules.reset();
@@ -183,7 +184,8 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
     memory_bytes_ += subscription.memory_bytes();
     const uint64_t counted = subscription.advertised();
     subscription.recount(table.routes);
-    if (subscription.advertised() != counted) add_counts(address, {.advertised = subscription.advertised() - counted});
+    if (subscription.advertised() != counted)
+      add_counts(address, {.advertised = subscription.advertised() - counted});
     prefixes += sent.prefixes;
     spent_ += sent.cost;
     if (subscription.is_idle()) on_caught_up(address, key, table);

@@ -1,8 +1,8 @@
 // What is to be done to each of many tables, a table at a time.
 //
-// Each peer's walks go in order, and the peers take turns. A walk's tables are those of the moment at which it
-// was asked for. If the peer announces a route in one of them meanwhile, that table has its turn first, so no
-// walk touches a route that is younger than itself.
+// Each peer's walks go in order, and the peers take turns. A walk's tables are those of the moment at which
+// it was asked for. If the peer announces a route in one of them meanwhile, that table has its turn first, so
+// no walk touches a route that is younger than itself.
 
 #include "border/rib.h"
 

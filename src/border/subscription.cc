@@ -79,7 +79,8 @@ uint64_t Subscription::memory_bytes() const { return kSubscriptionBytes + withdr
 
 void Subscription::recount(const RdTable& table) {
   advertised_ = 0;
-  for (const Source& source : table.sources()) advertised_ += filter_.passes(source.kind) ? source.best_routes : 0;
+  for (const Source& source : table.sources())
+    advertised_ += filter_.passes(source.kind) ? source.best_routes : 0;
 }
 
 bool Subscription::wake(RecordNumber end_of_log) {

@@ -67,7 +67,9 @@ Download::Download(CustomerId customer, const ownership::Process& source, Surrou
       host_(host),
       stream_(host.channels.open(source, Lane::copy)),
       request_(host.next_request()) {
-  for (int i = 0; i < kWindowChunks; ++i) host.channels.send(stream_, {customer, Fetch{.request = request_, .first = i == 0, .takes_slices = true}});
+  for (int i = 0; i < kWindowChunks; ++i)
+    host.channels.send(stream_,
+                       {customer, Fetch{.request = request_, .first = i == 0, .takes_slices = true}});
 }
 
 Download::~Download() {

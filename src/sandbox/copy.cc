@@ -60,7 +60,7 @@ struct CopySender::State {
   std::optional<routing::TableSender> table;     // until the snapshot
   std::optional<Snapshot> snapshot;              // or a later slice; what is not yet sent of it
   std::shared_ptr<const config::Packed> config;  // as of the snapshot, until that is sent
-  std::optional<Bulk> bulk;  // what is left of a border's
+  std::optional<Bulk> bulk;                      // what is left of a border's
   bool sends_slices = true;
 };
 
@@ -119,7 +119,7 @@ struct CopyReceiver::State {
   }
 
   routing::TableReceiver receiver;
-  std::optional<routing::Table> table;  // once it has ended
+  std::optional<routing::Table> table;   // once it has ended
   std::unique_ptr<Sandbox::State> copy;  // from the snapshot on, with that table
   Attachments attachments;
 };

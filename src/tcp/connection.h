@@ -108,8 +108,8 @@ class Connection {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(sender_, receiver_, md5_key_.pointer(), state_deadline_, last_challenge_, reset_due_, tuple_, mss_, state_,
-      failure_, syns_sent_, acks_due_, syn_due_, scaled_);
+    a(sender_, receiver_, md5_key_.pointer(), state_deadline_, last_challenge_, reset_due_, tuple_, mss_,
+      state_, failure_, syns_sent_, acks_due_, syn_due_, scaled_);
     a.require(state_ <= State::time_wait && failure_ <= Failure::aborted &&
               tuple_.local.family == tuple_.remote.family);
   }

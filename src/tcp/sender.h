@@ -68,9 +68,9 @@ class Sender {
 
   template <class Archive>
   void fields(Archive& a) {
-    a(backlog_.pointer(), unacknowledged_, next_, window_sequence_, window_, largest_window_, congestion_window_,
-      slow_start_threshold_, capacity_, retransmissions_, round_trip_, mss_, scale_, sack_permitted_,
-      finishing_);
+    a(backlog_.pointer(), unacknowledged_, next_, window_sequence_, window_, largest_window_,
+      congestion_window_, slow_start_threshold_, capacity_, retransmissions_, round_trip_, mss_, scale_,
+      sack_permitted_, finishing_);
     a.require(consistent());
   }
 

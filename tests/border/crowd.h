@@ -56,17 +56,18 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     const bool is_client = address != kReflector;
     const bgp::AfiSafiSet constraint =
         is_client ? bgp::AfiSafiSet{bgp::AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
-    bgp::SessionSettings settings{.local = IpAddress::from(address),
-                                  .remote = IpAddress::from(*config_->outline().customer.identity.address),
-                                  .mss = 8960,
-                                  .hold_s = 9,
-                                  .local_asn = 64500,
-                                  .remote_asn = 64500,
-                                  .router_id = address,
-                                  .buffer_kb = 128,
-                                  .families = kVpnFamilies | constraint,
-                                  .passive = !is_client,
-                                  .md5_password = routing::Shared(std::string(is_client && address != kOtherSite ? "site" : ""))};
+    bgp::SessionSettings settings{
+        .local = IpAddress::from(address),
+        .remote = IpAddress::from(*config_->outline().customer.identity.address),
+        .mss = 8960,
+        .hold_s = 9,
+        .local_asn = 64500,
+        .remote_asn = 64500,
+        .router_id = address,
+        .buffer_kb = 128,
+        .families = kVpnFamilies | constraint,
+        .passive = !is_client,
+        .md5_password = routing::Shared(std::string(is_client && address != kOtherSite ? "site" : ""))};
     Router& router = routers_.try_emplace(address, std::move(settings)).first->second;
     router.session.start(now_);
     return router;

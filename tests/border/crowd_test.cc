@@ -86,7 +86,8 @@ TEST(Crowd, AVpnThatFillsTheBorderCostsNoSessionAndNoOtherVpnARoute) {
 
 TEST(Crowd, APeerThatNamesTooManyTargetsIsSentEveryRouteAndTakesLittleMemory) {
   Crowd crowd(config::BorderId::a, 4);
-  for (const Ipv4Address address : {Crowd::kOtherSite, Crowd::client(1), Crowd::client(2)}) crowd.add(address);
+  for (const Ipv4Address address : {Crowd::kOtherSite, Crowd::client(1), Crowd::client(2)})
+    crowd.add(address);
   crowd.run_for(1s);
   for (const Ipv4Address address : {Crowd::kOtherSite, Crowd::client(2)}) {
     Buffer messages;

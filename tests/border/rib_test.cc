@@ -80,7 +80,8 @@ Rib copied_in_slices(Rib left) {
 
 class Trial {
  public:
-  Trial(uint64_t seed, Cost sweep_cost) : random_{seed}, sweep_cost_(sweep_cost), keeps_unimported_(seed % 2 == 0) {
+  Trial(uint64_t seed, Cost sweep_cost)
+      : random_{seed}, sweep_cost_(sweep_cost), keeps_unimported_(seed % 2 == 0) {
     rib_.set_memory_limits(1 << 30, keeps_unimported_ ? 1 << 30 : 0);
     for (uint32_t number = 1; number <= 5; ++number) {
       peers_[{number}] = {.is_client = number <= 3, .takes_stale = number != 5};
@@ -124,7 +125,8 @@ class Trial {
       if (!peer.is_client && !keeps_unimported_) continue;
       ASSERT_EQ(rib_.counts(address).received, peer.sent.size());
       ASSERT_EQ(rib_.counts(address).stale,
-                std::ranges::count_if(peer.stale, [&sent = peer.sent](const RouteKey& key) { return sent.contains(key); }));
+                std::ranges::count_if(
+                    peer.stale, [&sent = peer.sent](const RouteKey& key) { return sent.contains(key); }));
     }
   }
 

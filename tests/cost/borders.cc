@@ -45,15 +45,18 @@ config::Router border_config() {
 
 void announce(FakeRouter& router, uint64_t rd, size_t vpn) {
   Buffer message;
-  bgp::UpdateWriter(message, AfiSafi::vpnv4, router.envelope.remote, {config::RouteDistinguisher{rd}, config::Label{16}})
-      .announce(border::path_of({{border::target(static_cast<uint32_t>(vpn))}}).attributes, Buffer{24, 10, 0, 0});
+  bgp::UpdateWriter(message, AfiSafi::vpnv4, router.envelope.remote,
+                    {config::RouteDistinguisher{rd}, config::Label{16}})
+      .announce(border::path_of({{border::target(static_cast<uint32_t>(vpn))}}).attributes,
+                Buffer{24, 10, 0, 0});
   router.send(message);
 }
 
 void name_targets(FakeRouter& router, size_t first, size_t count) {
   Buffer messages;
   for (size_t vpn = first; vpn < first + count; ++vpn)
-    bgp::encode_membership(messages, kSiteAsn, border::target(static_cast<uint32_t>(vpn)), router.open.router_id);
+    bgp::encode_membership(messages, kSiteAsn, border::target(static_cast<uint32_t>(vpn)),
+                           router.open.router_id);
   router.send(messages);
 }
 
@@ -92,7 +95,8 @@ class Player {
 
   void cease() {
     say("the other site and the largest client end their sessions, and return");
-    for (const size_t index : {kOtherSite, kFirstClient}) rig_.routers[index].notify({bgp::ErrorCode::shut_down});
+    for (const size_t index : {kOtherSite, kFirstClient})
+      rig_.routers[index].notify({bgp::ErrorCode::shut_down});
     settle();
     connect(kOtherSite, kFirstClient + 1);
   }
@@ -119,8 +123,9 @@ class Player {
     connect_all();
   }
 
-  static constexpr std::array kEvents{&Player::query, &Player::reset_reflector, &Player::refresh, &Player::cease,
-                                      &Player::reconfigure, &Player::copy, &Player::restart};
+  static constexpr std::array kEvents{&Player::query,  &Player::reset_reflector, &Player::refresh,
+                                      &Player::cease,  &Player::reconfigure,     &Player::copy,
+                                      &Player::restart};
 
  private:
   void say(std::string_view what) const {
@@ -169,8 +174,10 @@ class Player {
 
 void play_border(uint64_t seed, Stopwatch& watch, bool verbose) {
   Dice dice(seed);
-  Player player({dice.size(kLargest.rds / 10), dice.size(kLargest.clients), dice.size(kLargest.memberships)}, watch, verbose);
-  for (int events = 0; events < 8; ++events) (player.*Player::kEvents.at(dice.below(Player::kEvents.size())))();
+  Player player({dice.size(kLargest.rds / 10), dice.size(kLargest.clients), dice.size(kLargest.memberships)},
+                watch, verbose);
+  for (int events = 0; events < 8; ++events)
+    (player.*Player::kEvents.at(dice.below(Player::kEvents.size())))();
 }
 
 void play_largest_border(Stopwatch& watch, bool verbose) {

@@ -1,5 +1,6 @@
-// A fuzzer for cost. Each seed plays a hostile customer against a whole sandbox, or a large backbone against a border, and fails if one step of a
-// host takes too long, if the sandbox passes its memory limit, or if it counts its memory wrongly.
+// A fuzzer for cost. Each seed plays a hostile customer against a whole sandbox, or a large backbone against
+// a border, and fails if one step of a host takes too long, if the sandbox passes its memory limit, or if it
+// counts its memory wrongly.
 
 #include <map>
 #include <random>
@@ -43,7 +44,8 @@ class Fuzzer {
   int run() {
     for (const uint64_t seed : options_.seeds) try_seed(seed);
     if (options_.largest && options_.borders) try_story("the largest border", play_largest_border);
-    for (const Largest& each : options_.largest && !options_.borders ? largest_configs() : std::vector<Largest>())
+    for (const Largest& each :
+         options_.largest && !options_.borders ? largest_configs() : std::vector<Largest>())
       try_story(each.name, [&](Stopwatch& watch, bool /*verbose*/) { play(each, watch); });
     const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(options_.seconds);
     for (std::random_device random; std::chrono::steady_clock::now() < end;) try_seed(random());

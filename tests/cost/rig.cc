@@ -88,7 +88,8 @@ void Rig::add_routers() {
 
 FakeRouter& Rig::add_backbone_router(Ipv4Address address, bool has_rt_constraint) {
   const IpAddress remote = IpAddress::from(address);
-  const bgp::AfiSafiSet constraint = has_rt_constraint ? bgp::AfiSafiSet{AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
+  const bgp::AfiSafiSet constraint =
+      has_rt_constraint ? bgp::AfiSafiSet{AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
   router_at_[remote] = routers.size();
   FakeRouter& router = routers.emplace_back(
       bgp::Envelope{config.site.core.vni, IpAddress::from(*config.customer.identity.address), remote},
