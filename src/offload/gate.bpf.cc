@@ -202,7 +202,7 @@ PERCH_INLINED Verdict forward(Hook hook) {
   if (!memory) return Verdict::punt;
   p.stage = fib::Stage::kernel;
   p.lane = 1 + helper<BPF_FUNC_get_smp_processor_id>();
-  p.now = helper<BPF_FUNC_ktime_get_boot_ns>();
+  p.now = helper<BPF_FUNC_ktime_get_boot_ns>() + own->clock_offset_ns;
 
   const uint64_t entered = fib::enter_lane(memory, p.lane);
   Verdict verdict = hook.admit(p);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/datagram.h"
+#include "offload/clock_offset.h"
 #include "offload/tc_filter.h"
 #include "runtime/system.h"
 
@@ -40,6 +41,8 @@ Result<std::unique_ptr<GateProgram>> GateProgram::load(Hook hook, const Settings
   PERCH_CHECK(settings.flow_ports.size() == Uplink::kFlowPorts);
   const int cpus = libbpf_num_possible_cpus();
   if (cpus < 0) return runtime::system_failure("cannot count the CPUs");
+  const Result<Duration> clock_offset = boot_clock_offset();
+  if (!clock_offset) return clock_offset.error();
 
   std::unique_ptr<GateProgram> self(new GateProgram(settings.table_bytes));
   ebpf::Object& object = self->object_;
@@ -51,6 +54,7 @@ Result<std::unique_ptr<GateProgram>> GateProgram::load(Hook hook, const Settings
   self->tables_ = object.map_array("tables").first(settings.table_bytes);
   self->lanes_ = 1 + cpus;
   self->uplink_ = object.map_array_of<Uplink>("uplink").data();
+  self->uplink_->clock_offset_ns = *clock_offset / 1ns;
   self->uplink_->address = settings.node.address.value;
   self->uplink_->vxlan_port = settings.node.port;
   std::ranges::copy(settings.flow_ports, self->uplink_->flow_ports);

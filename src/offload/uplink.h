@@ -30,6 +30,7 @@ struct Uplink {
     return switch_address * 0x9e3779b1U >> (32 - kSlotBits);
   }
 
+  int64_t clock_offset_ns;  // how far the clock of the tables is ahead of the kernel's
   uint64_t mac;
   uint32_t address;
   uint16_t vxlan_port;
