@@ -113,6 +113,7 @@ class Peer {
   [[nodiscard]] std::string circuit_name() const {
     return config_.neighbour().circuit;
   }  // if its config has one
+  [[nodiscard]] config::Neighbour neighbour() const { return config_.neighbour(); }
   [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }

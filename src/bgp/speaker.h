@@ -81,6 +81,9 @@ class Speaker {
   [[nodiscard]] bool is_relearning() const {
     return recovery_.active() && !recovery_.whole_for(/*reflector=*/false);
   }
+  // While it is relearning: those whose tables it still waits for.
+  [[nodiscard]] bool awaits_backbone() const { return !recovery_progress().backbone; }
+  [[nodiscard]] std::vector<const Peer*> awaited_routers() const;
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
     return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_) ||
            (monitor_ && monitor_->has_work());

@@ -61,6 +61,16 @@ std::vector<PeerStatistics> Speaker::peer_statistics(Time now) const {
   return all;
 }
 
+std::vector<const Peer*> Speaker::awaited_routers() const {
+  std::vector<const Peer*> awaited;
+  for (const Peer& peer : peers_) {
+    Recovery::Progress progress;
+    peer.report_to(progress, table_);
+    if (!progress.customers) awaited.push_back(&peer);
+  }
+  return awaited;
+}
+
 Summary Speaker::summary() const {
   const config::Site& site = config_->outline().site;
   const size_t sessions = config_->neighbour_count() + site.reflectors.size() +

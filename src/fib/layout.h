@@ -208,7 +208,8 @@ struct GroupRecord {
 
   // The writer's.
   u32 references;
-  u32 generation;
+  u32 generation : 30;
+  u32 precedence : 2;  // a Precedence
 };
 
 // A neighbour, a circuit's subnets of one family, or a PE. Routes lead here, so none is rewritten when a

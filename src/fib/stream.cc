@@ -13,6 +13,7 @@ struct PackedUpdate {
   Buffer routes;  // each prefix, and then its group
   uint32_t released_groups = 0;
   std::optional<bool> allows_transit;
+  std::optional<Awaited> awaited;
 };
 
 Buffer pack(const std::vector<Route>& routes) {
@@ -46,8 +47,8 @@ bool unpack(Bytes packed, std::vector<Route>& routes) {
 
 Buffer encode(const Update& update) {
   return save_tagged(PackedUpdate{update.neighbours, update.pes, update.groups, pack(update.routes),
-                                  static_cast<uint32_t>(update.released_groups.size()),
-                                  update.allows_transit});
+                                  static_cast<uint32_t>(update.released_groups.size()), update.allows_transit,
+                                  update.awaited});
 }
 
 std::optional<Update> decode(Bytes bytes) {
@@ -59,7 +60,8 @@ std::optional<Update> decode(Bytes bytes) {
   Update update{.neighbours = std::move(packed->neighbours),
                 .pes = std::move(packed->pes),
                 .groups = std::move(packed->groups),
-                .allows_transit = packed->allows_transit};
+                .allows_transit = packed->allows_transit,
+                .awaited = std::move(packed->awaited)};
   if (!unpack(packed->routes, update.routes)) return std::nullopt;
   for (uint32_t id = 1; id <= packed->released_groups; ++id) update.released_groups.push_back(GroupId{id});
   return update;

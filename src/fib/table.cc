@@ -31,9 +31,10 @@ Result<> check(const Update& update) {
     entries += group.next_hops.size();
     const auto& own = group.own_next_hops;
     if (group.id == kNoGroup || group.next_hops.empty() || !are_sound(group.next_hops) || !are_sound(own) ||
-        (!own.empty() && own.front().kind == Kind::backbone))
+        group.precedence > Precedence::floating || (!own.empty() && own.front().kind == Kind::backbone))
       return fail("next-hop group {} is malformed", raw(group.id));
   }
+  if (update.awaited) entries += update.awaited->circuits.size();
   if (entries > Update::kMaxEntries)
     return fail("an update has {} entries, of {} allowed", entries, Update::kMaxEntries);
   for (const Neighbour& neighbour : update.neighbours) {
@@ -77,6 +78,7 @@ void prefetch_branches(Memory memory, const TableRecord& table, std::span<const 
 Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> has_room) {
   if (Result<> checked = check(update); !checked) return checked;
   const auto no_room = [this] { return fail("the gate has no room for a table of over {} bytes", bytes()); };
+  if (update.awaited) set_awaited(*update.awaited);
   for (const Neighbour& neighbour : update.neighbours) {
     if (neighbour.state != Neighbour::State::unresolved && !has_room()) return no_room();
     adjacencies_.set_neighbour(neighbour, generation_, record_->stations);
@@ -113,11 +115,16 @@ void Table::set_pe(Time now, const Pe& pe) {
   if (before != 0) account_.retire(before, sizeof(PeRecord));
 }
 
+void Table::remove_pe(const KeyPrefix& address) {
+  account_.retire(TrieWriter(account_, record_->pes).set(address, 0), sizeof(PeRecord));
+}
+
 void Table::set_group(const Group& group) {
   Ref& ref = groups_[{generation_, group.id}];
   if (ref == 0) ref = account_.add(GroupRecord{.references = 1, .generation = generation_});
   GroupRecord& record = account_.at<GroupRecord>(ref);
   const GroupRecord before = record;
+  record.precedence = raw(group.precedence);
   const Hop best = add_hops(group.next_hops);
   publish(record.own, best.kind() == Hop::backbone ? add_hops(group.own_next_hops).word : best.word);
   publish(record.best, best.word | (group.allows_transit ? Hop::kAllowsTransit : 0));
@@ -130,15 +137,21 @@ bool Table::set_route(const Route& route) {
     const auto found = groups_.find({generation_, route.group});
     if (found == groups_.end()) return false;
     group = found->second;
+  }
+  write_or_defer(route.prefix.family(), KeyPrefix::of(route.prefix), group);
+  return true;
+}
+
+// With no group, it removes the route.
+void Table::write_route(Family family, const KeyPrefix& prefix, Ref group) {
+  if (group != 0) {
     ++account_.at<GroupRecord>(group).references;
     ++routes_;
   }
-  TrieWriter trie(account_, record_->routes[raw(route.prefix.family())]);
-  if (const Ref before = trie.set(KeyPrefix::of(route.prefix), group); before != 0) {
+  if (const Ref before = TrieWriter(account_, record_->routes[raw(family)]).set(prefix, group); before != 0) {
     --routes_;
     release_group(before);
   }
-  return true;
 }
 
 Hop Table::add_hops(const std::vector<NextHop>& next_hops) {
@@ -216,11 +229,15 @@ void Table::set_gateways(const std::vector<Ipv4Address>& gateways) {
   account_.retire_list<Ref>(before);
 }
 
-void Table::begin_overlay() { ++generation_; }
+void Table::begin_overlay() {
+  ++generation_;
+  awaited_ = {};
+}
 
 void Table::begin_sweep() {
-  if (oldest_kept_ == generation_) return;
+  if (!is_overlaid()) return;
   oldest_kept_ = generation_;
+  review_from(Reviewing::deferred_ipv4);
   sweeping_ = Sweeping::ipv4;
   swept_to_ = {};
   adjacencies_.restart_sweep();
@@ -232,37 +249,41 @@ void Table::begin_freeing() {
   begin_sweep();
 }
 
+// Deferred routes go in first, so that no prefix is without a route in between.
 void Table::sweep(size_t& budget) {
-  const auto finishes_part = [&] {
-    if (sweeping_ == Sweeping::neighbours) return adjacencies_.sweep(oldest_kept_, record_->stations, budget);
-    if (sweeping_ == Sweeping::group_ids) return sweep_group_ids(budget);
-    return sweep_trie(sweeping_ == Sweeping::pes ? record_->pes : record_->routes[raw(sweeping_)], budget);
-  };
-  while (is_sweeping() && budget > 0 && finishes_part())
+  while (reviewing_ != Reviewing::nothing && budget > 0 && review_part(budget))
+    reviewing_ = static_cast<Reviewing>(raw(reviewing_) + 1);
+  while (sweeping_ != Sweeping::nothing && budget > 0 && sweep_part(budget))
     sweeping_ = static_cast<Sweeping>(raw(sweeping_) + 1);
+  if (!is_sweeping() && !is_overlaid()) forbidden_ = {};
 }
 
-// This and the next return whether they are done.
-bool Table::sweep_trie(Ref& root, size_t& budget) {
-  TrieWriter trie(account_, root);
-  for (const auto& [prefix, ref] : trie.read(swept_to_, budget + 1)) {
-    swept_to_ = prefix;
+// This and the next two return whether they are done. The visitor may change the trie.
+bool Table::visit_slice(Ref& root, KeyPrefix& position, size_t& budget, EntryVisitor visit) {
+  for (const auto& [prefix, ref] : TrieWriter(account_, root).read(position, budget + 1)) {
+    position = prefix;
     if (budget == 0) return false;
     --budget;
-    const bool is_pe = sweeping_ == Sweeping::pes;
-    if ((is_pe ? account_.at<PeRecord>(ref).generation : account_.at<GroupRecord>(ref).generation) >=
-        oldest_kept_)
-      continue;
-    trie.set(prefix, 0);
-    if (is_pe) {
-      account_.retire(ref, sizeof(PeRecord));
-    } else {
-      --routes_;
-      release_group(ref);
-    }
+    visit(prefix, ref);
   }
-  swept_to_ = {};
+  position = {};
   return true;
+}
+
+bool Table::sweep_part(size_t& budget) {
+  if (sweeping_ == Sweeping::neighbours) return adjacencies_.sweep(oldest_kept_, record_->stations, budget);
+  if (sweeping_ == Sweeping::group_ids) return sweep_group_ids(budget);
+  if (sweeping_ == Sweeping::pes) {
+    return visit_slice(record_->pes, swept_to_, budget, [this](const KeyPrefix& address, Ref pe) {
+      if (account_.at<PeRecord>(pe).generation < oldest_kept_) remove_pe(address);
+    });
+  }
+  const Family family = sweeping_ == Sweeping::ipv4 ? Family::ipv4 : Family::ipv6;
+  return visit_slice(record_->routes[raw(family)], swept_to_, budget,
+                     [&](const KeyPrefix& prefix, Ref group) {
+                       if (account_.at<GroupRecord>(group).generation < oldest_kept_)
+                         write_route(family, prefix, 0);
+                     });
 }
 
 bool Table::sweep_group_ids(size_t& budget) {

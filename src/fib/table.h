@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "fib/adjacencies.h"
+#include "fib/forbidden.h"
 
 namespace perch::fib {
 
@@ -30,31 +31,52 @@ class Table {
   }
 
   void begin_overlay();
+  void remove_last_routes(Forbidden forbidden);
   void begin_sweep();
   void begin_freeing();
 
   // Goes through up to `budget` routes or other entries, and takes them off it.
   void sweep(size_t& budget);
-  [[nodiscard]] bool is_sweeping() const { return sweeping_ != Sweeping::nothing; }
+  [[nodiscard]] bool is_sweeping() const {
+    return reviewing_ != Reviewing::nothing || sweeping_ != Sweeping::nothing;
+  }
 
   [[nodiscard]] size_t bytes() const { return account_.bytes(); }
   [[nodiscard]] size_t routes() const { return routes_; }
 
  private:
   enum class Sweeping : uint8_t { ipv4, ipv6, pes, neighbours, group_ids, nothing };
+  enum class Reviewing : uint8_t { last_ipv4, last_ipv6, last_pes, deferred_ipv4, deferred_ipv6, nothing };
+
+  using EntryVisitor = absl::FunctionRef<void(const KeyPrefix&, Ref)>;
 
   [[nodiscard]] bool is_installed() const { return record_ != &aside_; }
   void choose_usual_senders();
   void set_pe(Time now, const Pe& pe);
   void set_group(const Group& group);
   [[nodiscard]] bool set_route(const Route& route);
+  void write_route(Family family, const KeyPrefix& prefix, Ref group);
+  void remove_pe(const KeyPrefix& address);
   Hop add_hops(const std::vector<NextHop>& next_hops);
   void release_hops(Hop hops);
   void release_hops_of(const GroupRecord& group);
   void release_group(Ref ref);
   void set_gateways(const std::vector<Ipv4Address>& gateways);
-  bool sweep_trie(Ref& root, size_t& budget);
+  bool visit_slice(Ref& root, KeyPrefix& position, size_t& budget, EntryVisitor visit);
+  bool sweep_part(size_t& budget);
   bool sweep_group_ids(size_t& budget);
+
+  // table_overlay.cc
+  [[nodiscard]] bool is_overlaid() const { return oldest_kept_ != generation_; }
+  [[nodiscard]] bool is_last_route(Ref group) const;
+  [[nodiscard]] bool is_awaited(Hop hop) const;
+  [[nodiscard]] bool outranks(Ref present, Ref group) const;
+  [[nodiscard]] bool must_defer(Family family, const KeyPrefix& prefix, Ref group) const;
+  [[nodiscard]] bool is_forbidden(Family family, const KeyPrefix& prefix, Ref group) const;
+  void set_awaited(const Awaited& awaited);
+  void write_or_defer(Family family, const KeyPrefix& prefix, Ref group);
+  void review_from(Reviewing part);
+  bool review_part(size_t& budget);
 
   Account account_;
   const Circuits& circuits_;
@@ -69,6 +91,12 @@ class Table {
   Sweeping sweeping_ = Sweeping::nothing;
   uint32_t oldest_kept_ = 0;  // generation
   KeyPrefix swept_to_;
+
+  Awaited awaited_;
+  Forbidden forbidden_;
+  std::array<Ref, kFamilies.size()> deferred_{};  // tries like TableRecord::routes, which no packet goes by
+  Reviewing reviewing_ = Reviewing::nothing;
+  KeyPrefix reviewed_to_;
 };
 
 }  // namespace perch::fib

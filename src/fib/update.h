@@ -36,6 +36,13 @@ inline constexpr GroupId kNoGroup{};
 
 inline constexpr size_t kMaxNextHops = 64;
 
+// How a route stands against those that BGP may yet bring for its prefix.
+enum class Precedence : uint8_t {
+  bgp,        // it is one of them
+  above_bgp,  // a connected or a static route
+  floating,   // a static route that gives way
+};
+
 // Defines a next-hop group. Defining it again redirects all of its routes.
 struct Group {
   GroupId id{};
@@ -47,6 +54,8 @@ struct Group {
   // `own_next_hops`, or if there are none, the longest shorter match that has a path of the customer's own.
   std::vector<NextHop> own_next_hops;
   bool allows_transit = false;
+
+  Precedence precedence = Precedence::bgp;
 
   auto operator<=>(const Group&) const = default;
 };
@@ -87,7 +96,18 @@ struct Pe {
   bool operator==(const Pe&) const = default;
 };
 
-// Applied in the order of the fields. The order of routes is free, but sorted ones are applied fastest.
+// The next hops by which a restarted sandbox may yet be sent routes. Its gate knows more about those than it
+// does, and so keeps the last routes that use them; see table_overlay.cc.
+struct Awaited {
+  std::vector<Vni> circuits;  // in order; a router there has yet to send its table
+  bool backbone = false;
+  bool discards = false;  // one of those routers may ask for blackholes
+
+  bool operator==(const Awaited&) const = default;
+};
+
+// Applied in the order of the fields, but `awaited` first. The order of routes is free, but sorted ones are
+// applied fastest.
 struct Update {
   // Of all lists together, with a group counted once for each next hop. A gate forwards nothing in user space
   // while it applies an update, so this bounds that pause to about a millisecond.
@@ -99,6 +119,7 @@ struct Update {
   std::vector<Route> routes;
   std::vector<GroupId> released_groups;  // frees their ids; a group itself lasts as long as a route has it
   std::optional<bool> allows_transit;  // false in a new table, and while routes are revised for a new config
+  std::optional<Awaited> awaited;      // nothing is, when an overlay begins
 
   bool operator==(const Update&) const = default;
 };

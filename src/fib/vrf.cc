@@ -69,10 +69,17 @@ void Vrf::sweep() {
   fib_.sweeping_.insert(circuits_.vrf());
 }
 
+void Vrf::remove_last_routes(Forbidden forbidden) {
+  if (!table_) return;
+  table_->remove_last_routes(std::move(forbidden));
+  fib_.sweeping_.insert(circuits_.vrf());
+}
+
 // The dynamic threshold of a shared-buffer switch: the largest tables are the first to be refused.
 Result<> Vrf::apply(Time now, const Update& update) {
   Table* table = next_table_ ? next_table_.get() : table_.get();
   if (table == nullptr) return fail("the gate has no table to update");
+  if (update.awaited) fib_.sweeping_.insert(circuits_.vrf());  // for the routes that need wait no longer
   return table->apply(now, update, [this] {
     return bytes() < fib_.capacity_bytes() - fib_.used_bytes() && fib_.has_room_to_add(Table::kMaxEntryBytes);
   });

@@ -7,6 +7,7 @@
 
 #include "base/result.h"
 #include "fib/circuits.h"
+#include "fib/forbidden.h"
 #include "fib/update.h"
 
 namespace perch::fib {
@@ -34,6 +35,8 @@ class Vrf {
   void begin_overlay();
   // Removes what is stale, in the course of Fib::poll().
   void sweep();
+  // Likewise, but only a part of it. A later call takes the place of one that has yet to be worked through.
+  void remove_last_routes(Forbidden forbidden);
 
   // Fails if no table has been begun, the update is unsound, or the customer would take more of the Fib than
   // it leaves free. A part of it may have been applied then, so the caller should clear().

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fib/update.h"
 #include "forwarding/links.h"
 #include "routing/fib_log.h"
 #include "routing/table.h"
@@ -13,6 +14,7 @@ struct FibSource {
   const routing::FibLog& log;
   Time now;                        // by the sandbox's clock
   bool awaits_static_bfd = false;  // see bgp::Speaker
+  fib::Awaited awaited;
 };
 
 }  // namespace perch::forwarding

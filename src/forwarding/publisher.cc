@@ -26,6 +26,11 @@ std::vector<fib::NextHop> to_fib(std::span<const routing::NextHop> next_hops) {
   return converted;
 }
 
+fib::Precedence precedence_of(const routing::FibEntry& entry) {
+  if (!entry.is_local) return fib::Precedence::bgp;
+  return entry.is_floating ? fib::Precedence::floating : fib::Precedence::above_bgp;
+}
+
 fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
   using State = fib::Neighbour::State;
   const Interface* on = links.interfaces()->find(key.circuit);
@@ -73,7 +78,7 @@ class Publisher::Slice {
     update_.routes.reserve(std::min<size_t>(source_.table.prefixes(), room_ / kRouteBytes.ipv4));
     return routes_.visit(from, [this](const Prefix& prefix, const routing::FibEntry& entry) {
       if (!has_room()) return false;
-      if (!(entry.is_floating && publisher_.is_overlay_ && publisher_.is_walking())) add_route(prefix, entry);
+      add_route(prefix, entry);
       return true;
     });
   }
@@ -111,8 +116,9 @@ class Publisher::Slice {
     auto& groups = publisher_.groups_;
     const auto [group, is_new] = groups.try_emplace(entry.id, static_cast<fib::GroupId>(groups.size() + 1));
     if (is_new) {
-      const fib::Group& added = update_.groups.emplace_back(fib::Group{
-          group->second, to_fib(entry.next_hops), to_fib(entry.own_next_hops), entry.allows_transit});
+      const fib::Group& added = update_.groups.emplace_back(
+          fib::Group{group->second, to_fib(entry.next_hops), to_fib(entry.own_next_hops),
+                     entry.allows_transit, precedence_of(entry)});
       used_ += kNextHopBytes * (added.next_hops.size() + added.own_next_hops.size());
     }
     return group->second;
@@ -140,11 +146,17 @@ Publisher::Publisher(const FibSource& source, bool is_overlay)
 }
 
 bool Publisher::has_updates(const FibSource& source) const {
-  return walk_ || cursor_ < source.log.end() || allows_transit_ != source.table.allows_transit();
+  return walk_ || cursor_ < source.log.end() || allows_transit_ != source.table.allows_transit() ||
+         owes_awaited(source);
+}
+
+bool Publisher::owes_awaited(const FibSource& source) const {
+  return is_overlay_ && awaited_ != source.awaited && routing::FibReader::is_settled(source.table);
 }
 
 fib::Update Publisher::take(const FibSource& source, size_t bytes) {
   PERCH_CHECK(!has_gap(source));
+  const bool begins_overlay = is_overlay_ && walk_ && !awaited_;
   Slice slice(*this, source, bytes);
   for (; !unsent_.empty() && slice.has_room(); unsent_.pop_back()) slice.add(unsent_.back());
   if (walk_ && unsent_.empty()) {
@@ -159,6 +171,8 @@ fib::Update Publisher::take(const FibSource& source, size_t bytes) {
   const bool allows_transit = source.table.allows_transit();
   if (allows_transit_ != allows_transit && (is_caught_up || !allows_transit))
     update.allows_transit = allows_transit_ = allows_transit;
+  // Likewise, a peer ceases to be awaited only behind the last of its routes.
+  if (begins_overlay || (is_caught_up && owes_awaited(source))) update.awaited = awaited_ = source.awaited;
 
   // To count each group's routes would take a copy of the table. So the ids are a cache, which is emptied
   // when it is full. The gate keeps a group for as long as a route has it.

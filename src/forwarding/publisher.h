@@ -21,12 +21,11 @@ inline constexpr Prefix kEveryRoute{{}, UINT8_MAX};
 
 class Publisher {
  public:
-  // For an empty table, or an overlay. The walk for an overlay leaves out floating static routes, as the
-  // gate's table may have the BGP routes that they give way to. The sandbox logs them once it has relearned
-  // those. An overlay also leaves out prefixes that have a static route with BFD, until that is relearned.
+  // For an empty table, or an overlay. An overlay leaves out the prefixes that have a static route with BFD,
+  // until the sandbox has relearned that.
   explicit Publisher(const FibSource& source, bool is_overlay = false);
   // For a table that has all changes before `cursor`, and no group defined.
-  explicit Publisher(uint64_t cursor) : cursor_(cursor) {}
+  explicit Publisher(uint64_t cursor, bool is_overlay = false) : cursor_(cursor), is_overlay_(is_overlay) {}
 
   // The log no longer has what it needs. Nothing more may be taken.
   [[nodiscard]] bool has_gap(const FibSource& source) const { return cursor_ < source.log.begin(); }
@@ -42,13 +41,16 @@ class Publisher {
  private:
   class Slice;
 
+  [[nodiscard]] bool owes_awaited(const FibSource& source) const;
+
   uint64_t cursor_;
   bool is_overlay_ = false;
   std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
   std::optional<Prefix> walk_;           // the next route
   Prefix resend_from_;                   // the next route, while the cursor is at kEveryRoute
   absl::flat_hash_map<routing::FibEntry::Id, fib::GroupId> groups_;
-  std::optional<bool> allows_transit_;  // as last sent
+  std::optional<bool> allows_transit_;   // as last sent
+  std::optional<fib::Awaited> awaited_;  // likewise
 };
 
 }  // namespace perch::forwarding

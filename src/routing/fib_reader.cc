@@ -15,6 +15,10 @@ uint64_t id_of(const Paths& paths, HopsRef hops) {
 
 }  // namespace
 
+bool FibReader::is_settled(const Table& table) {
+  return table.state_->unwritten_routes.empty() && !table.state_->rechecks.has_work();
+}
+
 void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(prefix); }
 
 FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }
@@ -35,13 +39,16 @@ FibEntry FibReader::entry_of(uint64_t value) const {
   const bool is_remote = paths.leads_to_backbone(entry);
   const HopsRef own = is_remote ? paths.own_hops(entry) : HopsRef();
   const bool allows_transit = is_remote && !paths.offers_own(entry) && paths.carries_all(entry, targets_);
-  const bool is_floating =
-      !is_remote && !entry.hops().empty() &&
-      paths.source_of(entry.is_list() ? paths[entry.list()].best : entry.path()).is_floating();
+  const Source* best = is_remote || entry.hops().empty()
+                           ? nullptr
+                           : &paths.source_of(entry.is_list() ? paths[entry.list()].best : entry.path());
+  const bool is_local = best != nullptr && best->peer == kNoPeer;
+  const bool is_floating = is_local && best->is_floating();
   return {paths.hops(entry.hops()),
           paths.hops(own),
           allows_transit,
-          {id_of(paths, entry.hops()), id_of(paths, own), allows_transit},
+          {id_of(paths, entry.hops()), id_of(paths, own), allows_transit, is_local, is_floating},
+          is_local,
           is_floating};
 }
 

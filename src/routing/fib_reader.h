@@ -9,13 +9,14 @@ namespace perch::routing {
 // Valid until the table next changes.
 struct FibEntry {
   // Entries of one copy of a table that have the same id are equal, whenever they were read.
-  using Id = std::tuple<uint64_t, uint64_t, bool>;
+  using Id = std::tuple<uint64_t, uint64_t, bool, bool, bool>;
 
   std::span<const NextHop> next_hops;      // none if the prefix has no route
   std::span<const NextHop> own_next_hops;  // the customer's own, if those lead to the backbone
   bool allows_transit = false;             // a packet from the backbone may take `next_hops` back to it
   Id id;
-  bool is_floating = false;  // its best path is a static route that gives way to BGP
+  bool is_local = false;     // its best path is a connected or a static route
+  bool is_floating = false;  // and one that gives way to BGP
 };
 
 class FibReader {
@@ -23,6 +24,9 @@ class FibReader {
   // `targets` are as for Table::lookup_from_backbone().
   FibReader(const Table& table, std::span<const ExtendedCommunity> targets)
       : table_(*table.state_), targets_(targets) {}
+
+  // Whether each route that the table was given has had its effects, such as filtering the Internet's.
+  [[nodiscard]] static bool is_settled(const Table& table);
 
   void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;

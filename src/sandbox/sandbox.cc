@@ -1,6 +1,7 @@
 #include "sandbox/sandbox.h"
 
 #include "forwarding/publisher.h"
+#include "sandbox/awaited.h"
 #include "sandbox/copy.h"
 #include "sandbox/state.h"
 #include "sandbox/verdicts.h"
@@ -32,13 +33,6 @@ routing::Table table_for(const config::Customer& customer) {
 }
 
 // A forwarding::Publisher leaves them out of an overlay.
-void log_floating_routes(const config::Packed& config, routing::FibLog& log) {
-  for (const config::StaticRoute& route : config.static_routes()) {
-    if (route.distance > config::kEbgpDistance) log.add_route(route.prefix);
-  }
-}
-
-// Likewise.
 void log_routes_with_bfd(const config::Packed& config, routing::FibLog& log) {
   for (const config::StaticRoute& route : config.static_routes()) {
     if (route.bfd) log.add_route(route.prefix);
@@ -57,11 +51,9 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
     fib_log.add_route(forwarding::kEveryRoute);
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
-  const bool was_relearning = control.speaker().is_relearning();
   const bool awaited_bfd = control.speaker().awaits_static_bfd();
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments}, validator);
   if (awaited_bfd && !control.speaker().awaits_static_bfd()) log_routes_with_bfd(*control.config(), fib_log);
-  if (was_relearning && !control.speaker().is_relearning()) log_floating_routes(*control.config(), fib_log);
   if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
     forwarder.set_waiting(time, passed->packets);
@@ -278,8 +270,12 @@ const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, for
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }
 
 forwarding::FibSource Sandbox::fib_source(Time now) const {
-  return {state_->control.table(), state_->control.links(), state_->fib_log, state_->clock(now),
-          state_->control.speaker().awaits_static_bfd()};
+  return {state_->control.table(),
+          state_->control.links(),
+          state_->fib_log,
+          state_->clock(now),
+          state_->control.speaker().awaits_static_bfd(),
+          awaited_by(state_->control)};
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

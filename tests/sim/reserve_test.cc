@@ -267,6 +267,15 @@ TEST_F(LostHostsAndRouter, LeaveTheLastRoutesThroughChangesThatForbidNoneOfThem)
   EXPECT_GT(packets_to_the_router(), 0);
 }
 
+TEST_F(LostHostsAndRouter, LeaveTheLastRoutesWhenAnotherRouterIsDisabled) {
+  lose_them();
+  timeline.run_for(6s);
+  changed["neighbours"][1]["shutdown"] = true;
+  apply(changed);
+  timeline.run_for(1s);
+  EXPECT_GT(packets_to_the_router(), 0);
+}
+
 TEST_F(LostHostsAndRouter, LeaveOnlyLiveRoutesAfterEndOfRibWhichTheDeadlineSpares) {
   lose_them();
   timeline.run_for(70s);

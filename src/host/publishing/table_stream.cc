@@ -73,7 +73,7 @@ void TableStream::open(const TableSource& source, const fib::Answer& gates_table
   const std::optional<uint64_t> cursor = source.history.cursor_for(answer_.version);
   if (cursor && *cursor >= source.entries.log.begin()) {
     start_ = Start::resume;
-    publisher_.emplace(*cursor);
+    publisher_.emplace(*cursor, answer_.is_overlaid);
   } else {
     const bool has_last_routes =
         gates_table.is_in_use && (is_to_gate_ || answer_.version.complete >= gates_table.version.newest);
@@ -94,9 +94,10 @@ fib::TableState TableStream::table_state(Time now, const TableSource& source) co
   if (has_all && source.may_change_gate) version.complete = source.head;
   version.complete = std::max(version.complete, sent_.version.complete);
   const bool is_overdue = behind_since_ != kNever && now >= behind_since_ + kMaxTableLag;
+  const bool may_sweep = has_all && routing::FibReader::is_settled(source.entries.table);
   return {.version = version,
           .is_synchronous = is_to_gate_ && (has_all || (sent_.is_synchronous && !is_overdue)),
-          .is_recovering = source.is_recovering || (!has_all && sent_.is_recovering),
+          .is_recovering = source.is_recovering || (!may_sweep && sent_.is_recovering),
           .revision = has_all ? std::max(source.revision, sent_.revision) : sent_.revision};
 }
 

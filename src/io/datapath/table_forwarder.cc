@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "fib/rewrite.h"
-#include "io/tables/route_sources.h"
 #include "node/metrics.h"
 
 namespace perch::io {
@@ -58,7 +57,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
 // it on only if I/O nodes must hold no routes. See journal/tables-at-the-gate.md.
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
   const bool is_wanted = config.site.forwarding == config::Forwarding::gate;
-  note_route_sources(customer.table, config);
+  customer.table.configure(config);
   if (!customer.vrf) {
     if (is_wanted) customer.vrf = fib::Vrf::create(fib, config);
   } else if (!is_wanted || !customer.vrf->configure(config)) {

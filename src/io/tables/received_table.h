@@ -3,6 +3,7 @@
 #include <map>
 
 #include "fib/stream.h"
+#include "io/tables/route_sources.h"
 #include "ownership/term.h"
 
 namespace perch::io {
@@ -37,11 +38,11 @@ struct ReceivedTable {
   bool is_wanted = false;  // by the site's config
   std::optional<Stream> stream;
   fib::Version version;
-  uint32_t groups = 0;       // the highest id that is defined
-  bool is_overlaid = false;  // some entries are from before a restart, and yet to be swept
-  Revision revision{};       // every entry has been through this config, those from before a restart too
-  Revision narrowed_in{};    // the latest config that may forbid a route which the one before it allowed
-  std::vector<size_t> route_sources;  // of this node's config
+  uint32_t groups = 0;         // the highest id that is defined
+  bool is_overlaid = false;    // some entries are from before a restart, and yet to be swept
+  Revision revision{};         // every entry has been through this config, those from before a restart too
+  RouteSources route_sources;  // of this node's config
+  Revision last_routes_checked{};  // this overlay's last routes have been checked against that config
   bool is_queued = false;
   bool owes_ack = false;
   std::optional<Overflow> overflow;
@@ -51,8 +52,10 @@ struct ReceivedTable {
 
   [[nodiscard]] bool is_complete() const { return version.complete != Position{}; }
 
-  // An owner revises its own entries for a new config, but nobody can revise those from before a restart.
-  [[nodiscard]] bool may_have_forbidden_routes() const { return is_overlaid && revision < narrowed_in; }
+  void configure(const config::Router& config) {
+    route_sources.configure(config);
+    route_sources.forget_details_through(is_complete() || is_overlaid ? revision : config.revision);
+  }
 };
 
 }  // namespace perch::io

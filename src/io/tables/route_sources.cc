@@ -1,21 +1,44 @@
 #include "io/tables/route_sources.h"
 
 #include <algorithm>
-#include <map>
 
 #include "base/archive.h"
 #include "config/edge_checks.h"
 #include "config/internet.h"
+#include "config/schema.h"
+#include "config/subnets.h"
+#include "io/tables/key_effects.h"
 
 namespace perch::io {
 namespace {
 
-enum class Source : uint8_t { circuit, neighbour, static_route, import_target, backbone };
+using Kind = RouteScope::Kind;
 
 size_t digest(const auto&... values) {
   Buffer bytes;
   (Saver{bytes}(values), ...);
   return std::hash<std::string>{}(std::string(bytes.begin(), bytes.end()));
+}
+
+// Of the keys that have that effect. Zero if all are at their defaults.
+template <config::HasSchema T>
+size_t digest_of_keys(const T& value, KeyEffect effect) {
+  static const T kDefaults{};
+  static const std::vector<KeyEffect> kEffects = [] {
+    std::vector<KeyEffect> effects;
+    config::for_each_key<T>([&](const auto& key) {
+      effects.push_back(listed_effect(config::Schema<T>::kName, key.name).value_or(KeyEffect::all_routes));
+    });
+    return effects;
+  }();
+  size_t sum = 0;
+  size_t index = 0;
+  config::for_each_key<T>([&](const auto& key) {
+    if (kEffects[index] == effect && value.*key.member != kDefaults.*key.member)
+      sum = digest(sum, index, value.*key.member);
+    ++index;
+  });
+  return sum;
 }
 
 // By name. Each covers the prefix lists that the policy matches by.
@@ -30,42 +53,163 @@ std::map<std::string, size_t> policy_digests(const config::Customer& customer) {
   return policies;
 }
 
-// Their digests, sorted.
-std::vector<size_t> route_sources(const config::Router& config) {
-  const config::Customer& customer = config.customer;
-  std::map<std::string, size_t> policies = policy_digests(customer);
-  std::vector<size_t> sources;
-  for (const config::Circuit& circuit : customer.circuits) {
+class SourceFinder {
+ public:
+  explicit SourceFinder(const config::Router& config) : config_(config), customer_(config.customer) {}
+
+  std::vector<RouteSource> find() && {
+    for (const config::Circuit& circuit : customer_.circuits) add_circuit(circuit);
+    for (const config::Neighbour& peer : customer_.neighbours) add_neighbour(peer);
+    for (const config::StaticRoute& route : customer_.static_routes) add_static_route(route);
+    for (const config::ExtendedCommunity target : config::imported_targets(config_)) add_target(target);
+    note_keys_of(customer_);
+    note_keys_of(customer_.vpn);
+    note_keys_of(config_.site);
+    note_keys_of(config_.site.core);
+    if (config_.site.borders) note_keys_of(*config_.site.borders);
+    sources_.push_back({{Kind::all}, conditions_of_all_});
+    std::ranges::sort(sources_);
+    return {sources_.begin(), std::ranges::unique(sources_).begin()};
+  }
+
+ private:
+  void note_keys_of(const auto& value) {
+    if (const size_t keys = digest_of_keys(value, KeyEffect::all_routes); keys != 0)
+      conditions_of_all_ = digest(conditions_of_all_, keys);
+  }
+
+  void add_circuit(const config::Circuit& circuit) {
+    note_keys_of(circuit);
+    if (circuit.shutdown) return;
     for (const Prefix& address : circuit.addresses)
-      sources.push_back(digest(Source::circuit, circuit.vni, address));
+      sources_.push_back({{Kind::subnet, circuit.vni, {}, address.network()}});
   }
-  for (const config::Neighbour& peer : customer.neighbours) {
-    if (peer.shutdown) continue;
-    sources.push_back(digest(Source::neighbour, peer.address, peer.asn, peer.families,
-                             policies[peer.import_policy], peer.blackhole, peer.allowas_in, peer.local_as,
-                             peer.max_prefix, peer.circuit, config::enforces_first_as(config, peer),
-                             config::origin_validation_of(config, peer)));
+
+  void add_neighbour(const config::Neighbour& peer) {
+    note_keys_of(peer);
+    if (peer.shutdown) return;
+    const config::OriginValidation validation = config::origin_validation_of(config_, peer);
+    const size_t conditions =
+        digest(digest_of_keys(peer, KeyEffect::own_routes), policies_[peer.import_policy],
+               config::enforces_first_as(config_, peer), validation,
+               validation == config::OriginValidation::off ? 0 : validated_space_);
+    if (peer.blackhole)
+      sources_.push_back({{Kind::blackholes}, digest(conditions, peer.address, peer.circuit)});
+    if (peer.multihop != 0) {
+      has_multihop_ = true;
+      for (const config::Circuit& circuit : customer_.circuits)
+        sources_.push_back({{Kind::neighbour, circuit.vni, peer.address}, conditions});
+    } else if (const auto subnet = subnets_.of_session(peer)) {
+      sources_.push_back({{Kind::neighbour, subnet->circuit->vni, peer.address}, conditions});
+    }
   }
-  for (const config::StaticRoute& route : customer.static_routes) {
-    for (const IpAddress& via : route.via)
-      sources.push_back(digest(Source::static_route, route.prefix, via, route.circuit));
+
+  // The routes of a multihop neighbour take the next hops of static routes.
+  void add_static_route(const config::StaticRoute& route) {
+    note_keys_of(route);
+    const size_t conditions = digest_of_keys(route, KeyEffect::own_routes);
+    const Prefix prefix = route.prefix.network();
+    if (route.via.empty()) sources_.push_back({{Kind::static_route, {}, {}, prefix}, conditions});
+    for (const IpAddress& via : route.via) {
+      const auto subnet = subnets_.find(via, route.circuit);
+      if (!subnet) continue;
+      sources_.push_back({{Kind::static_route, subnet->circuit->vni, via, prefix}, conditions});
+      if (has_multihop_) sources_.push_back({{Kind::next_hop, subnet->circuit->vni, via}, digest(prefix)});
+    }
   }
-  for (const config::ExtendedCommunity target : customer.vpn.import_targets)
-    sources.push_back(digest(Source::import_target, target));
-  if (const auto target = config::internet_import_target(config))
-    sources.push_back(digest(Source::import_target, *target));
-  sources.push_back(digest(Source::backbone, config.site.asn, policies[customer.vpn.import_policy]));
-  std::ranges::sort(sources);
-  return sources;
-}
+
+  // One source for each tenant whose routes the target admits.
+  void add_target(config::ExtendedCommunity target) {
+    const config::Vpn& vpn = customer_.vpn;
+    const bool is_vpns = customer_.internet == config::Internet::gateway ||
+                         std::ranges::count(vpn.import_targets, target) != 0;
+    const RouteScope scope{is_vpns ? Kind::vpn : Kind::internet};
+    const size_t conditions = digest(target, policies_[vpn.import_policy], customer_.tenant_or_name());
+    sources_.push_back({scope, conditions});
+    for (const config::SharedTarget& shared : vpn.shared_targets) {
+      if (shared.target != target) continue;
+      for (const std::string& partner : shared.with) sources_.push_back({scope, digest(conditions, partner)});
+    }
+    if (vpn.extranet_targets && std::ranges::count(*vpn.extranet_targets, target) != 0)
+      sources_.push_back({scope, digest(conditions)});
+  }
+
+  const config::Router& config_;
+  const config::Customer& customer_;
+  config::Subnets subnets_{customer_.circuits};
+  std::map<std::string, size_t> policies_ = policy_digests(customer_);
+  size_t validated_space_ = digest(customer_.internet, customer_.public_prefixes);
+  size_t conditions_of_all_ = 0;
+  bool has_multihop_ = false;
+  std::vector<RouteSource> sources_;
+};
+
+// Tells whether a route could have come from a source that has been lost.
+struct LostRoutes {
+  std::vector<RouteScope> lost;  // in order
+  std::vector<RouteScope> kept;  // in order; the neighbours and static routes that are as they were
+
+  bool operator()(const Prefix& prefix, const fib::NextHop& hop) const {
+    using enum fib::NextHop::Kind;
+    if (hop.kind == backbone) return has_lost({hop.is_internet ? Kind::internet : Kind::vpn});
+    if (hop.kind == connected) return has_lost({Kind::subnet, hop.circuit, {}, prefix});
+    const RouteScope as_static{Kind::static_route, hop.circuit, hop.address, prefix};
+    if (has_kept(as_static)) return false;
+    if (has_lost(as_static)) return true;
+    if (hop.kind == discard) return has_lost({Kind::blackholes});
+    const auto has_next_hop = [&](const RouteScope& subnet) { return subnet.prefix.contains(hop.address); };
+    return has_lost({Kind::next_hop, hop.circuit, hop.address}) ||
+           std::ranges::any_of(lost_on(Kind::subnet, hop.circuit), has_next_hop) ||
+           (!lost_on(Kind::neighbour, hop.circuit).empty() &&
+            !has_kept({Kind::neighbour, hop.circuit, hop.address}));
+  }
+
+  [[nodiscard]] bool has_lost(const RouteScope& scope) const {
+    return std::ranges::binary_search(lost, scope);
+  }
+  [[nodiscard]] bool has_kept(const RouteScope& scope) const {
+    return std::ranges::binary_search(kept, scope);
+  }
+  [[nodiscard]] std::span<const RouteScope> lost_on(Kind kind, Vni circuit) const {
+    return std::ranges::equal_range(lost, std::pair(kind, circuit), {}, [](const RouteScope& scope) {
+      return std::pair(scope.kind, scope.circuit);
+    });
+  }
+};
 
 }  // namespace
 
-void note_route_sources(ReceivedTable& table, const config::Router& config) {
-  const std::vector<size_t> before = std::exchange(table.route_sources, route_sources(config));
+void RouteSources::configure(const config::Router& config) {
+  std::vector<RouteSource> sources = SourceFinder(config).find();
+  std::vector<RouteSource> lost;
+  std::ranges::set_difference(sources_, sources, std::back_inserter(lost));
   // A node cannot tell what the configs before its first allowed.
-  if (before.empty() || !std::ranges::includes(table.route_sources, before))
-    table.narrowed_in = config.revision;
+  if (sources_.empty()) lost.push_back({{Kind::all}});
+  for (const RouteSource& source : lost) {
+    Revision& lost_in = source.scope.kind == Kind::all ? all_lost_in_ : lost_[source.scope];
+    lost_in = narrowed_in_ = config.revision;
+  }
+  sources_ = std::move(sources);
+}
+
+std::optional<fib::Forbidden> RouteSources::forbidden_since(Revision revision) const {
+  if (revision < all_lost_in_) return std::nullopt;
+  LostRoutes routes;
+  for (const auto& [scope, lost_in] : lost_) {
+    if (revision < lost_in) routes.lost.push_back(scope);
+  }
+  for (const RouteSource& source : sources_) {
+    if (!routes.has_lost(source.scope)) routes.kept.push_back(source.scope);
+  }
+  const bool has_pes = routes.has_lost({Kind::vpn}) || routes.has_lost({Kind::internet});
+  return fib::Forbidden{std::move(routes), has_pes};
+}
+
+void RouteSources::forget_details_through(Revision revision) {
+  for (const auto& [scope, lost_in] : lost_) {
+    if (lost_in <= revision) all_lost_in_ = std::max(all_lost_in_, lost_in);
+  }
+  std::erase_if(lost_, [this](const auto& entry) { return entry.second <= all_lost_in_; });
 }
 
 }  // namespace perch::io

@@ -2,13 +2,64 @@
 
 // A route source is a part of a config that lets routes into the table, with the conditions on which it does.
 // A config that has all the sources of another forbids no route that the other allowed.
+//
+// A gate does not know a route's source. It knows the prefix and the next hops, so a source that is gone or
+// has changed takes with it the routes that could have come from it.
+
+#include <map>
 
 #include "config/site.h"
-#include "io/tables/received_table.h"
+#include "fib/forbidden.h"
 
 namespace perch::io {
 
-// For each new config of the customer's. Sets `narrowed_in` if a source is gone or has changed.
-void note_route_sources(ReceivedTable& table, const config::Router& config);
+// The routes that could have come from a source.
+struct RouteScope {
+  enum class Kind : uint8_t {
+    all,
+    vpn,
+    internet,
+    blackholes,
+    subnet,        // those that lead into `prefix` on `circuit`
+    neighbour,     // those that lead to a router on `circuit`, unless to another neighbour than `address`
+    static_route,  // `prefix`, by `address` on `circuit`, or with neither if it discards
+    next_hop,      // those that lead to `address` on `circuit`
+  };
+
+  Kind kind = Kind::all;
+  Vni circuit{};
+  IpAddress address;
+  Prefix prefix;
+
+  auto operator<=>(const RouteScope&) const = default;
+};
+
+struct RouteSource {
+  RouteScope scope;
+  size_t conditions = 0;  // their digest
+
+  auto operator<=>(const RouteSource&) const = default;
+};
+
+// Those of one customer's config, and those that its earlier configs have lost.
+class RouteSources {
+ public:
+  void configure(const config::Router& config);
+
+  // The latest config that may forbid a route which the one before it allowed.
+  [[nodiscard]] Revision narrowed_in() const { return narrowed_in_; }
+
+  // Of a table that has been through that config. Nothing if any of its entries may be.
+  [[nodiscard]] std::optional<fib::Forbidden> forbidden_since(Revision revision) const;
+
+  // Saves memory. What the configs up to that one have lost then counts as the loss of everything.
+  void forget_details_through(Revision revision);
+
+ private:
+  std::vector<RouteSource> sources_;     // in order
+  std::map<RouteScope, Revision> lost_;  // and the latest config that lost it
+  Revision all_lost_in_{};
+  Revision narrowed_in_{};
+};
 
 }  // namespace perch::io

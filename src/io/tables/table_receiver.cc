@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
-#include "io/tables/route_sources.h"
 
 namespace perch::io {
 namespace {
@@ -32,6 +31,17 @@ void drop_table(Customer& customer) {
   if (!table.stream || table.stream->state != Stream::State::open) return;
   table.stream->state = Stream::State::lost;
   table.stream->waiting.clear();
+}
+
+// An owner revises its own entries for a new config, but it cannot revise those from before a restart.
+void remove_forbidden_routes(Customer& customer) {
+  ReceivedTable& table = customer.table;
+  const Revision narrowed_in = table.route_sources.narrowed_in();
+  if (!table.is_overlaid || narrowed_in <= std::max(table.revision, table.last_routes_checked)) return;
+  table.last_routes_checked = narrowed_in;
+  std::optional<fib::Forbidden> forbidden = table.route_sources.forbidden_since(table.revision);
+  if (!forbidden) return drop_table(customer);
+  customer.vrf->remove_last_routes(*std::move(forbidden));
 }
 
 void enter(Customer& customer, const fib::TableState& state) {
@@ -73,7 +83,8 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
   if (stream->state != Stream::State::open) {
     send(customer, fib::Reset{});
   } else if (offer != nullptr) {
-    send(customer, fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable()});
+    send(customer, fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable(),
+                               customer.table.is_overlaid});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
   }
@@ -207,6 +218,8 @@ Result<> TableReceiver::start(Time now, Customer& customer, Start how) {
   } else if (how == Start::overlay) {
     customer.vrf->begin_overlay();
     table.is_overlaid = true;
+    table.last_routes_checked = {};
+    agenda_.wake(customer.id);
   } else {
     customer.vrf->begin_table();
     table.is_overlaid = false;
@@ -239,9 +252,9 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
   const Time deadline = gate.routes_deadline();
   const bool has_expired = now >= deadline && table.expired_at != deadline;
   if (has_expired) table.expired_at = deadline;
-  if (has_expired || table.may_have_forbidden_routes() || !customer.vrf ||
-      (table.is_complete() && !customer.vrf->has_table()))
+  if (has_expired || !customer.vrf || (table.is_complete() && !customer.vrf->has_table()))
     drop_table(customer);
+  remove_forbidden_routes(customer);
   if (customer.vrf && !table.progress_at) table.progress_at = now;
 
   // A gate that stays the gate has had every change before the peers, through any change of hosts.

@@ -1,0 +1,154 @@
+// Which last routes a change of config takes away.
+
+#include "io/tables/route_sources.h"
+
+#include "../fib/restarted_gate.h"
+#include "config/schema.h"
+#include "io/tables/key_effects.h"
+
+namespace perch::io {
+namespace {
+
+using fib::by_pe;
+using fib::by_router;
+using test::ip;
+using test::prefix;
+
+template <class T>
+void expect_all_keys_listed() {
+  if constexpr (config::kIsOptional<T> || config::kIsList<T>) {
+    expect_all_keys_listed<typename T::value_type>();
+  } else if constexpr (config::HasSchema<T>) {
+    config::for_each_key<T>([](const auto& key) {
+      const std::optional<KeyEffect> effect = listed_effect(config::Schema<T>::kName, key.name);
+      EXPECT_TRUE(effect) << "say in io/tables/key_effects.cc which routes a change of "
+                          << config::Schema<T>::kName << "." << key.name << " may take away";
+      if (effect == KeyEffect::nested)
+        expect_all_keys_listed<std::remove_cvref_t<decltype(std::declval<T>().*key.member)>>();
+    });
+  } else {
+    ADD_FAILURE() << "a key is listed as nested, but has no keys";
+  }
+}
+
+TEST(KeyEffects, AreListedForEveryKey) {
+  expect_all_keys_listed<config::Customer>();
+  expect_all_keys_listed<config::Site>();
+}
+
+constexpr config::ExtendedCommunity kTarget{0x0002fbf400000001};
+constexpr config::ExtendedCommunity kOtherTarget{0x0002fbf400000002};
+
+class ChangeInARecovery : public testing::Test {
+ protected:
+  ChangeInARecovery() {
+    config.revision = Revision{1};
+    config.site.borders.emplace().internet_targets = {
+        config::ExtendedCommunity{11}, config::ExtendedCommunity{12}, config::ExtendedCommunity{13}};
+    customer.name = "bank";
+    customer.internet = config::Internet::full;
+    customer.vpn.import_targets = {kTarget};
+    customer.vpn.shared_targets = {{kTarget, {"florist", "shop"}}};
+    customer.vpn.extranet_targets = std::vector{kTarget};
+    customer.neighbours = {{ip("192.0.2.2"), 65001}, {ip("192.0.2.3"), 65002}, {ip("198.51.100.2"), 65003}};
+    customer.neighbours[2].blackhole = true;
+    customer.static_routes = {{prefix("10.4.0.0/16"), {ip("192.0.2.2")}}, {prefix("10.5.0.0/16")}};
+    sources.configure(config);
+  }
+
+  // The names of the last routes that go when the gate gets `config`.
+  std::string takes() {
+    const std::vector<std::pair<std::string, fib::NextHop>> routes{
+        {"west", by_router("192.0.2.2", fib::kWest)},
+        {"beside", by_router("192.0.2.3", fib::kWest)},
+        {"third-party", by_router("192.0.2.9", fib::kWest)},
+        {"east", by_router("198.51.100.2", fib::kEast)},
+        {"static", by_router("192.0.2.2", fib::kWest)},
+        {"discard", {}},
+        {"blackhole", {}},
+        {"vpn", by_pe("100.64.0.7")},
+        {"internet", by_pe("100.64.0.9", /*is_internet=*/true)}};
+    fib::RestartedGate gate;
+    for (size_t i = 0; i < routes.size(); ++i)
+      gate.publish(fmt::format("10.{}.0.0/16", i), {routes[i].second});
+    gate.vrf().begin_overlay();
+
+    config.revision = Revision{raw(config.revision) + 1};
+    sources.configure(config);
+    const std::optional<fib::Forbidden> forbidden = sources.forbidden_since(Revision{1});
+    if (!forbidden) return "all";
+    gate.vrf().remove_last_routes(*forbidden);
+    gate.settle();
+    std::string taken;
+    for (size_t i = 0; i < routes.size(); ++i) {
+      if (gate.next_hops(fmt::format("10.{}.0.1", i)) == "none")
+        taken += (taken.empty() ? "" : " ") + routes[i].first;
+    }
+    return taken;
+  }
+
+  config::Router config = fib::config_of(1);
+  config::Customer& customer = config.customer;
+  RouteSources sources;
+};
+
+TEST_F(ChangeInARecovery, ThatOnlyAddsTakesNothing) {
+  customer.description = "new";
+  customer.vpn.import_targets.push_back(kOtherTarget);
+  customer.vpn.shared_targets[0].with.emplace_back("baker");
+  customer.neighbours.push_back({ip("192.0.2.4"), 65004});
+  customer.static_routes.push_back({prefix("10.99.0.0/16")});
+  EXPECT_EQ(takes(), "");
+}
+
+TEST_F(ChangeInARecovery, OfAPartnerTakesTheVpnsRoutes) {
+  customer.vpn.shared_targets[0].with.pop_back();
+  EXPECT_EQ(takes(), "vpn");
+}
+
+TEST_F(ChangeInARecovery, OfAnExtranetTakesTheVpnsRoutes) {
+  customer.vpn.extranet_targets.reset();
+  EXPECT_EQ(takes(), "vpn");
+}
+
+TEST_F(ChangeInARecovery, OfTheTenantTakesTheBackbonesRoutes) {
+  customer.tenant = "other";
+  EXPECT_EQ(takes(), "vpn internet");
+}
+
+TEST_F(ChangeInARecovery, OfAnInternetTargetTakesTheInternetsRoutes) {
+  config.site.borders.value().internet_targets.value().defaults = kOtherTarget;
+  EXPECT_EQ(takes(), "internet");
+}
+
+TEST_F(ChangeInARecovery, OfANeighbourSparesTheOthersRoutes) {
+  customer.neighbours[0].shutdown = true;
+  EXPECT_EQ(takes(), "west third-party");
+  customer.neighbours.pop_back();
+  EXPECT_EQ(takes(), "west third-party east blackhole");
+}
+
+TEST_F(ChangeInARecovery, OfMultihopTakesThatNeighboursRoutes) {
+  customer.neighbours[1].multihop = 2;
+  EXPECT_EQ(takes(), "beside third-party");
+}
+
+TEST_F(ChangeInARecovery, OfStaticRoutesTakesOnlyThose) {
+  customer.static_routes.clear();
+  EXPECT_EQ(takes(), "static discard");
+}
+
+TEST_F(ChangeInARecovery, OfTheSitesAsTakesAll) {
+  ++config.site.asn;
+  EXPECT_EQ(takes(), "all");
+}
+
+TEST_F(ChangeInARecovery, WhoseDetailsAreForgottenTakesAll) {
+  customer.static_routes.clear();
+  ASSERT_EQ(takes(), "static discard");
+  sources.forget_details_through(config.revision);
+  EXPECT_EQ(takes(), "all");
+}
+
+}  // namespace
+}  // namespace perch::io

@@ -1,0 +1,102 @@
+// A replacement publishes into the table that its gate has kept from before the crash.
+
+#include "../fib/restarted_gate.h"
+#include "fib/stream.h"
+#include "forwarding/publisher.h"
+#include "net/vpn.h"
+
+namespace perch::test {
+namespace {
+
+constexpr Vni kFirstBranch{101};
+constexpr std::string_view kItsRouter = "192.168.1.2";
+
+class Replacement : public testing::Test {
+ protected:
+  void add_route(Router& edge, const config::StaticRoute& route) {
+    edge.configure(vpn.now, [&](config::Customer& customer) { customer.static_routes.push_back(route); });
+  }
+
+  // The first branch's router goes on answering ARP, but opens no session.
+  void crash_with_a_slow_router() {
+    vpn.run_for(10s);
+    gate_ = std::make_unique<fib::RestartedGate>(vpn.west.config());
+    open_stream(/*is_overlay=*/false);
+    ASSERT_EQ(next_hop(), kItsRouter);
+    vpn.drops = [](const Sent& frame) {
+      return frame.port.vni == kFirstBranch && wire::parse_ip(frame.ethernet());
+    };
+    vpn.west.start_replacement(vpn.now, 1s);
+    gate_->vrf().begin_overlay();
+    open_stream(/*is_overlay=*/true);
+  }
+
+  // Of the first branch's LAN, at the gate.
+  std::string next_hop() {
+    const forwarding::FibSource source = vpn.west.owner().fib_source(vpn.now);
+    while (publisher_.has_updates(source))
+      gate_->apply(fib::decode(fib::encode(publisher_.take(source, 1200))).value());
+    return gate_->next_hops(to_string(lan.address), kFirstBranch);
+  }
+
+  void expect_last_route_for(Duration duration) {
+    for (const Time end = vpn.now + duration; vpn.now < end; vpn.run_round())
+      ASSERT_EQ(next_hop(), kItsRouter);
+  }
+
+  bool relearns() {
+    return vpn.run_until([&] { return !vpn.west.owner().summary().relearning; });
+  }
+
+  Vpn vpn;
+  Prefix lan = Vpn::route(1, 0);
+
+ private:
+  void open_stream(bool is_overlay) {
+    vpn.west.owner().fib_log().enable(true);
+    publisher_ = forwarding::Publisher(vpn.west.owner().fib_source(vpn.now), is_overlay);
+  }
+
+  std::unique_ptr<fib::RestartedGate> gate_;
+  forwarding::Publisher publisher_{uint64_t{0}};
+};
+
+TEST_F(Replacement, PutsNoFloatingRouteOverALastRouteThoughItSendsEveryRouteAgain) {
+  add_route(vpn.west, {lan, {}, 250});
+  crash_with_a_slow_router();
+  expect_last_route_for(2s);
+  vpn.west.owner().fib_log().add_route(forwarding::kEveryRoute);
+  expect_last_route_for(15s);
+  vpn.drops = {};
+  ASSERT_TRUE(relearns());
+  expect_last_route_for(1s);
+}
+
+TEST_F(Replacement, UsesAFloatingRouteOnceItHasGivenTheRouterUp) {
+  add_route(vpn.west, {lan, {}, 250});
+  crash_with_a_slow_router();
+  expect_last_route_for(70s);
+  ASSERT_TRUE(relearns());
+  EXPECT_EQ(next_hop(), "discard");
+}
+
+TEST_F(Replacement, PutsNeitherAnotherPesBackupNorItsWithdrawalOverALastRoute) {
+  crash_with_a_slow_router();
+  add_route(vpn.east, {lan, {ip("192.168.0.2")}});
+  expect_last_route_for(10s);
+  vpn.east.configure(vpn.now, [](config::Customer& customer) { customer.static_routes.clear(); });
+  expect_last_route_for(5s);
+}
+
+TEST_F(Replacement, TurnsToTheBackupOnceTheRouterIsFoundDead) {
+  add_route(vpn.west, {lan, {ip("192.168.2.2")}, 250});
+  crash_with_a_slow_router();
+  vpn.drops = [](const Sent& frame) { return frame.port.vni == kFirstBranch; };
+  expect_last_route_for(1s);
+  vpn.run_for(7s);
+  EXPECT_TRUE(vpn.west.owner().summary().relearning);
+  EXPECT_EQ(next_hop(), "192.168.2.2");
+}
+
+}  // namespace
+}  // namespace perch::test
