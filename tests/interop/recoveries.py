@@ -118,8 +118,11 @@ def own_hosts(site, *names):
         pair = pairs[names[0]]
         if not (wrong := [name for name in pairs if (pairs[name] == pair) != (name in names)]):
             return sorted(pair)
-        wanted = sorted((pair if wrong[0] in names else set(site.names("host")) - pair) -
-                        {rows(site)[wrong[0]]["owner"]})
+        shadow = rows(site)[wrong[0]]["shadow"]
+        if wrong[0] not in names:
+            wanted = sorted(set(site.names("host")) - pair)
+        else:  # a move leaves the shadow where it is, unless the two change places
+            wanted = sorted(pair - {shadow}) if shadow in pair else [shadow]
         site.perch(f"move {wrong[0]} --to {wanted[turn % len(wanted)]}")
     raise RuntimeError(f"cannot arrange the hosts: {pairs}")
 
