@@ -138,7 +138,9 @@ class GateFsm {
   [[nodiscard]] Time routes_deadline() const { return routes_deadline_; }
 
   // The owner of that epoch has the peers' tables, and this node's table has no route from before them.
-  void on_table_relearned(Epoch epoch) { relearned_in_ = epoch; }
+  void on_table_relearned(Epoch epoch);
+  // The owner says that the table may have routes from before a fault, which no peer has sent again.
+  void on_table_relearning(Time now);
 
   // A segment has given poll() something to do.
   [[nodiscard]] bool needs_poll() const { return poll_at_ == Time{}; }
@@ -276,6 +278,9 @@ class GateFsm {
   HeldGrants held_grants_;
   EarlierLeases earlier_leases_;
   Time routes_deadline_ = kNever;
+  Time last_routes_deadline_{};  // also once the owner is heard again
+  Time relearning_deadline_ =
+      kNever;  // the same, if the owner has yet to relearn the routes from before that fault
   Epoch relearned_in_{};
   Time routes_live_at_ = Time::min();  // when a recovering owner that had relearned them was last heard
 

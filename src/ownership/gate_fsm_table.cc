@@ -19,6 +19,16 @@ bool GateFsm::accepts_table_from(Incarnation sender, Epoch epoch) const {
   return host != nullptr && host->incarnation == sender;
 }
 
+// An owner that is heard again ends its stale routes in time by itself, but only if it is not lost once more.
+void GateFsm::on_table_relearning(Time now) {
+  if (last_routes_deadline_ > now) relearning_deadline_ = last_routes_deadline_;
+}
+
+void GateFsm::on_table_relearned(Epoch epoch) {
+  relearned_in_ = epoch;
+  relearning_deadline_ = kNever;
+}
+
 // The grants for a term are asked for before it starts, so that no packet waits for them.
 Time GateFsm::seek_lease(Time now) {
   if (table_ == nullptr) return kNever;
@@ -35,7 +45,8 @@ Time GateFsm::seek_lease(Time now) {
   if (!are_routes_stale) {
     routes_deadline_ = kNever;
   } else if (routes_deadline_ == kNever) {
-    routes_deadline_ = std::max(now - active_->outage(now), routes_live_at_) + kStaleRoutesForwardFor;
+    const Time fault = std::max(now - active_->outage(now), routes_live_at_);
+    routes_deadline_ = last_routes_deadline_ = std::min(fault + kStaleRoutesForwardFor, relearning_deadline_);
   }
   update_lease();
   return ask_at;

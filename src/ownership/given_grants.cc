@@ -5,12 +5,13 @@
 namespace perch::ownership {
 
 // The term need not be in hand: a grant binds only whoever gives it.
-void GivenGrants::on_request(const SignalPort& port, const Process& gate, const LeaseRequest& request) {
-  if (request.term < started_) return;
+bool GivenGrants::on_request(const SignalPort& port, const Process& gate, const LeaseRequest& request) {
+  if (request.term < started_) return false;
   Grant& grant = grants_.try_emplace(request.term, Grant{gate.incarnation}).first->second;
-  if (grant.ends_at != kNever || grant.gate != gate.incarnation) return;
+  if (grant.ends_at != kNever || grant.gate != gate.incarnation) return false;
   grant.generation = port.leases->lease_generation(gate.incarnation);
   port.send(gate, LeaseGrant{request.term, grant.generation});
+  return true;
 }
 
 Time GivenGrants::revoke(const SignalPort& port, Epoch term) {

@@ -11,7 +11,8 @@ namespace perch::ownership {
 
 class GivenGrants {
  public:
-  void on_request(const SignalPort& port, const Process& gate, const LeaseRequest& request);
+  // Returns whether it has granted the lease.
+  bool on_request(const SignalPort& port, const Process& gate, const LeaseRequest& request);
 
   // The gate of `term` gets no further lease from this node. Returns when the last will have run out.
   Time revoke(const SignalPort& port, Epoch term);

@@ -64,7 +64,10 @@ void HostFsm::resign(Time now) {
   } else if (latest_) {
     release(now, latest_->members.end());
   }
-  if (current_) tell_if_left(now, current_->gate, current_->epoch);
+  if (!current_) return;
+  tell_if_left(now, current_->gate, current_->epoch);
+  // That may be lost, and the link would go on renewing the lease. A revocation makes the gate ask again.
+  if (left_.contains(current_->epoch)) grants_.revoke(port_, current_->epoch);
 }
 
 void HostFsm::step_down(Time now) {
@@ -87,7 +90,9 @@ void HostFsm::on_signal(Time now, const Process& from, const Signal& signal) {
                  [&](const LeaveRequest& request) { on_leave_request(now, from, request); },
                  [&](const StandbyCheck& check) { on_standby_check(now, from, check); },
                  [&](const PledgeRequest& request) { on_pledge_request(from, request); },
-                 [&](const LeaseRequest& request) { grants_.on_request(port_, from, request); },
+                 [&](const LeaseRequest& request) {
+                   if (!grants_.on_request(port_, from, request)) tell_if_left(now, from, request.term);
+                 },
                  [&](const FarewellCheck& /*check*/) {
                    if (replica_ == nullptr) port_.send(from, Farewell{wrote_.position.epoch});
                  },

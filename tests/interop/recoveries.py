@@ -118,11 +118,11 @@ def own_hosts(site, *names):
         pair = pairs[names[0]]
         if not (wrong := [name for name in pairs if (pairs[name] == pair) != (name in names)]):
             return sorted(pair)
-        shadow = rows(site)[wrong[0]]["shadow"]
+        owner, shadow = (rows(site)[wrong[0]][seat] for seat in ("owner", "shadow"))
         if wrong[0] not in names:
             wanted = sorted(set(site.names("host")) - pair)
         else:  # a move leaves the shadow where it is, unless the two change places
-            wanted = sorted(pair - {shadow}) if shadow in pair else [shadow]
+            wanted = [shadow] if owner in pair else sorted(pair - {shadow})
         site.perch(f"move {wrong[0]} --to {wanted[turn % len(wanted)]}")
     raise RuntimeError(f"cannot arrange the hosts: {pairs}")
 

@@ -153,6 +153,34 @@ TEST_F(LeasedGate, ForwardsWithoutHostsUntilTheRoutesDeadlineThoughNoReplacement
   EXPECT_FALSE(forwards_on({kStandby, kLeader}));
 }
 
+class GateWhoseHostsReturnBriefly : public LeasedGate {
+ protected:
+  GateWhoseHostsReturnBriefly() {
+    set_hosts(Liveness::refused, 58s);
+    set_hosts(Liveness::up, 1s);
+    gate.on_table_relearning(now);
+  }
+
+  void set_hosts(Liveness liveness, Duration span) {
+    for (const Process& host : {kOwner, kShadow}) peers.set(host, liveness);
+    wait(0s);
+    wait(span);
+  }
+};
+
+TEST_F(GateWhoseHostsReturnBriefly, DatesItsRoutesFromTheFirstFault) {
+  set_hosts(Liveness::refused, kStaleRoutesForwardFor - 59s - 1ms);
+  EXPECT_TRUE(forwards_on({kStandby, kLeader}));
+  wait(1ms);
+  EXPECT_FALSE(forwards_on({kStandby, kLeader}));
+}
+
+TEST_F(GateWhoseHostsReturnBriefly, DatesThemAnewIfTheOwnerHasRelearnedThem) {
+  gate.on_table_relearned(gate.epoch());
+  set_hosts(Liveness::refused, kStaleRoutesForwardFor - 1ms);
+  EXPECT_TRUE(forwards_on({kStandby, kLeader}));
+}
+
 TEST_F(LeasedGate, NotesARevisionOnlyOnceItHasThatConfig) {
   const ServeAck ack{Epoch{2}, {}, {.in_step = true, .assigned = Revision{5}}};
   tell(kOwner, ack);
@@ -237,6 +265,16 @@ TEST_F(SuccessorOfALeasedGate, WaitsForTheProgramOfAGateThatIsGone) {
   EXPECT_EQ(have_hosts_leave(Liveness::gone), kLongestLeaseWait);
 }
 
+class IdleReplica final : public ReplicaControl {
+  [[nodiscard]] ReplicaStatus status() const override { return {}; }
+  void take_over(Time /*now*/, const Serve& /*serve*/) override {}
+  void stop(Time /*now*/, const Marker& /*marker*/, Incarnation /*next*/, bool /*first*/) override {}
+  [[nodiscard]] bool has_reached(Position /*high_water_mark*/) const override { return false; }
+  [[nodiscard]] bool has_sent_all() const override { return true; }
+  void step_down(Time /*now*/) override {}
+  void announce(Time /*now*/) override {}
+};
+
 class GrantingHost : public testing::Test {
  protected:
   GrantingHost() {
@@ -264,6 +302,20 @@ TEST_F(GrantingHost, DisturbsNoOtherCustomersLeaseInAPlannedMove) {
   host.on_signal(now, kOtherGate, LeaveRequest{.term = Epoch{2}, .next = Epoch{6}, .gate_unexpired = 0s});
   EXPECT_EQ(peers.take<LeaveAck>(kOtherGate).value().granted, Duration{});
   EXPECT_EQ(links.own_generation, 1U);
+}
+
+TEST_F(GrantingHost, EndsTheLeaseOfADeletedCustomerThoughItsFirstWordIsLost) {
+  IdleReplica replica;
+  host.attach(&replica);
+  host.on_signal(now, kGate, Serve{Epoch{2}});
+  ASSERT_TRUE(peers.take<LeaseGrant>(kGate));
+  host.resign(now);
+  host.attach(nullptr);
+  ASSERT_TRUE(peers.take<LeaveAck>(kGate));
+  EXPECT_EQ(links.own_generation, 2U);
+  host.on_signal(now, kGate, LeaseRequest{Epoch{2}});
+  EXPECT_FALSE(peers.take<LeaseGrant>(kGate));
+  EXPECT_TRUE(peers.take<LeaveAck>(kGate));
 }
 
 TEST(LinkLease, EndsATenthLaterThanTheLastRenewalOfItsGeneration) {

@@ -195,6 +195,7 @@ Cost TableReceiver::apply_next(Time now, Customer& customer) {
     for (const fib::Group& group : update->groups) table.groups = std::max(table.groups, raw(group.id));
     if (update->released_groups.size() >= table.groups) table.groups = 0;
     table.progress_at = now;
+    if (chunk.state.is_recovering) customer.gate.on_table_relearning(now);
     enter(customer, chunk.state);
     if (table.is_complete()) table.overflow.reset();
   } else {
