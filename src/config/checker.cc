@@ -1,5 +1,7 @@
 #include "config/checker.h"
 
+#include "config/one_line.h"
+
 namespace perch::config {
 namespace {
 
@@ -25,17 +27,9 @@ void Checker::name(std::string_view key, std::string_view name) {
           kMaxNameLength);
 }
 
-// The text is UTF-8, in which the C1 controls and the two separators of lines take several bytes.
 void Checker::description(std::string_view text, std::string_view key) {
-  constexpr size_t kMaxBytes = 240;
-  const auto is_c0 = [](uint8_t byte) { return byte < ' ' || byte == 0x7f; };
-  const auto is_c1 = [](uint8_t first, uint8_t second) { return first == 0xc2 && second < 0xa0; };
-  require(
-      text.size() <= kMaxBytes && std::ranges::none_of(text, is_c0) &&
-          std::ranges::adjacent_find(text, is_c1) == text.end() &&
-          std::ranges::none_of(std::array{"\u2028", "\u2029", "\ufffe", "\uffff"},
-                               [&](const char* other) { return text.find(other) != std::string_view::npos; }),
-      key, "must be one line of up to {} bytes, with no control character", kMaxBytes);
+  if (allows_any_text ? text.size() <= kMaxDescriptionBytes : is_one_line(text, kMaxDescriptionBytes)) return;
+  require(/*holds=*/false, key, "{}", one_line_rule(kMaxDescriptionBytes));
 }
 
 void Checker::reference(std::string_view key, std::string_view name, const std::set<std::string_view>& names,

@@ -60,6 +60,7 @@ class Checker {
 
   bool has_templates_filled_in = false;  // until then, a neighbour that names one cannot be judged
   bool allows_copies_of_shared = false;  // as router_of() adds them
+  bool allows_any_text = false;          // if it is short enough
 
  private:
   std::optional<Problem> problem_;

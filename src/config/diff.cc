@@ -50,6 +50,11 @@ class Differ {
  public:
   void compare(const std::string& path, const Json& before, const Json& after) {
     if (before == after) return;
+    // A key such as `bfd` may be an object on one side and a truth value on the other.
+    if (!before.is_null() && !after.is_null() && before.is_structured() != after.is_structured()) {
+      compare(path, before, kNothing);
+      return compare(path, kNothing, after);
+    }
     const Json& either = before.is_null() ? after : before;
     // An empty object, such as `bfd: {}`, has no key to show that it has come or gone.
     if (either.is_object() && !(before.empty() && after.empty())) return compare_objects(path, before, after);

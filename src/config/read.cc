@@ -1,6 +1,7 @@
 #include <set>
 
 #include "config/cost.h"
+#include "config/one_line.h"
 #include "config/route_targets.h"
 #include "config/schema.h"
 #include "config/tree.h"
@@ -224,6 +225,11 @@ Result<Document, Problem> read_document(std::string_view text) {
 }  // namespace
 
 Result<Document, Problem> parse_document(std::string_view text) {
+  // A backup has whatever was stored, and must be read all the same. Any other document is refused for these.
+  if (has_unicode_controls(text)) {
+    auto blanked = read_document(without_unicode_controls(std::string(text)));
+    if (blanked && blanked->backup) return blanked;
+  }
   auto document = read_document(text);
   if (!document) return with_unseen_cause(text, document.error());
   return document;

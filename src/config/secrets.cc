@@ -26,15 +26,17 @@ Problem no_stored_password(std::string path, const auto& holder) {
                       holder)};
 }
 
-std::optional<Problem> restore_secrets(Evpn& evpn, const std::vector<EvpnPeer>& stored) {
+std::optional<Problem> restore_secrets(Evpn& evpn, const std::vector<EvpnPeer>& stored, bool was_stored) {
   for (size_t i = 0; i < evpn.peers.size(); ++i) {
     EvpnPeer& peer = evpn.peers[i];
     if (peer.md5_password != kRedacted) continue;
     const auto before = std::ranges::find_if(
         stored, [&](const EvpnPeer& each) { return each.address == peer.address && each.rack == peer.rack; });
-    if (before == stored.end() || before->md5_password.empty())
+    if (before != stored.end() && !before->md5_password.empty()) {
+      peer.md5_password = before->md5_password;
+    } else if (!was_stored) {
       return no_stored_password(fmt::format("evpn.peers[{}].md5_password", i), peer.address);
-    peer.md5_password = before->md5_password;
+    }
   }
   return std::nullopt;
 }
@@ -72,10 +74,10 @@ Site redacted(Site site) {
   return site;
 }
 
-std::optional<Problem> restore_secrets(Site& site, const Site* stored) {
+std::optional<Problem> restore_secrets(Site& site, const Site* stored, bool was_stored) {
   if (site.evpn) {
     const Evpn before = stored && stored->evpn ? *stored->evpn : Evpn{};
-    if (auto problem = restore_secrets(*site.evpn, before.peers)) return problem;
+    if (auto problem = restore_secrets(*site.evpn, before.peers, was_stored)) return problem;
   }
   if (!site.borders) return std::nullopt;
   std::string& client_password = site.borders->client_password;

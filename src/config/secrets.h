@@ -14,6 +14,9 @@ inline constexpr std::string_view kRedacted = "<redacted>";
 // Replaces each kRedacted by the secret of the same neighbour in `stored`, which is null for a new customer.
 // It is a problem if there is no such secret.
 [[nodiscard]] std::optional<Problem> restore_secrets(Customer& customer, const Customer* stored);
-[[nodiscard]] std::optional<Problem> restore_secrets(Site& site, const Site* stored);
+
+// A site that `was_stored`, and comes back by a restore or a rollback, may have had kRedacted itself for an
+// EVPN password. That way must stay open, so the text stays if `stored` has nothing better.
+[[nodiscard]] std::optional<Problem> restore_secrets(Site& site, const Site* stored, bool was_stored = false);
 
 }  // namespace perch::config

@@ -77,6 +77,8 @@ std::optional<Problem> validate(const Router& router) {
   if (auto problem = validate(router.site)) return problem;
   Checker check;
   check.allows_copies_of_shared = true;
+  // No text harms a sandbox, and a host that refused what the owner runs would leave it with no shadow.
+  check.allows_any_text = true;
   if (!router.border()) return check_customer(check, router.customer);
   if (router.site.border_at(router.customer.identity.address.value_or(Ipv4Address{})) != router.border())
     return Problem{"identity.address", "is not the one that the site gives this border"};

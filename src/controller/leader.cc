@@ -90,11 +90,12 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     lead.set_unix_s(options.wall_clock());
     renew_lease(cell, hello.process().node(), stream, lead);
   }
-  if (hello.role() == proto::ROLE_HOST && cell.site) {
-    for (const config::RpkiCache& cache : cell.site->rpki_caches)
+  const config::Site* site = cell.committed.site.get();
+  if (hello.role() == proto::ROLE_HOST && site) {
+    for (const config::RpkiCache& cache : site->rpki_caches)
       lead.add_rpki_caches(to_string(Endpoint{cache.address, cache.port}));
   }
-  if (hello.role() == proto::ROLE_HOST && !cell.site) lead.add_rpki_caches(config::kUnknownRpkiCaches);
+  if (hello.role() == proto::ROLE_HOST && !site) lead.add_rpki_caches(config::kUnknownRpkiCaches);
   tokens.tell_of_revocations(lead, ticks_ / (kLeadInterval / kTick));
   quarantine.add_orders(hello.process().node(), lead);
   const Node* node = cell.fleet.find(hello.process().node());

@@ -157,7 +157,7 @@ void measure_site(const Leader& leader, Metrics& metrics) {
   measure_sessions(cell, well, metrics);
   measure_nodes(leader, metrics);
   measure_paths(leader, metrics);
-  metrics.add({"config_revision", "The latest that is stored."}, raw(leader.catalog.revision()));
+  metrics.add({"config_revision", "The latest that is stored."}, raw(leader.cell.committed.revision));
   metrics.add({"customers_moving", "Customers with a move that is queued or under way."}, cell.moving.size());
   metrics.add(
       {"customers_unsettled", "Customers that the leader plans each second, as they are not at rest."},

@@ -17,11 +17,16 @@ struct Change {
   std::string path;
   Json body;
 
-  Change with_ticket(TestSite& site) const { return {method, path + "?ticket=" + site.ticket(), body}; }
+  Change with_ticket(TestSite& site) const {
+    return {method, path + (path.find('?') == std::string::npos ? "?" : "&") + "ticket=" + site.ticket(),
+            body};
+  }
   Answer send(TestSite& site) const { return site.call(method, path, body); }
 };
 
 Change apply(const Json& customer) { return {"POST", "/v1/apply", {{"customers", Json::array({customer})}}}; }
+Change prune(const Json& kept) { return {"POST", "/v1/apply?prune=true", apply(kept).body}; }
+Json bakery() { return customer_config("bakery", 2); }
 Json acme(int max_paths) { return customer_config("acme", 1, {{"max_paths", max_paths}}); }
 Change on_host(const std::string& verb) { return {"POST", "/v1/" + verb, {{"nodes", {"host-3"}}}}; }
 Change move_to(const std::string& host) { return {"POST", "/v1/customers/acme/move", {{"to", host}}}; }
@@ -62,6 +67,13 @@ INSTANTIATE_TEST_SUITE_P(
                     Pair{"delete", {"DELETE", "/v1/customers/acme"}, apply(acme(4))},
                     Pair{"rollback", {"POST", "/v1/rollback", {{"to", 1}}}, apply(acme(4))},
                     Pair{"apply_then_rollback", apply(acme(3)), {"POST", "/v1/rollback", {{"to", 1}}}},
+                    Pair{"prune_then_create", prune(acme(2)), apply(bakery())},
+                    Pair{"apply_then_prune", apply(acme(3)), prune(bakery())},
+                    Pair{"create_then_prune_that_changes_nothing", apply(bakery()), prune(acme(2))},
+                    Pair{"prune_then_apply_that_changes_nothing", prune(bakery()), apply(acme(2))},
+                    Pair{"rollback_then_apply_that_changes_nothing",
+                         {"POST", "/v1/rollback", {{"to", 1}}},
+                         apply(acme(2))},
                     Pair{"drain", on_host("drain"), on_host("undrain")},
                     Pair{"undrain", on_host("undrain"), on_host("drain")},
                     Pair{"move", move_to("host-2"), move_to("host-3")},
@@ -103,6 +115,41 @@ TEST_P(LateRequest, ATryWithoutATicketChangesNothing) {
   EXPECT_EQ(answer.body["error"]["code"], "ticket_required");
   EXPECT_THAT(answer.message(), HasSubstr("GET /v1/ticket"));
   EXPECT_EQ(state_of(site), before);
+}
+
+TEST(Ticket, OfTheSitesConfigIsOvertakenByTheDisablingOfABordersPeer) {
+  TestSite site;
+  Json config = site_config();
+  config.erase("reflectors");
+  config["core"]["gateways"] = {"100.64.0.1"};
+  config["borders"] =
+      Json::parse(R"({"peers": [{"address": "100.64.0.7"}, {"address": "100.64.0.8", "border": "b"}]})");
+  const Change apply_site{"POST", "/v1/apply", {{"site", config}}};
+  ASSERT_EQ(apply_site.send(site).status, 200);
+  const Json peer{{"peer", "100.64.0.7"}};
+  const std::array late{apply_site.with_ticket(site),
+                        Change{"POST", "/v1/customers/border:b/enable", peer}.with_ticket(site)};
+  ASSERT_EQ(site.call("POST", "/v1/customers/border:a/disable", peer).status, 200);
+  for (const Change& change : late) EXPECT_EQ(change.send(site).body["error"]["code"], "overtaken");
+  EXPECT_EQ(site.call("POST", "/v1/customers/border:a/disable", {{"peer", "100.64.0.8"}}).status, 404);
+}
+
+TEST(Ticket, IsNotOvertakenByAnApplyThatChangesNothingAndThatItLeavesTrue) {
+  for (const Change& change :
+       {Change{"POST", "/v1/confirm"}, Change{"POST", "/v1/rollback", {{"to", 2}}}, prune(acme(2))}) {
+    TestSite site;
+    ASSERT_EQ(apply(acme(2)).send(site).status, 200);
+    const std::string trial = change.path == "/v1/confirm" ? "?confirm_within_s=60" : "";
+    ASSERT_EQ(site.call("POST", "/v1/apply" + trial, apply(bakery()).body).status, 200);
+    const Change first = change.with_ticket(site);
+    ASSERT_EQ(apply(acme(2)).send(site).status, 200);
+    EXPECT_EQ(first.send(site).status, 200) << change.path;
+  }
+}
+
+TEST(Ticket, OfAnUnlistedKindOfRequestIsAboutEverything) {
+  for (const char* path : {"/v1/novelty", "/v1/customers/acme/novelty"})
+    EXPECT_EQ(scope_of({.method = "POST", .path = path}).named, Subjects{kEverything});
 }
 
 TEST(Ticket, IsNotNeededForADryRun) {

@@ -41,6 +41,8 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
   if (!order) return;
   if (order->has_lead()) recovery_share_ = order->lead().recovery_updates_per_s();
   if (order->has_lead()) filter_.on_lead(order->lead());
+  if (order->has_lead() && stage_.on_hosts_lead && self_.node.starts_with("host"))
+    stage_.on_hosts_lead(order->lead());
   if (order->lead().has_solos()) {
     const int wanted = order->lead().solos().customers_size();
     if (std::exchange(solos_, wanted) > wanted) ++stage_.solos_stopped[self_.node];

@@ -32,6 +32,7 @@ struct Stage {
   sim::Timeline& timeline;
   sim::Underlay& underlay;
   std::function<void(const proto::Assign&)> on_assign;
+  std::function<void(const proto::Lead&)> on_hosts_lead;
 
   std::map<Incarnation, ScriptedNode*> nodes;
   std::map<CustomerId, Running> running;

@@ -1,12 +1,8 @@
-"""Whatever message `perch disable` accepts must leave a config that hosts can copy and that a backup restores.
-
-A fix may refuse the message or clean it. Both pass.
-"""
-
-import time
+"""Whatever message `perch disable` accepts must leave a config that hosts can copy and that a backup restores."""
 
 import pytest
-from loopback_site import Site, comes_true
+from earlier_builds import RELEASE_0_2, programs_of
+from loopback_site import BIN, Site, eventually
 
 MESSAGES = {"line_separator": "ticket 4711\u2028back at 03:00",
             # A dash in UTF-8 that was read as Latin-1 on its way, as ticket systems and mail do.
@@ -48,7 +44,33 @@ def test_the_customer_stays_protected_and_its_host_can_be_drained(tmp_path, mess
         site.apply({"site": site.config(), "customers": [site.customer("acme", 7)]}, "--wait")
         site.await_protected()
         disable_as_operator(site, message)
-        time.sleep(3)
-        is_protected = comes_true(lambda: acme()["protected"], 15)
+        eventually(lambda: (seen := acme())["revision_in_effect"] == seen["revision"] and seen["protected"])
         drain = site.run("drain", acme()["owner"], "--timeout", 20)
-        assert (is_protected, drain.returncode) == (True, 0), drain.stderr + site.run("status").stdout
+        assert drain.returncode == 0, drain.stderr + site.run("status").stdout
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("message", ["line_separator", "misread_dash"])
+def test_a_site_that_has_stored_such_a_message_is_upgraded_live_and_its_backup_restored(tmp_path, message):
+    site = Site(tmp_path, hosts=3, io_nodes=2, programs=programs_of(RELEASE_0_2))
+    for name in site.names("io"):
+        site.add_settings(name, "fast_path: udp\nfast_path_mb: 64")
+    with site:
+        site.apply({"site": site.config(), "customers": [site.customer("acme", 7)]}, "--wait")
+        site.await_protected()
+        owner = site.json("get", "customer", "acme")["owner"]
+        assert disable_as_operator(site, MESSAGES[message]).returncode == 0
+        backup = site.backup()
+
+        site.programs = BIN
+        others = ["controller-0", *(host for host in site.names("host") if host != owner)]
+        site.kill(*others)
+        site.start(*others)
+        site.await_leader()
+        site.await_protected()
+        assert "back at 03:00" in site.perch("get", "config")
+        site.perch("drain", owner, "--timeout", 60)
+
+        site.start_on_empty_disks()
+        site.perch("restore", backup)
+        assert "shutdown_message" in site.perch("history", 2)

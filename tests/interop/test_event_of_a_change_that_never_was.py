@@ -37,9 +37,12 @@ def revisions_told_and_stored(world, is_cut_off):
     leader.run(cut.replace("add", "delete") + "true")
     eventually(lambda: json.loads(other.run(f"{perch} status --json", check=False))["controllers"]["ready"] == 3)
 
+    if not is_cut_off:
+        eventually(lambda: "revision 2" in follower.log.read_text())
     events = [json.loads(line) for line in follower.log.read_text().splitlines() if line.startswith("{")]
     told = {int(event["message"].split()[1].rstrip(":")) for event in events if event["kind"] == "config"}
-    stored = {each["revision"] for each in json.loads(other.run(f"{perch} history --json"))["revisions"]}
+    history = json.loads(eventually(lambda: other.run(f"{perch} history --json")))
+    stored = {each["revision"] for each in history["revisions"]}
     print(f"seen: told of {told}; stored {stored}; the change got {answer.strip()}")
     return told, stored
 

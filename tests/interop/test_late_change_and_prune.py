@@ -46,12 +46,13 @@ class SlowLink:
 
 @pytest.mark.parametrize("prunes", [True, False], ids=["prune", "control_delete"])
 def test_a_try_that_timed_out_on_a_slow_link_deletes_no_later_customer(site, prunes):
-    connection, link = site.connect(timeout_s=1), SlowLink(site.addresses["controller-0"])
+    connection, link = site.connect(), SlowLink(site.addresses["controller-0"])
     connection.port = link.listener.getsockname()[1]
     ticket = site.call("GET", "/v1/ticket", connection=connection)[1]["ticket"]
     request = (("POST", f"/v1/apply?prune=true&ticket={ticket}", {"customers": [site.customer("acme", 7)]}) if prunes
                else ("DELETE", f"/v1/customers/dairy?ticket={ticket}"))
     link.is_open.clear()
+    connection.sock.settimeout(1)
     with pytest.raises(TimeoutError):
         site.call(*request, connection=connection)
     site.apply({"customers": [site.customer("dairy", 9)]})

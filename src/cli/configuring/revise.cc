@@ -74,7 +74,8 @@ void print_answer(const Arguments& arguments, const Json& answer, const std::str
              format_duration(arguments.confirm_within_s), site_option, text_at(answer, "revision"));
 }
 
-// A rollback has no `document`. It speaks of the whole config, also of what an earlier one has stored.
+// A rollback has no `document`. Like a prune, it speaks of every customer, also of those that an earlier try
+// has changed or deleted.
 void wait_if_asked(Client& client, const Arguments& arguments, const Json& answer,
                    const config::Document* document) {
   if (!arguments.wait) return;
@@ -83,7 +84,7 @@ void wait_if_asked(Client& client, const Arguments& arguments, const Json& answe
   if (document) {
     for (const config::Customer& customer : document->customers) names.insert(customer.name);
   }
-  const bool all = !document || document->site || answer.at("site") != "unchanged";
+  const bool all = !document || arguments.prune || document->site || answer.at("site") != "unchanged";
   wait_until_in_effect(client, {names, all, answer.value("deleted", std::set<std::string>())},
                        answer.at("revision"), arguments.timeout_s);
   // A later revision counts as this one, and may be its rollback.

@@ -36,7 +36,8 @@ std::string target_of(std::string path, const Query& query) {
 
 // Some changes reach beyond what they name, so a repeat may meet somebody else's.
 std::string_view advice_on_repeating(std::string_view target, std::string_view body) {
-  if (target.starts_with("/v1/rollback") || target.starts_with("/v1/restore"))
+  if (target.starts_with("/v1/rollback") || target.starts_with("/v1/restore") ||
+      target.find("prune=true") != std::string_view::npos)
     return "read `perch history` before you repeat it, as it undoes whatever others have stored meanwhile";
   if (target.starts_with("/v1/confirm") && body.find("revision") == std::string_view::npos)
     return "repeat it with your revision's number from `perch history`, or it may confirm somebody else's";

@@ -10,12 +10,10 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kChangesKept = 4000;
-constexpr size_t kDenialsKept = 500;
+constexpr size_t kOthersKept = 500;  // of each kind
 constexpr Rate kDenials{2, 30s};
 constexpr size_t kMaxBodyBytes = 1 << 20;
 constexpr size_t kMaxTextBytes = 300;
-
-bool is_denial(const AuditRecord& record) { return record.status == 401 || record.status == 403; }
 
 // Fit for one line of a log.
 std::string tamed(std::string text) {
@@ -40,6 +38,25 @@ std::string fields_of(const std::string& body, std::initializer_list<const char*
       fields += fmt::format(" {}={}", key, words_of(object[key]));
   }
   return fields;
+}
+
+std::string caller_in(const AuditRecord& record) {
+  return fmt::format("who={} role={} from={}", record.who, record.role, record.from);
+}
+
+// The method and the path, without what came of them.
+std::string_view request_in(const AuditRecord& record) {
+  return std::string_view(record.what).substr(0, record.what.find(' ', record.what.find(' ') + 1));
+}
+
+// A record that may not be stored has no number, as the next leader may give that to another.
+void log_outcome(uint64_t sequence, const AuditRecord& record, Outcome outcome) {
+  if (outcome == Outcome::committed) {
+    return spdlog::info("event=audit sequence={} {} status={} request={:?}", sequence, caller_in(record),
+                        record.status, record.what);
+  }
+  spdlog::info("event=audit {} status={} request={:?}", caller_in(record),
+               record.status == 200 ? 504 : record.status, request_in(record));
 }
 
 }  // namespace
@@ -74,8 +91,15 @@ std::string summary_of(const RevisionRecord& revision) {
 }
 
 Audit::Audit(Ledger& ledger, const Stored& stored) : ledger_(ledger), records_(stored.audit) {
-  for (const auto& [sequence, record] : records_)
-    (is_denial(record) ? denials_ : changes_).push_back(sequence);
+  for (const auto& [sequence, record] : records_) kept_[kind_of(record)].push_back(sequence);
+}
+
+Audit::Kind Audit::kind_of(const AuditRecord& record) {
+  if (record.status == 401 || record.status == 403) return Kind::denial;
+  if (record.status != 200) return Kind::refusal;
+  const std::string_view request = request_in(record);
+  return request.starts_with("POST /v1/customers/") && request.ends_with("/capture") ? Kind::capture
+                                                                                     : Kind::change;
 }
 
 bool Audit::begins_capture(Time now, CustomerId customer, const std::string& token, Time until) {
@@ -84,18 +108,19 @@ bool Audit::begins_capture(Time now, CustomerId customer, const std::string& tok
 }
 
 void Audit::add(Time now, const AuditRecord& record) {
-  if (is_denial(record) && !denied_[record.who].take(now, kDenials)) return;
+  if (kind_of(record) == Kind::denial && !denied_[record.who].take(now, kDenials)) return;
   const uint64_t sequence = next_sequence();
-  spdlog::info("event=audit sequence={} who={} role={} from={} status={} request=\"{}\"", sequence,
-               record.who, record.role, record.from, record.status, record.what);
+  // A leader that dies just after the commit leaves only this line.
+  if (record.status == 200)
+    spdlog::info("event=requested {} request={:?}", caller_in(record), request_in(record));
   store(sequence, record);
+  ledger_.then(std::bind_front(log_outcome, sequence, record));
 }
 
 void Audit::restore(const std::map<uint64_t, AuditRecord>& earlier) {
   if (earlier.empty()) return;
   const auto own = std::exchange(records_, {});
-  changes_.clear();
-  denials_.clear();
+  kept_.clear();
   for (const auto& [sequence, record] : own) ledger_.erase(keys::audit(sequence));
   for (const auto& [sequence, record] : earlier) store(sequence, record);
   for (const auto& [sequence, record] : own) store(next_sequence(), record);
@@ -104,9 +129,9 @@ void Audit::restore(const std::map<uint64_t, AuditRecord>& earlier) {
 void Audit::store(uint64_t sequence, const AuditRecord& record) {
   ledger_.put(keys::audit(sequence), records_[sequence] = record);
 
-  std::deque<uint64_t>& kept = is_denial(record) ? denials_ : changes_;
+  std::deque<uint64_t>& kept = kept_[kind_of(record)];
   kept.push_back(sequence);
-  if (kept.size() <= (is_denial(record) ? kDenialsKept : kChangesKept)) return;
+  if (kept.size() <= (kind_of(record) == Kind::change ? kChangesKept : kOthersKept)) return;
   ledger_.erase(keys::audit(kept.front()));
   records_.erase(kept.front());
   kept.pop_front();

@@ -1,7 +1,7 @@
 #pragma once
 
 // Who asked for which change, and who was turned away. The latest entries are in etcd, written along with the
-// change itself. Every entry is in the leader's log too, for keeping.
+// change itself. Every entry is in the leader's log too, for keeping, once etcd has answered.
 
 #include "base/token_bucket.h"
 #include "controller/api/api.h"
@@ -31,15 +31,17 @@ class Audit {
   [[nodiscard]] const std::map<uint64_t, AuditRecord>& records() const { return records_; }
 
  private:
+  enum class Kind : uint8_t { change, capture, denial, refusal };
+
+  static Kind kind_of(const AuditRecord& record);
   [[nodiscard]] uint64_t next_sequence() const { return records_.empty() ? 1 : records_.rbegin()->first + 1; }
   void store(uint64_t sequence, const AuditRecord& record);
 
   Ledger& ledger_;
   std::map<uint64_t, AuditRecord> records_;
 
-  // Apart, so that a flood of denials cannot push a change out.
-  std::deque<uint64_t> changes_;
-  std::deque<uint64_t> denials_;
+  // Apart, so that a flood of one kind cannot push out another.
+  std::map<Kind, std::deque<uint64_t>> kept_;
   std::map<std::string, TokenBucket> denied_;  // by token, so that one cannot hide another's
   std::map<std::pair<CustomerId, std::string>, Time> capturing_until_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "config/one_line.h"
 #include "config/secrets.h"
 #include "config/size.h"
 #include "controller/api/responses.h"
@@ -131,9 +132,15 @@ std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& c
   return join(head, configs);
 }
 
-std::string config_digest(const config::Document& backup) {
+std::string config_digest(const config::Document& backup, const std::string& text) {
   const auto json_of = [](const config::Customer& customer) { return config::to_json(customer); };
-  return digest_of(backup.site, list_text(backup.customers, json_of));
+  std::string customers = list_text(backup.customers, json_of);
+  // What the parser has blanked is no edit.
+  if (config::has_unicode_controls(text)) {
+    const size_t at = config::without_unicode_controls(text).find(customers);
+    if (at != std::string::npos) customers = text.substr(at, customers.size());
+  }
+  return digest_of(backup.site, customers);
 }
 
 Result<Stored> records_in(const config::Backup& backup, const std::string& digest) {

@@ -21,8 +21,8 @@ std::string backup_text(const Stored& stored);
 // For the leader, which cannot afford a copy of its customers. They come in the order of their names.
 std::string backup_text(const Stored& rest, const std::vector<SharedCustomer>& customers);
 
-// Of a backup's site and customers. It takes as long as printing them.
-std::string config_digest(const config::Document& backup);
+// Of the site and customers of a backup that was read from `text`. It takes as long as printing them.
+std::string config_digest(const config::Document& backup, const std::string& text);
 
 // The tokens, history and audit log of a backup. One of an earlier release has none. If its config has been
 // edited, so that it has another digest now, the history comes without undos.

@@ -28,9 +28,18 @@ void release(const Call& call, Needs needs, Response response, Reply reply) {
   });
 }
 
+// For an answer that otherwise waits for nothing, but would tell of a change that is not committed: a token
+// that works or not, or a customer that is missing.
+void reply_behind_changes(LeaderState& leader, Response response, const Reply& reply) {
+  if (leader.uncommitted_changes == 0) return reply(std::move(response));
+  leader.cell.ledger.then([response = std::move(response), reply](Outcome outcome) {
+    reply(outcome == Outcome::committed ? response : refused(kLeadLost));
+  });
+}
+
 void turn_away(LeaderState& leader, const Request& request, Response response, const Reply& reply) {
   leader.audit.add(leader.cell.now(), describe(request, response, leader.options.wall_clock()));
-  reply(std::move(response));
+  reply_behind_changes(leader, std::move(response), reply);
 }
 
 // Answers the request if it is not allowed. A customer learns nothing of whether another exists.
@@ -49,24 +58,24 @@ bool is_allowed(const Call& call, Access needed, const Reply& reply) {
 }
 
 void answer_and_audit(const Call& call, Needs needs, Response response, Reply reply) {
-  if (needs == Needs::commit ? call.flag("dry_run") : response.summary.empty())
-    return release(call, needs, std::move(response), std::move(reply));
-  const AuditRecord record = describe(call.request, response, call.leader.options.wall_clock());
-  // In this order, the answer waits for the change's transaction even if the record does not fit into it.
+  const bool is_recorded =
+      needs == Needs::commit ? !call.flag("dry_run") || response.status == 403 : !response.summary.empty();
+  if (is_recorded)
+    call.leader.audit.add(call.cell().now(),
+                          describe(call.request, response, call.leader.options.wall_clock()));
   release(call, needs, std::move(response), std::move(reply));
-  call.leader.audit.add(call.cell().now(), record);
 }
 
-// The receipt may not fit into the change's transaction, and then its failure does not mean that nothing
-// changed.
-void add_receipt(const Call& call, Ticket ticket, const Response& response, Reply& reply) {
-  const auto change = std::make_shared<Outcome>(Outcome::refused);
-  call.cell().ledger.then([change](Outcome outcome) { *change = outcome; });
-  call.leader.receipts.add(ticket, call.request, response);
-  reply = [change, reply = std::move(reply)](Response answer) {
-    const bool may_be_stored = *change == Outcome::committed || *change == Outcome::unknown;
-    reply(answer.status == 503 && may_be_stored ? outcome_unknown(kUnknownToEtcd) : std::move(answer));
-  };
+// Differs after every request that has changed the config or ended a trial.
+std::pair<Revision, bool> version_of(const Catalog& catalog) {
+  return {catalog.revision(), catalog.history().open_trial() != nullptr};
+}
+
+void note_change(LeaderState& leader) {
+  ++leader.uncommitted_changes;
+  leader.cell.ledger.then([&leader](Outcome outcome) {
+    if (outcome == Outcome::committed) --leader.uncommitted_changes;
+  });
 }
 
 // A misspelt dry_run must not be taken for a real one.
@@ -101,9 +110,13 @@ bool attend(const Route& route, const Call& call, Reply& reply) {
       return true;
     }
   }
+  const auto version = version_of(call.leader.catalog);
   if (!answer) answer = route.handler(call);
   if (!answer) return false;
-  if (changes && answer->status == 200) add_receipt(call, *ticket, *answer, reply);
+  if (changes && answer->status == 200) {
+    call.leader.receipts.add(*ticket, request, *answer, version_of(call.leader.catalog) != version);
+    note_change(call.leader);
+  }
   answer_and_audit(call, route.needs, std::move(*answer), std::move(reply));
   return true;
 }
@@ -217,7 +230,7 @@ bool FrontDesk::serve(Visit& visit, SharedAnswers* shared) {
   const Time now = leader_.cell.now();
   if (leader_.tokens.awaits_controllers()) return false;
   if (request.method == "GET" && request.path == "/v1/whoami") {
-    visit.reply(who_am_i(leader_.cell, request.caller));
+    reply_behind_changes(leader_, who_am_i(leader_.cell, request.caller), visit.reply);
     return true;
   }
   if (leader_.cell.ledger.is_resigning()) return false;
@@ -242,7 +255,11 @@ bool FrontDesk::serve(Visit& visit, SharedAnswers* shared) {
     return true;
   }
   if (!route->relay) return attend(*route, call, visit.reply);
-  route->relay(call, std::move(visit.reply));
+  // What a node says is committed, as it has been told nothing else.
+  route->relay(call, [&leader = leader_, reply = std::move(visit.reply)](Response response) {
+    if (response.status != 404) return reply(std::move(response));
+    reply_behind_changes(leader, std::move(response), reply);
+  });
   return true;
 }
 

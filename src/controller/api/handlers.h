@@ -23,6 +23,10 @@ struct Call {
 // Nothing, to be called again a little later.
 using Answer = std::optional<Response>;
 
+// The one road to the catalog: signs the edit as the caller's, and stores it unless it comes too late.
+Result<Applied, Rejection> store_edit(const Call& call, Edit edit, const char* action,
+                                      std::string comment = "");
+
 Answer apply(const Call& call);
 Answer get_config(const Call& call);
 Answer list_identities(const Call& call);

@@ -1,5 +1,6 @@
 // The requests that read and change config, its history and its backups.
 
+#include "config/one_line.h"
 #include "config/secrets.h"
 #include "config/text.h"
 #include "controller/api/backup.h"
@@ -18,8 +19,11 @@ constexpr uint64_t kMaxConfirmWithinS = 24 * 3600;
 constexpr size_t kMaxNoteBytes = 200;
 
 Signature signature_of(const Call& call, const char* action) {
-  return {action, call.request.caller.name, call.leader.options.wall_clock(), call.argument("comment"),
-          call.argument("request_id")};
+  Signature signature{action, call.request.caller.name, call.leader.options.wall_clock(),
+                      call.argument("comment"), call.argument("request_id")};
+  if (!signature.request_id.empty())
+    signature.request_digest = digest_of(call.request, {"ticket", "dry_run", "diff", "comment", "force"});
+  return signature;
 }
 
 using Flags = std::initializer_list<std::string_view>;
@@ -30,8 +34,8 @@ std::optional<Response> check_arguments(const Call& call, Flags own_flags = {}) 
     if (key == "dry_run" || key == "diff" || std::ranges::count(own_flags, key) != 0) {
       if (value != "true" && value != "false") return invalid({key, "must be true or false"});
     } else if (key == "comment" || key == "request_id") {
-      if (value.size() > kMaxNoteBytes || !config::is_printable(value))
-        return invalid({key, fmt::format("must be one line of up to {} characters", kMaxNoteBytes)});
+      if (!config::is_one_line(value, kMaxNoteBytes))
+        return invalid({key, config::one_line_rule(kMaxNoteBytes) + ", in UTF-8"});
     } else if (key == "confirm_within_s") {
       if (config::parse_number(value, kMaxConfirmWithinS).value_or(0) == 0)
         return invalid({key, fmt::format("must be a whole number from 1 to {}", kMaxConfirmWithinS)});
@@ -59,13 +63,12 @@ Response cannot_roll_back(const Edit& edit, config::Problem problem) {
 }
 
 Answer submit(const Call& call, Edit edit, const char* action) {
-  edit.signature = signature_of(call, action);
-  edit.dry_run = call.flag("dry_run");
+  edit.dry_run |= call.flag("dry_run");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }
-  edit.only_compares = edit.dry_run && call.flag("diff") && !edit.confirm_within;
-  auto applied = call.leader.catalog.apply(edit);
+  edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
+  auto applied = store_edit(call, edit, action);
   if (applied) {
     const auto done = std::make_shared<const Applied>(std::move(*applied));
     Response response{.render = [done, with_diff = call.flag("diff")] {
@@ -79,14 +82,15 @@ Answer submit(const Call& call, Edit edit, const char* action) {
   const auto& [problem, kind] = applied.error();
   if (kind == Rejection::Kind::not_free_yet && call.waited < kWaitUntilFree) return std::nullopt;
   if (kind == Rejection::Kind::forbidden) return forbidden(to_string(problem));
+  if (kind == Rejection::Kind::overtaken) return overtaken(problem.message);
   if (kind != Rejection::Kind::invalid) return conflict(to_string(problem));
+  if (problem.path == "request_id") return invalid(problem);
   return edit.is_rollback ? cannot_roll_back(edit, problem) : invalid_in(call.request.body, problem);
 }
 
 Answer submit_deletion(const Call& call, Edit edit) {
   if (call.cell().has_lost_config()) return config_is_lost();
-  edit.signature = signature_of(call, "delete");
-  const auto applied = call.leader.catalog.apply(edit);
+  const auto applied = store_edit(call, std::move(edit), "delete");
   if (!applied) return conflict(to_string(applied.error().problem));
   return ok({{"deleted", !applied->record.deleted.empty() || applied->record.site == "deleted"}});
 }
@@ -139,14 +143,6 @@ void restore_records(LeaderState& leader, const config::Document& document, Stor
   leader.catalog.history().restore(std::move(records), Revision{*document.based_on});
 }
 
-std::vector<std::string> customers_not_in(const config::Document& document, const Cell& cell) {
-  std::map<std::string, CustomerId> others = cell.ids;
-  for (const config::Customer& customer : document.customers) others.erase(customer.name);
-  std::vector<std::string> names;
-  for (const auto& [name, id] : others) names.push_back(name);
-  return names;
-}
-
 bool is_backup(const config::Document& document) {
   if (!document.site || !document.backup || !document.based_on) return false;
   const config::Backup& backup = *document.backup;
@@ -165,6 +161,17 @@ bool is_backup(const config::Document& document) {
 
 }  // namespace
 
+Result<Applied, Rejection> store_edit(const Call& call, Edit edit, const char* action, std::string comment) {
+  edit.signature = signature_of(call, action);
+  if (!comment.empty()) edit.signature.comment = std::move(comment);
+  if (const auto ticket = parse_ticket(call.argument("ticket")); ticket && !call.flag("dry_run")) {
+    edit.check_order = [&call, ticket](const RevisionRecord& revision) {
+      return call.leader.receipts.check_order(*ticket, undone_by(revision));
+    };
+  }
+  return call.leader.catalog.apply(edit);
+}
+
 Answer apply(const Call& call) {
   auto edit = edit_in(call, {"force", "prune"});
   if (!edit) return edit.error();
@@ -175,7 +182,7 @@ Answer apply(const Call& call) {
     // A generator that fails tends to leave an empty list.
     if (document.customers.empty())
       return invalid({"customers", "is empty, so pruning would delete every customer"});
-    edit->deletions = customers_not_in(document, call.cell());
+    edit->prunes = true;
   }
   edit->may_change_site = call.request.caller.access == Access::admin;
   return submit(call, std::move(*edit), "apply");
@@ -321,11 +328,19 @@ Answer restore(const Call& call) {
         fmt::format("the site has {} customers; with --replace, those that the backup lacks are deleted",
                     cell.ids.size()));
   }
-  if (!call.flag("dry_run")) call.leader.eras.check_backup(Revision{*document.based_on});
+  edit->prunes = true;
+  edit->replaces = true;
+  // A backup from a later revision shows that etcd has lost writes, unless it cannot be this site's at all.
+  if (const Revision based_on{*document.based_on};
+      based_on > call.leader.catalog.revision() && !call.flag("dry_run")) {
+    Edit rehearsal = *edit;
+    rehearsal.dry_run = true;
+    if (Answer rehearsed = submit(call, rehearsal, "restore"); !rehearsed || rehearsed->status != 200)
+      return rehearsed;
+    call.leader.eras.end_for_backup(based_on);
+  }
   if (cell.ledger.is_resigning()) return std::nullopt;  // the next leader gets the client's next try
 
-  edit->deletions = customers_not_in(document, cell);
-  edit->replaces = true;
   const bool was_blank = cell.is_blank();
   Answer answer = submit(call, std::move(*edit), "restore");
   if (!answer || answer->status != 200 || call.flag("dry_run")) return answer;

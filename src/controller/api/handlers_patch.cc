@@ -1,4 +1,4 @@
-#include "config/text.h"
+#include "config/one_line.h"
 #include "controller/api/handlers.h"
 #include "security/identity.h"
 
@@ -18,8 +18,8 @@ Answer claim_patch(const Call& call) {
   if (!body) return body.error();
   const Json note = body->value("note", Json(""));
   const auto* text = note.get_ptr<const std::string*>();
-  if (text == nullptr || text->size() > kMaxNoteBytes || !config::is_printable(*text))
-    return invalid({"note", fmt::format("must be one line of up to {} characters", kMaxNoteBytes)});
+  if (text == nullptr || !config::is_one_line(*text, kMaxNoteBytes))
+    return invalid({"note", config::one_line_rule(kMaxNoteBytes)});
   if (!security::is_name(call.names[0]))
     return invalid({"", fmt::format("the id must be {}", security::kNameRule)});
   return claim_view(call.leader.patch.take({call.names[0], call.request.caller.name, *text}));

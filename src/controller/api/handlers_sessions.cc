@@ -4,13 +4,12 @@
 #include <xxhash.h>
 
 #include "bgp/clear.h"
+#include "config/one_line.h"
 #include "config/text.h"
 #include "controller/api/handlers.h"
 
 namespace perch::controller {
 namespace {
-
-constexpr size_t kMaxTextBytes = 240;  // as for a description; RFC 9003 allows 255
 
 // Each of its values is a short text.
 Result<Json, Response> texts_in(const Request& request, std::initializer_list<std::string_view> keys) {
@@ -18,9 +17,8 @@ Result<Json, Response> texts_in(const Request& request, std::initializer_list<st
   if (!body) return body;
   for (const auto& [key, value] : body->items()) {
     const auto* text = value.get_ptr<const std::string*>();
-    if (text == nullptr || text->size() > kMaxTextBytes ||
-        std::ranges::any_of(*text, [](unsigned char c) { return std::iscntrl(c) != 0; }))
-      return invalid({key, fmt::format("must be one line of text, of {} bytes at most", kMaxTextBytes)});
+    if (text == nullptr || !config::is_one_line(*text, config::kMaxDescriptionBytes))
+      return invalid({key, config::one_line_rule(config::kMaxDescriptionBytes)});
   }
   return body;
 }
@@ -106,8 +104,10 @@ Result<bool*, Response> shutdown_flag(const Call& call, const Customer& customer
   const auto address = IpAddress::parse(peer);
   if (body.contains("peer") && !address) return invalid({"peer", "must be an address"});
   if (address && customer.is_border()) {
-    for (config::BorderPeer& each : document.site.emplace(*call.cell().site).borders->peers) {
-      if (IpAddress::from(each.address) == address) return &each.shutdown;
+    config::Site& site = document.site.emplace(*call.cell().site);
+    const config::BorderId border = site.border_at(customer.config().identity.address.value()).value();
+    for (config::BorderPeer& each : site.borders->peers) {
+      if (IpAddress::from(each.address) == address && each.is_peer_of(border)) return &each.shutdown;
     }
     return no_such("peer", customer, peer);
   }
@@ -143,11 +143,8 @@ Answer set_shutdown(const Call& call, bool shutdown) {
   const char* kind = body->contains("peer") ? "peer" : "circuit";
   const std::string name = body->value(kind, "");
   const std::string message = body->value("message", "");
-  const auto applied = call.leader.catalog.apply(
-      {.document = document,
-       .signature = {shutdown ? "disable" : "enable", call.request.caller.name,
-                     call.leader.options.wall_clock(),
-                     fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message)}});
+  const auto applied = store_edit(call, {.document = document}, shutdown ? "disable" : "enable",
+                                  fmt::format("{} {}{}{}", kind, name, message.empty() ? "" : ": ", message));
   if (!applied) return conflict(to_string(applied.error().problem));
   const RevisionRecord& record = applied->record;
   Response response = ok(
@@ -164,15 +161,20 @@ Answer enable(const Call& call) { return set_shutdown(call, false); }
 // The audit record is committed before the owner hears of the clear, so no clear goes unrecorded.
 void clear(const Call& call, Reply reply) {
   LeaderState& leader = call.leader;
-  if (auto refusal = call.refuse_arguments_but({"ticket"})) return reply(*std::move(refusal));
-  if (!call.request.query.contains("ticket")) return reply(ticket_required());
+  const auto refuse = [&](Response refusal) {
+    leader.audit.add(call.cell().now(), describe(call.request, refusal, leader.options.wall_clock()));
+    reply(std::move(refusal));
+  };
+  if (auto refusal = call.refuse_arguments_but({"ticket"})) return refuse(*std::move(refusal));
+  if (!call.request.query.contains("ticket")) return refuse(ticket_required());
   const std::optional<Ticket> ticket = parse_ticket(call.argument("ticket"));
-  if (!ticket) return reply(invalid({"ticket", "must be what GET /v1/ticket gave"}));
-  if (auto earlier = leader.receipts.check(*ticket, call.request)) return reply(*std::move(earlier));
+  if (!ticket) return refuse(invalid({"ticket", "must be what GET /v1/ticket gave"}));
+  if (auto earlier = leader.receipts.check(*ticket, call.request))
+    return earlier->status == 200 ? reply(*std::move(earlier)) : refuse(*std::move(earlier));
   const Customer* customer = call.cell().find(call.names[0]);
-  if (customer == nullptr) return reply(no_such_customer(call.names[0]));
+  if (customer == nullptr) return refuse(no_such_customer(call.names[0]));
   const auto arguments = read_clear(call, *customer);
-  if (!arguments) return reply(arguments.error());
+  if (!arguments) return refuse(arguments.error());
 
   Response accepted{.summary = fmt::format("peer={} kind={}", arguments->value("peer", "all"),
                                            arguments->value("kind", ""))};

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "config/diff.h"
+#include "config/one_line.h"
 
 namespace perch::controller {
 namespace {
@@ -36,7 +37,7 @@ Json revision_view(const History& history, const RevisionRecord& record) {
                {"author", signature.author},
                {"time", fmt::format("{:%FT%TZ}",
                                     fmt::gmtime(std::clamp<int64_t>(signature.unix_time_s, 0, UINT32_MAX)))},
-               {"comment", signature.comment},
+               {"comment", config::without_unicode_controls(signature.comment)},
                {"can_undo", history.can_undo(record.revision)}});
   if (&record == history.open_trial())
     view["confirm_within_s"] = std::max(to_seconds(history.trial_left()), 0.0);

@@ -58,7 +58,8 @@ class LeaderState {
   Receipts receipts;
   PatchClaim patch;
   Placements placements{generation};
-  Totals committed_totals;  // `cell.totals` is ahead by what etcd has yet to take, and may never
+  Totals committed_totals;         // `cell.totals` is ahead by what etcd has yet to take, and may never
+  size_t uncommitted_changes = 0;  // that clients have asked for
 
   // By node, of those that are connected: the seconds until its certificate expires, or since.
   [[nodiscard]] std::map<std::string, int64_t> certificates_left_s() const;

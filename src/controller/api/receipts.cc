@@ -1,38 +1,12 @@
 #include "controller/api/receipts.h"
 
-#include <absl/strings/str_split.h>
 #include <xxhash.h>
 
 #include "config/text.h"
-#include "controller/api/handlers.h"
+#include "controller/api/responses.h"
 
 namespace perch::controller {
 namespace {
-
-// A rollback, a restore and a confirmation may concern any config, so they cross every other change of it.
-constexpr char kAllConfig[] = "the whole config";
-constexpr char kSomeConfig[] = "the config";
-
-std::string_view crossed_by(std::string_view subject) {
-  return subject == kAllConfig ? kSomeConfig : subject == kSomeConfig ? kAllConfig : subject;
-}
-
-Subjects subjects_of(const config::Document& document) {
-  Subjects subjects{kSomeConfig};
-  if (document.site) subjects.emplace_back("the site");
-  for (const config::Customer& customer : document.customers) subjects.push_back("customer " + customer.name);
-  return subjects;
-}
-
-// From a body that may be anything: its handler has not seen it yet.
-Subjects named_in(const Request& request, const char* key, const std::string& kind) {
-  const auto body = object_in(request);
-  std::set<std::string> subjects;  // each once, or a few requests could push out all other receipts
-  for (const Json& name : body ? body->value(key, Json()) : Json()) {
-    if (name.is_string()) subjects.insert(kind + " " + name.get<std::string>());
-  }
-  return {subjects.begin(), subjects.end()};
-}
 
 std::string outline_of(const Request& request) {
   return fmt::format("{} {} {}", request.method, request.path, request.body.size());
@@ -40,16 +14,6 @@ std::string outline_of(const Request& request) {
 
 // A stored answer carries its request's digest under this key, which is removed before it is given again.
 constexpr char kDigestKey[] = "request_digest";
-
-std::string digest_of(const Request& request) {
-  uint64_t digest = XXH3_64bits(request.body.data(), request.body.size());
-  for (const auto& [key, value] : request.query) {
-    if (key == "ticket") continue;
-    for (const std::string* text : {&key, &value})
-      digest = XXH3_64bits_withSeed(text->data(), text->size(), digest);
-  }
-  return fmt::format("{:x}", digest);
-}
 
 std::string with_digest(const std::string& answer, const Request& request) {
   Json json = Json::parse(answer, nullptr, false);
@@ -60,9 +24,14 @@ std::string with_digest(const std::string& answer, const Request& request) {
 
 // Nothing if it was the answer to another request.
 std::optional<std::string> answer_for(const ReceiptRecord& receipt, const Request& request) {
-  if (receipt.request != outline_of(request) || receipt.subjects != subjects_of(request)) return std::nullopt;
+  if (receipt.request != outline_of(request)) return std::nullopt;
   Json json = Json::parse(receipt.answer, nullptr, false);
-  if (!json.contains(kDigestKey)) return receipt.answer;
+  if (!json.contains(kDigestKey)) {
+    const std::set<std::string_view> known(receipt.subjects.begin(), receipt.subjects.end());
+    const auto is_known = [&](const std::string& subject) { return known.contains(subject); };
+    return std::ranges::all_of(scope_of(request).named, is_known) ? std::optional(receipt.answer)
+                                                                  : std::nullopt;
+  }
   if (json[kDigestKey] != digest_of(request)) return std::nullopt;
   json.erase(kDigestKey);
   return to_text(json);
@@ -86,23 +55,14 @@ std::optional<Ticket> parse_ticket(std::string_view text) {
   return generation && number ? std::optional(Ticket{*generation, *number}) : std::nullopt;
 }
 
-Subjects subjects_of(const Request& request) {
-  std::vector<std::string> parts = absl::StrSplit(request.path, '/');
-  parts.resize(5);  // "", "v1", and up to three more
-  const std::string& kind = parts[2];
-  const std::string& name = parts[3];
-  const std::string& verb = parts[4];
-  if (kind == "apply") return request.parsed->document ? subjects_of(*request.parsed->document) : Subjects{};
-  if (kind == "rollback" || kind == "restore" || kind == "confirm") return {kAllConfig, kSomeConfig};
-  if (kind == "site") return {kSomeConfig, "the site"};
-  if (kind == "customers" && (verb.empty() || verb == "disable" || verb == "enable"))
-    return {kSomeConfig, "customer " + name};
-  if (kind == "customers" && verb == "clear") return named_in(request, "peer", name + "'s peer");
-  if (kind == "customers") return {fmt::format("the {} of {}", verb, name)};
-  if (kind == "nodes") return {"node " + name};
-  if (kind == "tokens") return name.empty() ? named_in(request, "name", "token") : Subjects{"token " + name};
-  if (kind == "patch") return {"the patch"};
-  return named_in(request, "nodes", "node");
+std::string digest_of(const Request& request, std::initializer_list<std::string_view> ignored) {
+  uint64_t digest = XXH3_64bits(request.body.data(), request.body.size());
+  for (const auto& [key, value] : request.query) {
+    if (std::ranges::count(ignored, key) != 0) continue;
+    for (const std::string* text : {&key, &value})
+      digest = XXH3_64bits_withSeed(text->data(), text->size(), digest);
+  }
+  return fmt::format("{:x}", digest);
 }
 
 // The receipts of an earlier era may have been lost with its writes, so its tickets are void.
@@ -121,16 +81,28 @@ std::optional<Response> Receipts::check(Ticket ticket, const Request& request) c
     return invalid({"ticket", "has been used for another change"});
   }
   if (ticket <= forgotten_) return overtaken("this request is too old to tell what has come after it");
-  for (const std::string& subject : subjects_of(request)) {
-    const auto found = latest_.find(crossed_by(subject));
-    if (found != latest_.end() && found->second > ticket)
-      return overtaken(fmt::format("a later request has dealt with {}", subject));
+  const Scope scope = scope_of(request);
+  const Subjects always{kEverything};
+  for (const Subjects* subjects : {&scope.named, &scope.crossed_by, &always}) {
+    if (const Result<> in_order = check_order(ticket, *subjects); !in_order)
+      return overtaken(in_order.error().message);
   }
+  if (scope.named == always && !kept_.empty() && kept_.rbegin()->second.ticket > ticket)
+    return overtaken("a later request may have dealt with the same thing");
   return std::nullopt;
 }
 
-void Receipts::add(Ticket ticket, const Request& request, const Response& response) {
-  ReceiptRecord receipt{ticket, request.caller.name, outline_of(request), subjects_of(request)};
+Result<> Receipts::check_order(Ticket ticket, const Subjects& subjects) const {
+  for (const std::string& subject : subjects) {
+    if (const auto found = latest_.find(subject); found != latest_.end() && found->second > ticket)
+      return fail("a later request has dealt with {}", subject);
+  }
+  return Ok{};
+}
+
+void Receipts::add(Ticket ticket, const Request& request, const Response& response, bool changed_config) {
+  ReceiptRecord receipt{ticket, request.caller.name, outline_of(request),
+                        scope_of(request).in_receipt(changed_config)};
   receipt.answer = with_digest(response.render ? response.brief() : response.body, request);
   ledger_.put(keys::receipt(receipt.ticket, receipt.by), receipt);
   remember(std::move(receipt));

@@ -9,7 +9,7 @@
 // one of its things. Receipts are few, and a ticket from before the oldest is void, since nothing can be said
 // of it.
 
-#include "controller/api/api.h"
+#include "controller/api/subjects.h"
 #include "controller/store/ledger.h"
 
 namespace perch::controller {
@@ -17,9 +17,8 @@ namespace perch::controller {
 std::string to_string(Ticket ticket);
 std::optional<Ticket> parse_ticket(std::string_view text);
 
-// What a change is about, as in "customer acme" or "node host-3".
-using Subjects = std::vector<std::string>;
-Subjects subjects_of(const Request& request);
+// Of its body and its arguments, but for those that are `ignored`.
+std::string digest_of(const Request& request, std::initializer_list<std::string_view> ignored = {"ticket"});
 
 class Receipts {
  public:
@@ -33,7 +32,10 @@ class Receipts {
   // The answer to a change that must not be made now, because it has been, or because it is too late.
   [[nodiscard]] std::optional<Response> check(Ticket ticket, const Request& request) const;
 
-  void add(Ticket ticket, const Request& request, const Response& response);
+  // Fails if a later ticket's receipt has one of these.
+  [[nodiscard]] Result<> check_order(Ticket ticket, const Subjects& subjects) const;
+
+  void add(Ticket ticket, const Request& request, const Response& response, bool changed_config = false);
 
  private:
   void remember(ReceiptRecord receipt);

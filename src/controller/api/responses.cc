@@ -33,7 +33,8 @@ bool carries_config(const Request& request) {
 void parse_body(Request& request) {
   if (request.parsed || !carries_config(request)) return;
   ParsedBody parsed{config::parse_document(request.body)};
-  if (parsed.document && parsed.document->backup) parsed.backup_digest = config_digest(*parsed.document);
+  if (parsed.document && parsed.document->backup)
+    parsed.backup_digest = config_digest(*parsed.document, request.body);
   request.parsed = std::make_shared<ParsedBody>(std::move(parsed));
 }
 

@@ -13,10 +13,10 @@ Answer of_config(const Call& call) {
 }
 
 constexpr std::array kRoutes{
-    Route{"GET", "/v1/moves", list_moves, Needs::leadership},
-    Route{"GET", "/v1/status", get_status, Needs::leadership, Access::operations, Reports::of_site},
-    Route{"GET", "/v1/events", list_events, Needs::leadership},
-    Route{"GET", "/v1/incidents", list_incidents, Needs::leadership},
+    Route{"GET", "/v1/moves", list_moves, Needs::settled},
+    Route{"GET", "/v1/status", get_status, Needs::settled, Access::operations, Reports::of_site},
+    Route{"GET", "/v1/events", list_events, Needs::settled},
+    Route{"GET", "/v1/incidents", list_incidents, Needs::settled},
     Route{"GET", "/v1/metrics/circuits", nullptr, Needs::leadership, Access::operations, Reports::none,
           scrape_circuits},
     Route{"GET", "/v1/metrics/peers", nullptr, Needs::leadership, Access::operations, Reports::none,
@@ -69,6 +69,11 @@ constexpr std::array kRoutes{
     Route{"POST", "/v1/tokens/*/reinstate", reinstate_token, Needs::commit},
     Route{"GET", "/v1/audit", list_audit, Needs::barrier, Access::admin},
 };
+
+// A handler reads the leader's picture, which may be ahead of etcd. Only a ticket shows nothing of it.
+static_assert(std::ranges::all_of(kRoutes, [](const Route& route) {
+  return route.needs != Needs::leadership || route.handler == nullptr || route.pattern == "/v1/ticket";
+}));
 
 // What stands in `path` for each * of `pattern`, if it matches.
 std::optional<std::vector<std::string>> match(std::string_view pattern, const std::string& path) {

@@ -1,7 +1,9 @@
 #include "controller/catalog/catalog.h"
 
+#include "config/cost.h"
 #include "config/secrets.h"
 #include "config/shared.h"
+#include "config/validate.h"
 #include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/usage.h"
@@ -58,16 +60,32 @@ bool adds_vni(const config::Customer& before, const config::Customer& after) {
   });
 }
 
-// Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything.
+// Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything, and
+// a prune of every customer.
 bool overlaps(const Edit& edit, const RevisionRecord& revision) {
   if (edit.document->backup) return true;
   if ((edit.document->site || edit.deletes_site) && revision.site != "unchanged") return true;
   std::set<std::string_view> named(edit.deletions.begin(), edit.deletions.end());
   for (const config::Customer& customer : edit.document->customers) named.insert(customer.name);
   const auto has_named = [&](const std::vector<std::string>& names) {
-    return std::ranges::any_of(names, [&](const std::string& name) { return named.contains(name); });
+    return std::ranges::any_of(names,
+                               [&](const std::string& name) { return edit.prunes || named.contains(name); });
   };
   return has_named(revision.created) || has_named(revision.changed) || has_named(revision.deleted);
+}
+
+std::vector<std::string> customers_not_in(const config::Document& document, const Cell& cell) {
+  std::map<std::string, CustomerId> others = cell.ids;
+  for (const config::Customer& customer : document.customers) others.erase(customer.name);
+  std::vector<std::string> names;
+  for (const auto& [name, id] : others) names.push_back(name);
+  return names;
+}
+
+// The rules by which a backup of it will be read.
+std::optional<Problem> check_alone(const config::Customer& customer) {
+  if (auto problem = config::validate(customer)) return problem;
+  return config::check_cost(customer);
 }
 
 // Fills in everything that a document may leave out, but for a new customer's identity.
@@ -126,7 +144,15 @@ Problem Catalog::Plan::locate(const TargetConflict& conflict) const {
 }
 
 Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
-  if (const RevisionRecord* done = history_.made_by(edit.signature)) return Applied{*done};
+  // Otherwise the answer would tell whether a password had been guessed.
+  if (const auto& site = edit.document->site;
+      site && !edit.may_change_site && *site != config::redacted(*site)) {
+    return Rejection{
+        {"site", fmt::format("only an admin may give its passwords; write {} for each, or leave the site out",
+                             config::kRedacted)},
+        Rejection::Kind::forbidden};
+  }
+  if (const RevisionRecord* first = history_.with_request_id(edit.signature)) return repeat(edit, *first);
   auto plan = plan_for(edit);
   if (!plan) return Rejection{plan.error()};
   if (plan->changes_site && !edit.may_change_site)
@@ -135,6 +161,8 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   Applied applied = describe(edit, *plan);
   if (auto rejection = check_trial(edit, *plan)) return *rejection;
   if (plan->empty()) return applied;
+  if (const Result<> in_order = edit.check_order ? edit.check_order(applied.record) : Ok{}; !in_order)
+    return Rejection{{"", in_order.error().message}, Rejection::Kind::overtaken};
   if (auto rejection = check_turn(edit, *plan)) return *rejection;
   if (auto rejection = check_free(edit, *plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
@@ -149,6 +177,17 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   return applied;
 }
 
+Result<Applied, Rejection> Catalog::repeat(const Edit& edit, const RevisionRecord& first) {
+  if (history_.made_by(edit.signature)) return Applied{first};
+  // A revision with no digest may be this request's. Its answer is true at least if all of this is stored.
+  if (first.signature.request_digest.empty() && first.signature.action == edit.signature.action) {
+    if (const auto plan = plan_for(edit); plan && plan->empty()) return Applied{first};
+  }
+  return Rejection{
+      {"request_id", fmt::format("has been used for another change, revision {}; give each change its own",
+                                 raw(first.revision))}};
+}
+
 // ---- What would change
 
 Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
@@ -160,7 +199,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
     if (!cell_.site || *cell_.site != *site) plan.site = std::make_shared<config::Site>(*std::move(site));
   }
   plan.changes_site = plan.site != cell_.site;
-  for (const std::string& name : edit.deletions) {
+  for (const std::string& name : edit.prunes ? customers_not_in(document, cell_) : edit.deletions) {
     if (config::is_border_name(name))
       return Problem{"", name + " is no customer; it goes with the site's config"};
     if (Customer* customer = cell_.find(name)) plan.deletions.push_back(customer);
@@ -223,8 +262,11 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
                                                         .config = document.customers[i]});
     if (const auto problem = inherit(*record, before, backup.has_value())) return problem->under(path_of(i));
     config::fill_templates(record->config, plan.site->shared);
-    if (!before || record->config != with_templates(before->stored, *plan.site)->config)
-      plan.changes.push_back({id, i, before, record, replaced});
+    if (before && record->config == with_templates(before->stored, *plan.site)->config) continue;
+    // A rollback brings back what was once accepted, and that way must stay open.
+    if (const auto problem = edit.is_rollback ? std::nullopt : check_alone(record->config))
+      return problem->under(path_of(i));
+    plan.changes.push_back({id, i, before, record, replaced});
   }
   return std::nullopt;
 }
@@ -493,6 +535,9 @@ void Catalog::skip_to(Revision revision, CustomerId last_id) {
 void Catalog::store_catalog(bool changes_site) {
   const auto site = cell_.site ? std::optional(*cell_.site) : std::nullopt;
   cell_.ledger.put(keys::kCatalog, CatalogRecord{revision_, last_id_, site, cell_.site_revision});
+  cell_.ledger.then([this, committed = Cell::Committed{revision_, cell_.site}](Outcome outcome) {
+    if (outcome == Outcome::committed) cell_.committed = committed;
+  });
   if (!changes_site) return;
   cell_.switches.set_site(cell_.site.get());
   for (auto& [id, customer] : cell_.customers) {

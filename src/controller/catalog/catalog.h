@@ -1,7 +1,8 @@
 #pragma once
 
 // The site's config and its customers': checks an edit against what is stored, and stores it whole, as one
-// revision. An apply, a deletion, a rollback and a restore are all edits.
+// revision. An apply, a deletion, a disable, a rollback and a restore are all edits. Whoever makes one need
+// check nothing: its secrets are restored here, and what is to be stored is validated here.
 
 #include "config/document.h"
 #include "controller/catalog/claims.h"
@@ -15,6 +16,7 @@ namespace perch::controller {
 struct Edit {
   std::shared_ptr<const config::Document> document = std::make_shared<config::Document>();
   std::vector<std::string> deletions;
+  bool prunes = false;  // deletes every customer that the document lacks
   bool deletes_site = false;
   bool is_rollback = false;
   bool may_change_site = true;
@@ -28,6 +30,9 @@ struct Edit {
   std::optional<Duration> confirm_within;
   bool dry_run = false;
   bool only_compares = false;  // a dry run for its diff, which no trial stands in the way of
+
+  // If set, it is shown what would change, and fails if that would undo a later request.
+  std::function<Result<>(const RevisionRecord&)> check_order;
 };
 
 struct Applied {
@@ -36,7 +41,7 @@ struct Applied {
 };
 
 struct Rejection {
-  enum class Kind : uint8_t { invalid, conflict, not_free_yet, forbidden };
+  enum class Kind : uint8_t { invalid, conflict, not_free_yet, forbidden, overtaken };
 
   config::Problem problem;
   Kind kind = Kind::invalid;
@@ -84,6 +89,7 @@ class Catalog {
     [[nodiscard]] config::Problem locate(const TargetConflict& conflict) const;
   };
 
+  Result<Applied, Rejection> repeat(const Edit& edit, const RevisionRecord& first);
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, const std::set<std::string>& heirs,
                                               Plan& plan) const;

@@ -14,6 +14,15 @@ namespace {
 
 bool overlap(const Prefix& one, const Prefix& other) { return one.contains(other) || other.contains(one); }
 
+void complete_borders(config::Borders& borders, const config::Core& core, const config::Site* stored) {
+  if (borders.client_password.empty()) borders.client_password = security::new_token();
+  if (!borders.addresses.empty()) return;
+  const auto is_on_core = [&](Ipv4Address each) { return core.subnet.contains(IpAddress::from(each)); };
+  const bool are_stored =
+      stored && stored->borders && std::ranges::all_of(stored->borders->addresses, is_on_core);
+  borders.addresses = are_stored ? stored->borders->addresses : config::default_border_addresses(core);
+}
+
 // The customers of a site, as far as Internet access concerns them.
 class InternetUsers {
  public:
@@ -98,18 +107,9 @@ Result<config::Site, config::Problem> Catalog::complete_site(const Edit& edit) c
   if (config::has_borders_by_default(site) && !edit.document->backup && !edit.is_rollback &&
       has_room_for_borders(*edit.document))
     site.borders.emplace();
-  if (!site.borders) return site;
-  if (auto problem = config::restore_secrets(site, cell_.site.get())) return problem->under("site");
-  config::Borders& borders = *site.borders;
-  if (borders.client_password.empty()) borders.client_password = security::new_token();
-  if (borders.addresses.empty()) {
-    const bool are_stored = cell_.site && cell_.site->borders &&
-                            std::ranges::all_of(cell_.site->borders->addresses, [&](Ipv4Address each) {
-                              return site.core.subnet.contains(IpAddress::from(each));
-                            });
-    borders.addresses =
-        are_stored ? cell_.site->borders->addresses : config::default_border_addresses(site.core);
-  }
+  if (auto problem = config::restore_secrets(site, cell_.site.get(), edit.document->backup.has_value()))
+    return problem->under("site");
+  if (site.borders) complete_borders(*site.borders, site.core, cell_.site.get());
   if (auto problem = config::validate(site)) return problem->under("site");
   return site;
 }

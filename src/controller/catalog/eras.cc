@@ -125,9 +125,7 @@ void Eras::check(const proto::Hello& hello) {
     end_on_word_of(ownership::from_proto(hello.process()), era);
 }
 
-void Eras::check_backup(Revision based_on) {
-  if (based_on > catalog_.revision()) end_on_word_of_operator(raw(based_on) / kRevisionsPerEra);
-}
+void Eras::end_for_backup(Revision based_on) { end_on_word_of_operator(raw(based_on) / kRevisionsPerEra); }
 
 void Eras::check(const Node& node, const proto::Report& report) {
   CustomerId last_id{};

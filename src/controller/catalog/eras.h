@@ -17,11 +17,13 @@ class Eras {
  public:
   Eras(Cell& cell, Catalog& catalog, uint64_t generation, Incarnation self, const Stored& stored);
 
-  // Each of these three may find a number that etcd does not know of. The leader then resigns, and its
+  // Each of these may find a number that etcd does not know of. The leader then resigns, and its
   // successor begins the era. A leader that has merely been deposed cannot commit that.
   void check(const proto::Hello& hello);
   void check(const Node& node, const proto::Report& report);
-  void check_backup(Revision based_on);
+
+  // The same, for a backup of a revision that etcd does not know of.
+  void end_for_backup(Revision based_on);
 
   // Call when a blank site has been restored. Its empty disks could not tell which I/O nodes are new.
   void compare_gates_with(const config::Backup& backup);

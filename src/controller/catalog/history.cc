@@ -191,6 +191,13 @@ const RevisionRecord* History::find(Revision revision) const {
 }
 
 const RevisionRecord* History::made_by(const Signature& signature) const {
+  const RevisionRecord* record = with_request_id(signature);
+  const bool is_same = record && record->signature.action == signature.action &&
+                       record->signature.request_digest == signature.request_digest;
+  return is_same ? record : nullptr;
+}
+
+const RevisionRecord* History::with_request_id(const Signature& signature) const {
   if (signature.request_id.empty()) return nullptr;
   for (const auto& [revision, record] : revisions_) {
     if (record.signature.request_id == signature.request_id && record.signature.author == signature.author)

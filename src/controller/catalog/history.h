@@ -41,7 +41,10 @@ class History {
   [[nodiscard]] const RevisionRecord* find(Revision revision) const;
   [[nodiscard]] bool can_undo(Revision revision) const;
 
-  // The revision that an earlier try of the same request made.
+  // The revision that has this author and request id.
+  [[nodiscard]] const RevisionRecord* with_request_id(const Signature& signature) const;
+
+  // That revision, if an earlier try of the very same request made it.
   [[nodiscard]] const RevisionRecord* made_by(const Signature& signature) const;
 
   // It may lack deletions up to revision deletions_since().

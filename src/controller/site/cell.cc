@@ -1,5 +1,7 @@
 #include "controller/site/cell.h"
 
+#include <spdlog/spdlog.h>
+
 #include "config/shared.h"
 #include "controller/site/leases.h"
 #include "controller/site/usage.h"
@@ -48,6 +50,7 @@ Cell::Cell(runtime::Network& network, Ledger& ledger, const Stored& stored)
       totals(stored.totals),
       site(stored.catalog.site ? std::make_shared<config::Site>(*stored.catalog.site) : nullptr),
       site_revision(stored.catalog.site_revision),
+      committed{stored.catalog.revision, site},
       era(stored.era) {
   switches.set_site(site.get());
   for (const auto& [id, record] : stored.customers) {
@@ -104,6 +107,13 @@ void Cell::save(Customer& customer) {
   if (customer.deleted) return;  // its nodes report on it until that is committed
   ledger.put(keys::term(customer.id), customer.record);
   publish(customer);
+}
+
+void Cell::log(Event event) {
+  ledger.then([line = log_line(event)](Outcome outcome) {
+    if (outcome == Outcome::committed) spdlog::info("{}", line);
+  });
+  events.add(now(), std::move(event));
 }
 
 void Cell::publish(Customer& customer) {

@@ -4,8 +4,8 @@
 //
 // A decision is made in memory and written to the ledger in the same step, so the next decision can build on
 // it at once. Nothing is ever rolled back: if a write fails, the whole picture is thrown away with the
-// leadership. What makes that safe is that nodes are told only `Customer::committed`, and API clients are
-// answered only behind the ledger.
+// leadership. What makes that safe is that nodes are told only `committed` and `Customer::committed`, and
+// that API clients are answered, and events logged, only behind the ledger.
 
 #include "controller/site/bypasses.h"
 #include "controller/site/events.h"
@@ -50,7 +50,8 @@ struct Cell {
   void unsettle(Customer& customer);
   void unsettle_all();
 
-  void log(Event event) { events.add(now(), std::move(event)); }
+  // Its line is written when the writes of this step have been committed, or never.
+  void log(Event event);
 
   runtime::Network& network;
   Ledger& ledger;
@@ -69,6 +70,12 @@ struct Cell {
   std::map<CustomerId, Customer> customers;
   std::map<std::string, CustomerId> ids;  // of those that are not deleted, and are no borders
   std::map<std::string, CustomerId> border_ids;
+
+  // As much of the catalog as etcd is known to have.
+  struct Committed {
+    Revision revision{};
+    std::shared_ptr<const config::Site> site;
+  } committed;
 
   // The list of switches that I/O nodes may be sent, and the version that is on its way to being it.
   struct {

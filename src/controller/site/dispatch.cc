@@ -163,17 +163,16 @@ class Dispatcher {
   // See border/restart.h.
   void list_clients(proto::Assign& assign, const Node& host) const {
     assign.set_outage_at_ns(host.report_sent_at_ns);
-    for (const auto& [name, id] : cell_.ids) {
-      const Customer& client = cell_.customers.at(id);
-      if (client.deleted || client.keeps_crashing() || config::is_border_name(name)) continue;
+    // A deleted customer is among these until that is committed.
+    for (const auto& [id, client] : cell_.customers) {
+      if (!client.committed.stored || client.keeps_crashing() || client.is_border()) continue;
+      const config::Customer& config = client.committed.stored->config;
       proto::Assign::Client& listed = *assign.add_clients();
-      listed.set_address(client.config().identity.address.value_or(Ipv4Address{}).value);
+      listed.set_address(config.identity.address.value_or(Ipv4Address{}).value);
       listed.set_outage_ms(static_cast<uint32_t>(longest_outage(client, host.heard_at) / 1ms));
       const config::Site& site = *customer_.committed.site;
-      for (const auto each : config::imported_targets(site, client.config()))
-        listed.add_import_targets(raw(each));
-      for (const auto each : config::exported_targets(site, client.config()))
-        listed.add_export_targets(raw(each));
+      for (const auto each : config::imported_targets(site, config)) listed.add_import_targets(raw(each));
+      for (const auto each : config::exported_targets(site, config)) listed.add_export_targets(raw(each));
     }
   }
 

@@ -1,7 +1,5 @@
 #include "controller/site/events.h"
 
-#include <spdlog/spdlog.h>
-
 #include "bgp/session_change.h"
 
 namespace perch::controller {
@@ -13,11 +11,15 @@ constexpr Duration kGreatestAge = 24h * 3650;
 
 }  // namespace
 
-void Events::add(Time now, Event event) {
-  std::string figures = event.cause.empty() ? "" : fmt::format(" cause=\"{}\"", event.cause);
+// Operators and peers choose parts of the texts, which must not end their quotations.
+std::string log_line(const Event& event) {
+  std::string figures = event.cause.empty() ? "" : fmt::format(" cause={:?}", event.cause);
   if (event.duration) figures += fmt::format(" duration_ms={:.1f}", to_millis(*event.duration));
-  spdlog::info("event={}{}{} detail=\"{}\"{}", event.kind,
-               event.customer.empty() ? "" : " customer=", event.customer, event.message, figures);
+  return fmt::format("event={}{}{} detail={:?}{}", event.kind,
+                     event.customer.empty() ? "" : " customer=", event.customer, event.message, figures);
+}
+
+void Events::add(Time now, Event event) {
   event.sequence = ++last_;
   event.at = now;
   if (recent_.size() >= kKept) recent_.pop_front();

@@ -33,6 +33,10 @@ struct SessionEvent {
   bool is_news = false;  // no leader had been told of it
 };
 
+// For the leader's log.
+std::string log_line(const Event& event);
+
+// Like all of the leader's picture, these may be ahead of etcd.
 class Events {
  public:
   static constexpr size_t kKept = 20'000;

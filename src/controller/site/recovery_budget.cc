@@ -29,8 +29,8 @@ std::map<std::string, uint32_t> fair_shares(const Cell& cell, uint32_t budget) {
 }  // namespace
 
 void RecoveryBudget::tick(const Cell& cell) {
-  if (!cell.site) return;
-  const uint32_t budget = cell.site->recovery_updates_per_s;
+  if (!cell.committed.site) return;
+  const uint32_t budget = cell.committed.site->recovery_updates_per_s;
   const auto fair = fair_shares(cell, budget);
   std::erase_if(shares_, [&](const auto& entry) { return !fair.contains(entry.first); });
 

@@ -14,7 +14,7 @@ bool can_spare_time(const Node& node) { return !node.short_of_cpu && !node.overl
 // Otherwise the table at the gate outlives the hosts, and a reserve would add nothing.
 bool is_forwarded_on_hosts(const Cell& cell, const Customer& customer) {
   const proto::GateReport* report = customer.gate_report(customer.running()->gate);
-  return cell.site->forwarding == config::Forwarding::host ||
+  return (cell.committed.site && cell.committed.site->forwarding == config::Forwarding::host) ||
          (report != nullptr && report->table() == proto::GateReport::TABLE_NO_ROOM);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/tagged_archive.h"
 #include "base/time.h"
+#include "config/one_line.h"
 #include "config/route_targets.h"
 #include "config/site.h"
 #include "controller/store/era.h"
@@ -45,7 +46,10 @@ struct CustomerRecord {
   template <class Archive>
   void fields(Archive& archive) {
     archive(revision, own_target, config);
-    if (Archive::kLoading && archive.format() < kTenantFormat) config::upgrade_to_tenants(config);
+    if (!Archive::kLoading) return;
+    if (archive.format() < kTenantFormat) config::upgrade_to_tenants(config);
+    for (config::Neighbour& each : config.neighbours)
+      each.shutdown_message = config::without_unicode_controls(std::move(each.shutdown_message));
   }
 };
 
@@ -146,6 +150,11 @@ struct Signature {
   int64_t unix_time_s = 0;
   std::string comment;
   std::string request_id;
+  std::string request_digest{};  // with an id, to tell another request that comes with the same
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &request_digest ? kTenantFormat : Format{};
+  }
 };
 
 struct RevisionRecord {
