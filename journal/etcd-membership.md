@@ -83,7 +83,7 @@ so an old machine that is switched on again cannot take it back.
 - **An old disk that no witness can expose, while the others have no quorum.** That is a copy from the last second or so
   before the fault, or one whose only witnesses were cut off since before it was taken, or have old disks themselves. It
   can then lose a write whose other copies are all on controllers that are down or lose the election. No design can tell
-  this from a disk that never had the write, short of waiting for every controller.
+  this from a disk that never had the write, short of waiting for every controller. [The longest log has since been made to win.](bug-unexposed-old-disk.md)
 - A machine rolled back with its memory, so that nothing restarts; a disk that lies about `fsync`.
 - A majority of disks lost. That needs an operator, and [a new era](eras.md).
 - With two of five disks lost, there are six voters for a moment after the first promotion. If that controller dies just
