@@ -55,6 +55,7 @@ std::string path_part(std::string_view name) {
 struct Client::Attempt {
   std::optional<Json> answer;
   Failure failure;
+  bool is_slow = false;  // it took the connection, but did not finish the handshake
 };
 
 // What each controller has said to a question that was put to all. It outlives the wait for them.
@@ -170,17 +171,31 @@ Json Client::status() {
   return leaderless ? *leaderless : get("/v1/status");
 }
 
-Json Client::call(const Request& request) {
+Json Client::call(Request request) {
   auto end = std::chrono::steady_clock::time_point::max();
   std::map<Endpoint, Failure> excuses;
   bool in_doubt = false;  // sticks: a later refusal says nothing of an earlier try
-  for (int round = 0; std::chrono::steady_clock::now() < end; ++round) {
+  bool are_all_slow = false;
+  bool was_patient = false;
+  for (int round = 0;; ++round) {
+    request.least_patience = {};
+    if (std::chrono::steady_clock::now() >= end) {
+      // A handshake gets little time so that another controller can be tried. If none does better, they are
+      // busy or we are, and it gets as long as an answer does.
+      if (!are_all_slow || was_patient) break;
+      was_patient = true;
+      request.least_patience = kAnswerTimeout;
+      end = std::chrono::steady_clock::time_point::max();
+      round = 0;
+    }
+    are_all_slow = true;
     // A leader that stalls keeps the first try waiting, and the election begins only when that has failed.
     if (round == 1) end = std::chrono::steady_clock::now() + kElectionTime;
     if (round > 0) std::this_thread::sleep_for(kPauseBetweenRounds);
     for (size_t tried = 0; tried < controllers_.size(); ++tried, next_controller()) {
-      auto [answer, failure] = try_within_limit(request);
+      auto [answer, failure, is_slow] = try_within_limit(request);
       if (answer) return std::move(*answer);
+      are_all_slow &= is_slow;
       if (failure.cause == Cause::bad_input || failure.cause == Cause::failed) {
         if (!in_doubt) throw failure;
         give_up(Cause::outcome_unknown, "one try went unanswered, and the next was rejected: {}",
@@ -224,11 +239,16 @@ Client::Attempt Client::try_once(const Request& request) const {
   sent.body = request.body;
   // JSON is YAML too.
   if (!sent.body.empty()) sent.set_header("Content-Type", "application/yaml");
+  const auto sent_at = std::chrono::steady_clock::now();
   const httplib::Result response = connections_->send(
       controller, sent, {std::max<Duration>(kConnectTimeout, request.least_patience), patience});
   if (response.error() == httplib::Error::SSLServerVerification)
     return {.failure = {Cause::refused, "its certificate is not that of a controller of " + site_.name}};
-  if (security::nothing_was_sent(response.error())) return {.failure = {Cause::refused, "cannot connect"}};
+  if (security::nothing_was_sent(response.error())) {
+    return {.failure = {Cause::refused, "cannot connect"},
+            .is_slow = response.error() == httplib::Error::SSLConnection &&
+                       std::chrono::steady_clock::now() - sent_at >= kConnectTimeout};
+  }
   if (!response) return {.failure = {Cause::outcome_unknown, "no answer"}};
 
   const int status = response->status;

@@ -56,7 +56,7 @@ class Client {
 
   Json change(const char* method, const std::string& path, Query query, std::string body);
   std::optional<std::string> take_ticket();
-  Json call(const Request& request);
+  Json call(Request request);
   [[nodiscard]] Attempt try_once(const Request& request) const;
   [[nodiscard]] Attempt try_within_limit(const Request& request) const;
   void next_controller() { current_ = (current_ + 1) % controllers_.size(); }
