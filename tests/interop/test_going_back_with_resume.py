@@ -11,8 +11,8 @@ pytestmark = pytest.mark.long
 
 
 def go_back_from_half_an_upgrade(world, resumes):
-    earlier = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd"
     """Returns the exit status, the output, and the hosts that do not run the earlier build."""
+    earlier = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd"
     _, site, _ = start_acme(world, hosts=4, perchd=earlier)
 
     def patch(perchd, options="", command=Machines.COMMAND):
