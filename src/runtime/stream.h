@@ -58,7 +58,7 @@ class Stream {
   MessageReader& messages() { return messages_; }
   [[nodiscard]] size_t backlog() const { return backlog_ + ciphertext_.size(); }
   [[nodiscard]] bool has_output() const;  // that could be written now
-  [[nodiscard]] bool handshake_begun() const { return session_ != nullptr; }
+  [[nodiscard]] bool awaits_handshake() const { return tls_.context != nullptr && session_ == nullptr; }
   [[nodiscard]] const security::Identity* peer() const { return session_ ? session_->peer() : nullptr; }
   [[nodiscard]] Buffer peer_certificate() const { return session_->peer_certificate(); }  // if peer()
   [[nodiscard]] Ipv4Address peer_address() const { return tls_.peer; }

@@ -66,7 +66,7 @@ void StreamSet::dismiss_strangers() {
 }
 
 bool StreamSet::may_read(const Stream& stream) {
-  if (!tls_ || stream.handshake_begun() || !has_input(stream.socket())) return true;
+  if (!stream.awaits_handshake() || !has_input(stream.socket())) return true;
   if (handshakes_.size() > kMaxStreams) handshakes_.clear();
   const Time now = monotonic_now();
   return handshakes_[stream.peer_address()].take(now, kHandshakesFromOneAddress) &&

@@ -65,6 +65,20 @@ class Loop : public testing::Test, public Node {
   Time give_up_at_;
 };
 
+TEST_F(Loop, ReadsFromARouterAreNotRationedAsHandshakes) {
+  const Endpoint router{test::own_address(1), 1179};
+  const Descriptor listener = *listen_tcp(router);
+  loop->connect_to_router(router, "");
+  pollfd calling{listener.get(), POLLIN, 0};
+  ASSERT_EQ(::poll(&calling, 1, 30'000), 1);
+  const Descriptor session = accept_tcp(listener);
+  before_message = [&](StreamId) { EXPECT_EQ(write(session.get(), "x", 1), 1); };
+  before_message({});
+
+  run_until([&] { return messages.size() >= 5000 || !closures.empty(); });
+  EXPECT_THAT(closures, testing::IsEmpty());
+}
+
 TEST_F(Loop, DeliversMessagesOfEverySizeWholeAndInOrder) {
   std::vector<std::string> sent;
   for (const size_t size : {0, 1, 65'532, 65'536, 3, 5'000'000, 0, 70'000}) {
