@@ -102,6 +102,8 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   const uint64_t incarnation = hello.process().incarnation();
   if (node && raw(node->process().incarnation) == incarnation) {
     lead.mutable_pace()->set_read_up_to_ns(node->report_sent_at_ns);
+    for (const Incarnation succeeded : fences.succeeded_among_silences_of(*node))
+      lead.add_fenced(raw(succeeded));
     lead.mutable_pace()->set_wants_all(may_lack_entries_of(*node, cell));
     if (!cell.fleet.warming(cell.now())) lead.set_memory_share_bytes(node->memory_share.value_or(0));
   }
@@ -160,6 +162,15 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
     return nullptr;
   }
   if ((!known || known->process() != process) && fences.is_another_nodes(process)) return nullptr;
+  // A predecessor's report may still be on its way. Only a process that is greeted from now on can prove that
+  // it outlived this one.
+  std::erase_if(callers_, [&](const auto& caller) {
+    const Process other = ownership::from_proto(caller.second.hello.process());
+    const bool is_rival =
+        other.node == process.node && other.endpoint == process.endpoint && other != process;
+    if (is_rival) cell.network.close(caller.first);
+    return is_rival;
+  });
   const NodeRecord before = known ? known->record : NodeRecord{};
   // What counts as one failure domain depends on which machines the site has.
   if (!known || known->machine != hello.machine()) cell.unsettle_all();

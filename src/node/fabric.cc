@@ -27,7 +27,7 @@ struct Threshold {
 Fabric::Fabric(const ownership::Process& self, size_t bundle_bytes, runtime::Network& network,
                std::shared_ptr<const security::Introducer> introducer)
     : self_(self.incarnation),
-      port_(self.endpoint.port),
+      endpoint_(self.endpoint),
       network_(network),
       batcher_(bundle_bytes, std::bind_front(&Fabric::transmit, this)) {
   if (introducer) seals_.emplace(self_, self.endpoint, std::move(introducer));
@@ -66,6 +66,8 @@ Watch Fabric::watch(const ownership::Process& peer) {
     link->heard_at_ = std::max(link->heard_at_, network_.now() - doubt_after());
     if (link->liveness_ != Liveness::gone) link->liveness_ = std::min(link->liveness_, Liveness::doubted);
     tend_at_ = {};
+    // As in answer_gone(). We cannot ask ourselves, as Seals takes our own datagram for one turned round.
+    if (peer.endpoint == endpoint_ && peer.incarnation != self_) declare_gone(peer.incarnation);
   }
   return link;
 }
@@ -160,10 +162,11 @@ void Fabric::note_heard(Time now, Link& link, const wire::FabricHeader& header) 
 
 // The asker knew of that process before it sent this, and now we have its address: so it has ended.
 void Fabric::answer_gone(const wire::FabricHeader& header, Endpoint asker) {
-  Writer out(batcher_.add_datagram(asker, wire::FabricHeader::kBytes + sizeof(Incarnation) + sizeof port_));
+  Writer out(
+      batcher_.add_datagram(asker, wire::FabricHeader::kBytes + sizeof(Incarnation) + sizeof endpoint_.port));
   wire::write(out, {.kind = wire::BundleKind::gone, .from = self_, .to = header.from});
   out.u64(raw(header.to));
-  out.u16(port_);
+  out.u16(endpoint_.port);
 }
 
 // Several processes may share an address, and a question can be sent to the wrong one.

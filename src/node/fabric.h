@@ -209,7 +209,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   std::vector<Buffer> split_if_too_long(Bytes datagram);
 
   Incarnation self_;
-  uint16_t port_;
+  Endpoint endpoint_;
   runtime::Network& network_;
   SocketWatch socket_{network_, runtime::Socket::fabric};
   std::vector<std::tuple<Incarnation, CustomerId, Buffer>> repeats_;  // this round's signals on lossy links

@@ -73,7 +73,7 @@ void Fabric::prepare_busy_notices(Time now) {
   }
   if (readers == notice_readers_) return;
   notice_readers_ = readers;
-  notices_ = std::make_shared<Notices>(self_, port_, std::move(readers), notices_sent_, stuck_on_);
+  notices_ = std::make_shared<Notices>(self_, endpoint_.port, std::move(readers), notices_sent_, stuck_on_);
   network_.set_busy_notices(notices_);
 }
 

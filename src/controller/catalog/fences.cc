@@ -70,9 +70,28 @@ std::vector<Process> Fences::silent_processes(const std::string& node) const {
 }
 
 void Fences::forget_unnamed() {
+  const std::vector<Process> processes = named_processes();
   std::set<Incarnation> named;
-  for (const Process& process : named_processes()) named.insert(process.incarnation);
+  for (const Process& process : processes) named.insert(process.incarnation);
   cell_.fleet.forget_all_but(named);
+  note_predecessors(processes);
+}
+
+void Fences::note_predecessors(const std::vector<Process>& named) {
+  predecessors_.clear();
+  for (const Process& process : named) {
+    if (!cell_.fleet.running(process)) predecessors_.emplace(process.incarnation, process);
+  }
+}
+
+std::vector<Incarnation> Fences::succeeded_among_silences_of(const Node& witness) const {
+  std::vector<Incarnation> succeeded;
+  for (const auto& [incarnation, silence] : witness.silences) {
+    const auto found = predecessors_.find(incarnation);
+    if (found != predecessors_.end() && cell_.fleet.certainly_gone(found->second))
+      succeeded.push_back(incarnation);
+  }
+  return succeeded;
 }
 
 void Fences::fence(const Process& process, std::string_view on_word_of) {

@@ -10,7 +10,9 @@ namespace perch::controller {
 class Fences {
  public:
   Fences(Cell& cell, Vacated& vacated, const PowerStatus& power_status)
-      : cell_(cell), vacated_(vacated), power_status_(power_status), committed_(cell.fleet.fenced()) {}
+      : cell_(cell), vacated_(vacated), power_status_(power_status), committed_(cell.fleet.fenced()) {
+    note_predecessors(named_processes());
+  }
 
   // The node's present process, and any other of that name that a term, a VNI or the era waits for. The node
   // may have no record, if etcd has lost it.
@@ -36,7 +38,12 @@ class Fences {
   // What the nodes may be told.
   [[nodiscard]] const std::set<Incarnation>& committed() const { return committed_; }
 
+  // Those that `witness` misses, and that we know to be succeeded. It cannot ask a successor that has died
+  // too.
+  [[nodiscard]] std::vector<Incarnation> succeeded_among_silences_of(const Node& witness) const;
+
  private:
+  void note_predecessors(const std::vector<Process>& named);
   void for_each_awaited(const auto& visit) const;
   [[nodiscard]] std::vector<Process> named_processes() const;
 
@@ -44,6 +51,7 @@ class Fences {
   Vacated& vacated_;
   const PowerStatus& power_status_;
   std::set<Incarnation> committed_;
+  std::map<Incarnation, Process> predecessors_;  // named, but no node's present process
   Time next_round_{};
   std::set<Incarnation> asking_;
   std::shared_ptr<Fences*> self_ = std::make_shared<Fences*>(this);  // the hook may answer after we are gone
