@@ -1377,6 +1377,7 @@ components:
         targets: {"type":"array","items":{"$ref":"#/components/schemas/SharedTargetConfig"}}
         tenant: {"type":"string"}
         retired: {"type":"boolean"}
+        tenures: {"type":"array","items":{"$ref":"#/components/schemas/TenureConfig"}}
       required: [id, name]
     IdentityConfig:
       type: object
@@ -1568,6 +1569,14 @@ components:
         distance: {"type":"integer","format":"int32","minimum":0}
         bfd: {"oneOf":[{"$ref":"#/components/schemas/BfdConfig"},{"type":"boolean"}]}
       required: [prefix]
+    TenureConfig:
+      type: object
+      properties:
+        tenant: {"type":"string"}
+        targets: {"type":"array","items":{"$ref":"#/components/schemas/SharedTargetConfig"}}
+        public_prefixes: {"type":"array","items":{"type":"string","description":"an address and a length such as 192.0.2.0/24"}}
+        internet_targets: {"type":"array","items":{"type":"string","description":"ASN:NUMBER or ADDRESS:NUMBER, such as 64500:7"}}
+      required: [tenant]
     TermConfig:
       type: object
       properties:

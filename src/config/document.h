@@ -28,6 +28,19 @@ inline constexpr std::chrono::seconds kStaleRouteLifetime{120};
 // A router that has the route from a reflector may keep it as long again, if that reflector is lost.
 inline constexpr std::chrono::seconds kLongestHold = 2 * kStaleRouteLifetime + std::chrono::seconds{60};
 
+// What a customer gave up while it had that tenant.
+struct Tenure {
+  std::string tenant;
+  std::vector<SharedTarget> targets;
+  std::vector<Prefix> public_prefixes;
+  std::vector<ExtendedCommunity> internet_targets;
+
+  [[nodiscard]] bool empty() const {
+    return targets.empty() && public_prefixes.empty() && internet_targets.empty();
+  }
+  bool operator==(const Tenure&) const = default;
+};
+
 // What a customer had given up so lately that routes to it may have been left; see
 // controller/catalog/vacated.h.
 struct Hold {
@@ -36,8 +49,9 @@ struct Hold {
   std::optional<Ipv4Address> address;
   std::optional<Label> label;
   std::vector<SharedTarget> targets;
-  std::string tenant;    // empty stands for `name`
-  bool retired = false;  // no route is left, but the label still goes to no other tenant
+  std::string tenant;           // empty stands for `name`
+  bool retired = false;         // no route is left, but the label still goes to no other tenant
+  std::vector<Tenure> tenures;  // its Internet access, and its earlier tenants' targets
 
   bool operator==(const Hold&) const = default;
 };

@@ -160,7 +160,10 @@ SCHEMA(Site, REQUIRED(name), KEY(number), REQUIRED(asn), REQUIRED(core), KEY(bor
        KEY(hold_s), KEY(recovery_updates_per_s), KEY(bmp), KEY(forwarding), KEY(shared), KEY(evpn),
        KEY(rpki_caches));
 SCHEMA(IoNode, REQUIRED(name), REQUIRED(incarnation), REQUIRED(address), REQUIRED(port));
-SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired));
+SCHEMA(Tenure, REQUIRED(tenant), KEY(targets), KEY(public_prefixes),
+       KEY_AS(internet_targets, ExtendedForm<kTarget>));
+SCHEMA(Hold, REQUIRED(id), REQUIRED(name), KEY(address), KEY(label), KEY(targets), KEY(tenant), KEY(retired),
+       KEY(tenures));
 SCHEMA(Backup, SHOWN(last_id), KEY_AS(own_targets, ExtendedForm<kTarget>), KEY(ids), KEY(io_nodes),
        KEY(revoked_tokens), KEY(holds), KEY(has_tenants), KEY(records), KEY(records_sha256), KEY(border_ids));
 SCHEMA(Document, KEY(based_on), KEY(site), KEY(customers), KEY(backup));

@@ -230,7 +230,8 @@ TEST_F(SharedTargets, ADeletedCustomersLabelGoesToNoOtherTenantAtItsAddress) {
   remove("bank");
   store({heir("bank", 0)});
   remove("bank");
-  store({heir("florist", 1)});
+  expect_refusal({heir("florist", 1)}, "was customer bank's", 409);  // its public label
+  store({heir("florist", 2)});
   remove("florist");
 
   run_for(240s);
@@ -253,7 +254,7 @@ TEST_F(SharedTargets, ADeletedCustomersLabelIsNotHandedOutAtItsAddress) {
   remove("bank");
   run_for(305s);
   store({{{"name", "florist"}, {"identity", {{"address", "100.64.128.9"}}}}});
-  EXPECT_EQ(get("/v1/customers/florist")["config"]["identity"]["label"], third_label + 1);
+  EXPECT_EQ(get("/v1/customers/florist")["config"]["identity"]["label"], third_label + 2);
 }
 
 // A backup of another history can hold such a customer, and so can one of format 4.

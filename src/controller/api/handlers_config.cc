@@ -200,10 +200,13 @@ Answer list_identities(const Call& call) {
   const Catalog& catalog = call.leader.catalog;
   Json held = Json::array();
   for (const auto& [id, record] : catalog.vacated().records()) {
-    if (id != Vacated::kUnknown && !record.targets.empty())
-      held.push_back({{"name", record.customer},
-                      {"tenant", record.tenant_or_name()},
-                      {"targets", targets_view(record.targets)}});
+    for (const config::Tenure& tenure : all_tenures_of(record)) {
+      if (tenure.targets.empty() && tenure.public_prefixes.empty()) continue;
+      held.push_back(
+          {{"name", record.customer}, {"tenant", tenure.tenant}, {"targets", targets_view(tenure.targets)}});
+      for (const Prefix& prefix : tenure.public_prefixes)
+        held.back()["public_prefixes"].push_back(to_string(prefix));
+    }
   }
   std::function<std::optional<Changes>()> on_trial = [] { return std::nullopt; };
   if (const RevisionRecord* trial = catalog.history().open_trial())

@@ -213,8 +213,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   }
   const Plan without_changes = plan;
   if (auto problem = find_changes(edit, {}, plan)) return *problem;
-  const auto heirs =
-      edit.replaces ? target_users_.find_heirs(plan.customer_edits()) : std::set<std::string>();
+  const auto heirs = edit.replaces ? find_heirs(plan) : std::set<std::string>();
   if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
@@ -232,7 +231,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   return plan;
 }
 
-// `heirs` take route targets from others, and so are made anew.
+// `heirs` take route targets or public prefixes from others, and so are made anew.
 std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<std::string>& heirs,
                                              Plan& plan) const {
   const config::Document& document = *edit.document;
@@ -443,8 +442,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
       continue;
     takers.push_back({change.before ? &change.before->config() : nullptr, &next});
   }
-  if (const auto conflict = vacated_.check_targets(takers))
-    return Rejection{plan.locate(*conflict), Rejection::Kind::conflict};
+  if (const auto conflict = vacated_.former_users().check_as_former(takers))
+    return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
+  if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
     const bool returns = edit.document->backup.has_value();
     if (const auto problem =
@@ -515,6 +515,8 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   last_id_ = last_id_before(*edit.document);
   if (edit.document->backup && cell_.is_blank()) vacated_.restore(edit.document->backup->holds);
   if (edit.document->backup && !edit.is_rollback) note_restore(cell_, *edit.document, last_id_);
+  for (const auto& [customer, next] : givers_in(plan))
+    vacated_.note(*customer, next, plan.site.get(), revision_);
   cell_.site = plan.site;
   if (plan.changes_site) cell_.site_revision = revision_;
   for (Customer* customer : plan.deletions) remove(*customer);
@@ -550,7 +552,6 @@ void Catalog::store(Change& change) {
   Customer& customer = cell_.customers[change.id];
   const bool prefers_anew = change.before && config.preferred_host != customer.config().preferred_host;
   if (change.before) {
-    vacated_.note(customer, &config, revision_);
     claims_.remove(customer.config());
     target_users_.remove(customer.config());
   } else if (change.id > cell_.era.last_earlier_id) {
@@ -570,7 +571,6 @@ void Catalog::store(Change& change) {
 }
 
 void Catalog::remove(Customer& customer) {
-  vacated_.note(customer, nullptr, revision_);
   claims_.remove(customer.config());
   target_users_.remove(customer.config());
   cell_.index_for(customer.name()).erase(customer.name());

@@ -98,6 +98,16 @@ class Catalog {
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
   std::optional<config::Problem> plan_borders(const Edit& edit, Plan& plan) const;
   [[nodiscard]] std::optional<config::Problem> check_internet(const Plan& plan) const;
+  // catalog_holds.cc
+  struct Giver {
+    const Customer* customer = nullptr;
+    const config::Customer* next = nullptr;  // null if it is deleted
+  };
+  [[nodiscard]] std::vector<Giver> givers_in(const Plan& plan) const;  // all that may give something up
+  [[nodiscard]] InternetHolds internet_given_up_in(const Plan& plan) const;
+  [[nodiscard]] std::set<std::string> find_heirs(const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_internet_is_free(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::optional<Rejection> check_new_internet_targets(const Plan& plan) const;
   // catalog_shared.cc
   [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
   void refill_templates();

@@ -107,6 +107,11 @@ void TargetUsers::remove(const config::Customer& customer) {
   }
 }
 
+std::optional<std::string> TargetUsers::any_user_of(ExtendedCommunity target) const {
+  const auto found = users_.find(target);
+  return found == users_.end() ? std::nullopt : std::optional(found->second.begin()->first);
+}
+
 std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> edits,
                                                  bool new_ones_wait) const {
   std::set<std::string_view> replaced;

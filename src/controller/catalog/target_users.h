@@ -36,6 +36,7 @@ class TargetUsers {
            const std::vector<config::SharedTarget>& targets);
   void remove(const config::Customer& customer);
   [[nodiscard]] bool is_used(config::ExtendedCommunity target) const { return users_.contains(target); }
+  [[nodiscard]] std::optional<std::string> any_user_of(config::ExtendedCommunity target) const;
 
   // Whether the edits, made together, leave two customers on one target without the consent of both. A
   // customer that gives a target up in them still counts against one that takes it.

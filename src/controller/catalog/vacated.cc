@@ -1,6 +1,7 @@
 #include "controller/catalog/vacated.h"
 
 #include "config/circuit_key_text.h"
+#include "config/internet.h"
 #include "controller/catalog/circuit_overlap.h"
 #include "controller/catalog/claims.h"
 
@@ -27,7 +28,52 @@ std::vector<config::SharedTarget> targets_given_up(const config::Customer& befor
   return targets;
 }
 
+config::Tenure& tenure_of(VacatedRecord& record, const std::string& tenant) {
+  const auto found = std::ranges::find(record.tenures, tenant, &config::Tenure::tenant);
+  return found != record.tenures.end() ? *found : record.tenures.emplace_back(config::Tenure{tenant});
+}
+
+template <class T>
+void add_missing(std::vector<T>& list, const std::vector<T>& more) {
+  for (const T& each : more) {
+    if (std::ranges::count(list, each) == 0) list.push_back(each);
+  }
+}
+
+// Each thing stays with the tenant that the customer had when it last gave that up.
+void hold(VacatedRecord& record, const config::Customer& customer,
+          const std::vector<config::SharedTarget>& targets, const config::Tenure& internet) {
+  if (!record.targets.empty() && record.tenant_or_name() != customer.tenant_or_name())
+    add_missing(tenure_of(record, record.tenant_or_name()).targets, std::exchange(record.targets, {}));
+  record.customer = customer.name;
+  record.tenant = customer.tenant;
+  for (const config::SharedTarget& use : targets) {
+    const auto is_it = [&](const config::SharedTarget& earlier) { return earlier.target == use.target; };
+    for (config::Tenure& tenure : record.tenures) std::erase_if(tenure.targets, is_it);
+    std::erase_if(record.targets, is_it);
+    record.targets.push_back(use);
+  }
+  if (internet.empty()) return;
+  config::Tenure& tenure = tenure_of(record, internet.tenant);
+  add_missing(tenure.public_prefixes, internet.public_prefixes);
+  add_missing(tenure.internet_targets, internet.internet_targets);
+}
+
+// Returns whether it had any.
+bool free_public_prefixes(VacatedRecord& record) {
+  bool had_any = false;
+  for (config::Tenure& tenure : record.tenures) had_any |= !std::exchange(tenure.public_prefixes, {}).empty();
+  std::erase_if(record.tenures, std::mem_fn(&config::Tenure::empty));
+  return had_any;
+}
+
 }  // namespace
+
+std::vector<config::Tenure> all_tenures_of(const VacatedRecord& record) {
+  std::vector<config::Tenure> tenures = record.tenures;
+  if (!record.targets.empty()) tenures.push_back({record.tenant_or_name(), record.targets});
+  return tenures;
+}
 
 Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records) : cell_(cell) {
   for (auto& [id, record] : records) add(id, std::move(record));
@@ -63,7 +109,8 @@ void Vacated::add_to_indexes(CustomerId id) {
   for (const Vni vni : record.vnis) by_circuit_.emplace(nesting_order(vni), id);
 }
 
-void Vacated::note(const Customer& customer, const config::Customer* next, Revision revision) {
+void Vacated::note(const Customer& customer, const config::Customer* next, const config::Site* next_site,
+                   Revision revision) {
   if (!customer.record.term && !cell_.era.is_gathering) return;
   std::set<Vni> vnis;
   for (const config::Circuit& circuit : customer.config().circuits) {
@@ -71,20 +118,16 @@ void Vacated::note(const Customer& customer, const config::Customer* next, Revis
       vnis.insert(circuit.vni);
   }
   const std::vector<config::SharedTarget> targets = targets_given_up(customer.config(), next);
-  if (next && vnis.empty() && targets.empty()) return;
+  const config::Tenure internet = internet_given_up({&customer.config(), next}, cell_.site.get(), next_site);
+  if (next && vnis.empty() && targets.empty() && internet.empty()) return;
 
   VacatedRecord& record = records_[customer.id];
-  record.customer = customer.name();
-  record.tenant = customer.config().tenant;
   // One that may have been held back from these targets must not take them back at once.
   const bool may_be_held = !customer.record.term;
-  const bool holds_undated = record.revision == Revision{} && !record.targets.empty();
+  const bool holds_undated = record.revision == Revision{} && !all_tenures_of(record).empty();
   record.revision = may_be_held || holds_undated ? Revision{} : revision;
   record.vnis.merge(vnis);
-  for (const config::SharedTarget& use : targets) {
-    std::erase_if(record.targets, [&](const auto& earlier) { return earlier.target == use.target; });
-    record.targets.push_back(use);
-  }
+  hold(record, customer.config(), targets, internet);
   let_go_at_.erase(customer.id);
   if (!next) {
     record.address = customer.config().identity.address;
@@ -134,10 +177,19 @@ Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
 TargetUsers Vacated::former_users(Revision since) const {
   TargetUsers former;
   for (const auto& [id, record] : records_) {
-    if (id != kUnknown && (record.revision >= since || record.revision == Revision{}))
-      former.add(record.customer, record.tenant_or_name(), record.targets);
+    if (record.revision < since && record.revision != Revision{}) continue;
+    for (const config::Tenure& tenure : all_tenures_of(record))
+      former.add(record.customer, tenure.tenant, tenure.targets);
   }
   return former;
+}
+
+InternetHolds Vacated::internet_holds() const {
+  InternetHolds holds;
+  for (const auto& [id, record] : records_) {
+    for (const config::Tenure& tenure : record.tenures) holds.add(record.customer, tenure);
+  }
+  return holds;
 }
 
 bool Vacated::may_be_held_back(const Customer& customer) const {
@@ -156,11 +208,13 @@ void Vacated::review_heirs() {
   if (heirs_.empty()) return;
   const LongStep step(cell_.ledger);
   const TargetUsers former = former_users();
+  const InternetHolds internet = internet_holds();
   const auto obstacle_to = [&](const Customer& heir) -> std::string {
     if (const auto free = check(heir.config(), heir.id); !free) return free.error().message;
     if (const auto problem = check_label(heir.config(), /*returns=*/true)) return problem->message;
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
+    if (const auto problem = internet.check(edits.front())) return problem->message;
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
     if (conflict && heir.id > cell_.era.last_earlier_id &&
@@ -175,16 +229,6 @@ void Vacated::review_heirs() {
     cell_.to_plan.insert(id);
     return (heir->held_back = may_be_held_back(*heir) ? obstacle_to(*heir) : "").empty();
   });
-}
-
-std::optional<TargetConflict> Vacated::check_targets(std::span<const CustomerEdit> edits) const {
-  auto conflict = former_users().check_as_former(edits);
-  if (conflict) {
-    conflict->problem.message += fmt::format(
-        "; it is free {} s after that customer's sandbox has let it go, when no reflector has its routes",
-        kStaleRouteLifetime.count());
-  }
-  return conflict;
 }
 
 bool Vacated::takes_only_its_own(const Customer& customer, const config::Customer& next) const {
@@ -214,9 +258,9 @@ std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRec
   if (records.contains(Vacated::kUnknown)) holds.push_back({raw(Vacated::kUnknown), "unknown"});
   for (auto it = records.rbegin(); it != records.rend(); ++it) {
     const auto& [id, record] = *it;
-    if (id == Vacated::kUnknown || (!record.label && record.targets.empty())) continue;
+    if (id == Vacated::kUnknown || (!record.label && all_tenures_of(record).empty())) continue;
     holds.push_back({raw(id), record.customer, record.address, record.label, record.targets, record.tenant,
-                     record.is_retired});
+                     record.is_retired, record.tenures});
   }
   // If there is no room for all, the retired labels of the oldest customers are left out.
   std::ranges::stable_sort(holds, {}, &config::Hold::retired);
@@ -248,7 +292,8 @@ void Vacated::restore(const std::vector<config::Hold>& holds) {
                          .targets = hold.targets,
                          .label = hold.label,
                          .tenant = hold.tenant,
-                         .is_retired = hold.retired && hold.address && hold.label};
+                         .is_retired = hold.retired && hold.address && hold.label,
+                         .tenures = hold.tenures};
     cell_.ledger.put(keys::vacated(id), record);
     add(id, std::move(record));
   }
@@ -283,7 +328,7 @@ void Vacated::hold_unknown() {
 std::string Vacated::doubt_about_label(const Customer& customer) const {
   const config::Identity& identity = customer.config().identity;
   if (!holds_unknown() || identity.label == own_label(customer.id, *cell_.site) ||
-      has_label(*identity.address, *identity.label))
+      labels_.contains({identity.address, identity.label}))
     return "";
   return fmt::format(
       "label {} at {} may have been another customer's in the writes that etcd has lost, and an I/O node "
@@ -299,10 +344,18 @@ const Process* Vacated::awaited_gate() const {
   return nullptr;
 }
 
+std::set<CustomerId> Vacated::holders_of(Ipv4Address address, config::Label label) const {
+  std::set<CustomerId> holders;
+  for (const config::Label each : {label, config::public_label(label)}) {
+    if (const auto found = labels_.find({address, each}); found != labels_.end())
+      holders.insert(found->second.begin(), found->second.end());
+  }
+  return holders;
+}
+
 std::optional<config::Problem> Vacated::check_label(const config::Customer& customer, bool returns) const {
-  const auto holders = labels_.find({customer.identity.address, customer.identity.label});
-  if (holders == labels_.end()) return std::nullopt;
-  for (const CustomerId id : holders->second) {
+  const config::Label label = customer.identity.label.value();
+  for (const CustomerId id : holders_of(customer.identity.address.value(), label)) {
     const VacatedRecord& record = (retired_.contains(id) ? retired_ : records_).at(id);
     const bool is_its_own =
         record.customer == customer.name || record.tenant_or_name() == customer.tenant_or_name();
@@ -313,7 +366,7 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
                                               kLongestHold.count())
                                         : "and goes to no other tenant, who could get that customer's "
                                           "packets; give another label, or none";
-    return config::Problem{"identity.label", fmt::format("{} at {} was customer {}'s, {}", raw(*record.label),
+    return config::Problem{"identity.label", fmt::format("{} at {} was customer {}'s, {}", raw(label),
                                                          *record.address, record.customer, why_not)};
   }
   return std::nullopt;
@@ -395,8 +448,13 @@ void Vacated::tick() {
       dismissals_.erase(id);
     }
     const Duration age = let_go_for(id, record);
-    if (age >= kStaleRouteLifetime) has_changed |= !std::exchange(record.targets, {}).empty();
-    if (!record.gates.empty() || !record.targets.empty() || (record.label && age < kLongestHold)) {
+    if (let_go_at_.contains(id)) has_changed |= free_public_prefixes(record);
+    if (age >= kStaleRouteLifetime) {
+      has_changed |= !std::exchange(record.targets, {}).empty();
+      has_changed |= !std::exchange(record.tenures, {}).empty();
+    }
+    if (!record.gates.empty() || !record.targets.empty() || !record.tenures.empty() ||
+        (record.label && age < kLongestHold)) {
       has_freed |= has_changed;
       if (has_changed) cell_.ledger.put(keys::vacated(id), record);
       ++it;

@@ -5,16 +5,17 @@
 //
 // Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s.
 // Another tenant's sandbox would refuse those of our sandbox, but other vendors' PEs neither name nor check a
-// tenant.
+// tenant. internet_holds.h has public prefixes and the Internet's targets.
 //
 // Packets name no tenant either. So a deleted customer's label, at its address, is held for as long as a
 // route to it can live, and is then retired: it goes to no other tenant, as a restore may bring the first one
-// back.
+// back. Its config::public_label() goes with it.
 //
 // When etcd has lost writes, the I/O nodes tell which labels those gave out. If one of them cannot, every
 // label is held that does not follow from a new customer's id.
 
 #include "config/document.h"
+#include "controller/catalog/internet_holds.h"
 #include "controller/catalog/target_users.h"
 #include "controller/site/cell.h"
 
@@ -28,14 +29,16 @@ class Vacated {
 
   Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records);
 
-  // Call before the customer changes to `next`, which is null if it is being deleted.
-  void note(const Customer& customer, const config::Customer* next, Revision revision);
+  // Call before the customer changes to `next`, and the site to `next_site`. Null stands for a deletion.
+  void note(const Customer& customer, const config::Customer* next, const config::Site* next_site,
+            Revision revision);
 
   // Fails if `customer` wants something that is not free yet.
   Result<> check(const config::Customer& customer, CustomerId id) const;
 
-  // Fails if an edited customer takes a route target that is not free yet.
-  [[nodiscard]] std::optional<TargetConflict> check_targets(std::span<const CustomerEdit> edits) const;
+  // Of all that is held, or has been given up since that revision.
+  [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
+  [[nodiscard]] InternetHolds internet_holds() const;
 
   // Whether every route target that is new in `next` is held because this very customer gave it up.
   [[nodiscard]] bool takes_only_its_own(const Customer& customer, const config::Customer& next) const;
@@ -49,9 +52,9 @@ class Vacated {
   [[nodiscard]] std::optional<config::Problem> check_label(const config::Customer& customer,
                                                            bool returns) const;
 
-  // Whether a deleted customer had it there.
+  // Whether a deleted customer had it there, as either of its labels.
   [[nodiscard]] bool has_label(Ipv4Address address, config::Label label) const {
-    return labels_.contains({address, label});
+    return !holders_of(address, label).empty();
   }
 
   // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
@@ -103,8 +106,8 @@ class Vacated {
                                                                 const Key& key) const;
   void add_to_indexes(CustomerId id);
 
+  [[nodiscard]] std::set<CustomerId> holders_of(Ipv4Address address, config::Label label) const;
   [[nodiscard]] bool may_be_held_back(const Customer& customer) const;
-  [[nodiscard]] TargetUsers former_users(Revision since = {}) const;
   [[nodiscard]] std::string doubt_about_label(const Customer& customer) const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
@@ -124,6 +127,9 @@ class Vacated {
   std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
   std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again
 };
+
+// Its `tenures`, and its `targets` as one more.
+std::vector<config::Tenure> all_tenures_of(const VacatedRecord& record);
 
 std::vector<config::Hold> holds_for_backup(const std::map<CustomerId, VacatedRecord>& records);
 

@@ -7,6 +7,7 @@
 
 #include "base/tagged_archive.h"
 #include "base/time.h"
+#include "config/document.h"
 #include "config/one_line.h"
 #include "config/route_targets.h"
 #include "config/site.h"
@@ -133,10 +134,11 @@ struct VacatedRecord {
   std::optional<config::Label> label;         // likewise, together with the address
   std::string tenant;                         // empty stands for `customer`
   bool is_retired = false;                    // only the label is left, which no other tenant is given
+  std::vector<config::Tenure> tenures;        // its Internet access, and its earlier tenants' targets
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
   [[nodiscard]] Format since(const void* field) const {
-    return field == &tenant || field == &is_retired ? kTenantFormat : Format{};
+    return field == &tenant || field == &is_retired || field == &tenures ? kTenantFormat : Format{};
   }
 };
 
