@@ -36,9 +36,13 @@ def pytest_collection_modifyitems(items):
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item, call):
-    """Excuses a failed assertion only if its text or its message has the symptom that a `known_bug` mark names."""
+    """Excuses a failed assertion only if its text or its message has the symptom that a `known_bug` mark names.
+
+    A control, which has that word among its parameters' ids, is never excused."""
     report = (yield).get_result()
     if call.when != "call" or not report.failed or not call.excinfo.errisinstance(AssertionError):
+        return
+    if "control" in item.name.partition("[")[2]:
         return
     failure = f"{call.excinfo.traceback[-1].statement}\n{call.excinfo.value}"
     for mark in item.iter_markers("known_bug"):

@@ -29,6 +29,7 @@ def index(*arguments):
 def index_one_entry(root, name, text):
     for folder in ("journal", "docs"):
         (root / folder).mkdir(exist_ok=True)
+    (root / "README.md").write_text("# Perch\n")
     (root / "journal" / name).write_text(text)
     return index("--root", root)
 
@@ -43,11 +44,14 @@ def test_a_bug_is_a_known_issue_until_it_is_fixed(tmp_path):
     page = tmp_path / "docs/known-issues.md"
     index_one_entry(tmp_path, "bug-hangs.md", entry)
     assert "/bug-hangs.md).**\n  See [this](cli.md).\n" in page.read_text()
+    readme = tmp_path / "README.md"
+    assert readme.read_text().startswith("# Perch\n\n## Known issues\n")
+    assert readme.read_text().endswith("\n- [It hangs](journal/bug-hangs.md).\n")
 
     (tmp_path / "journal" / "bug-hangs.md").write_text(entry.replace("Open", "Fixed"))
     assert "out of date" in index("--root", tmp_path, "--check").stderr
     index("--root", tmp_path)
-    assert "It hangs" not in page.read_text()
+    assert "It hangs" not in page.read_text() + readme.read_text()
     assert "| X1 | [It hangs](bug-hangs.md) | fixed |" in (tmp_path / "journal/README.md").read_text()
 
 
