@@ -3,10 +3,13 @@
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from scripted_switch import UP, Bfd, Switch, add_station, udp
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def run(world, is_shut_down, crashes):
@@ -41,10 +44,12 @@ def run(world, is_shut_down, crashes):
             assert is_routed(), site.perch("show routes acme")
 
 
+@pytest.mark.known_bug("CT9", "is_routed")
 def test_admin_down_keeps_the_route_when_bfd_is_added(world):
     run(world, is_shut_down=True, crashes=False)
 
 
+@pytest.mark.known_bug("CT9", "is_routed")
 def test_admin_down_keeps_the_route_when_both_hosts_crash(world):
     run(world, is_shut_down=True, crashes=True)
 

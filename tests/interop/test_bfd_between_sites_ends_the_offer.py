@@ -3,8 +3,11 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import FLOWS, Flows, Network, Sink, site_peers, vpn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 HEAD, BRANCH = "10.1.0.0/16", "10.2.0.0/16"
 
@@ -30,6 +33,7 @@ def losses_at_the_other_site(world, options):
         return [(round(at - lost_at, 1), prefix) for at, _, prefix in branch.router.losses(lost_at)]
 
 
+@pytest.mark.known_bug("BD12", "losses_at_the_other_site")
 def test_the_other_site_keeps_the_routes_with_bfd(world):
     assert losses_at_the_other_site(world, {"bfd": {}}) == []
 

@@ -3,10 +3,13 @@
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import BORDERS, Network, vpn
 from scripted_router import VPNV4
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 ROUTES, PE = 50_000, "100.64.0.9"
 
@@ -38,6 +41,7 @@ def routes_lost_at_the_other_pe(world, away_s):
         return len(pe.losses())
 
 
+@pytest.mark.known_bug("BD10", "routes_lost_at_the_other_pe")
 def test_the_other_pe_loses_no_route_if_the_reflector_is_back_after_85_s(world):
     assert routes_lost_at_the_other_pe(world, 85) == 0
 

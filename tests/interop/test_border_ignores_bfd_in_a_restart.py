@@ -3,10 +3,13 @@
 import time
 from contextlib import closing
 
+import pytest
 from backbone import ASN
 from border_network import BORDERS, FLOWS, INTERNET, Flows, Network, Sink
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 PUBLIC = "203.0.113.0/24"
 
@@ -51,6 +54,7 @@ def seconds_until_all_flows_arrive(world, daemon_ends_first, within_s=130):
             return time.monotonic() - lost_at
 
 
+@pytest.mark.known_bug("BD3", "seconds_until_all_flows_arrive")
 def test_a_gateway_whose_daemon_ends_before_its_machine_is_left_within_seconds(world):
     assert seconds_until_all_flows_arrive(world, daemon_ends_first=True) < 5
 

@@ -3,8 +3,11 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import BORDERS, Network, site_peers, vpn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def problems_after_the_rollback(world, import_targets):
@@ -23,6 +26,7 @@ def problems_after_the_rollback(world, import_targets):
         return [each["message"] for each in net.problems()]
 
 
+@pytest.mark.known_bug("BD20", "problems_after_the_rollback")
 def test_borders_that_have_every_route_are_not_said_to_lack_any(world):
     assert problems_after_the_rollback(world, ["64500:5"]) == []
 

@@ -6,9 +6,12 @@ It and a bystander each have a neighbour that is always away, as some router in 
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import Network, vpn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 DEAD = "10.1.0.0/16"
 
@@ -53,6 +56,7 @@ def seconds_that_the_reflector_keeps_the_dead_route(world, crashed_before):
         return time.monotonic() - died_at
 
 
+@pytest.mark.known_bug("BD22", "seconds_that_the_reflector_keeps_the_dead_route")
 def test_it_goes_within_120_s_though_the_customer_had_crashed_80_s_before(world):
     assert seconds_that_the_reflector_keeps_the_dead_route(world, crashed_before=True) <= 120
 

@@ -3,8 +3,11 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from recoveries import rows
+
+pytestmark = pytest.mark.long
 
 
 def resets_of_protected_customers(world, is_shadow_behind):
@@ -37,6 +40,7 @@ def resets_of_protected_customers(world, is_shadow_behind):
         return sum(resets)
 
 
+@pytest.mark.known_bug("RV16", "resets_of_protected_customers")
 def test_no_session_of_a_protected_customer_is_reset(world):
     assert resets_of_protected_customers(world, is_shadow_behind=True) == 0
 

@@ -10,6 +10,8 @@ from border_network import FLOWS, Flows, Network, Sink
 from recoveries import add_absent_neighbour, add_router, wait_until_protected
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 
 class Offices:
     """West sends to east, which has 10.1.0.0/16 by BGP and 10.9.0.0/16 by a static route. 10.1.5.0/24 is discarded."""
@@ -52,6 +54,7 @@ def offices(world):
         yield Offices(net)
 
 
+@pytest.mark.known_bug("RV15", r"\[offices\.arrivals\(.10\.9\.0.\), offices\.arrivals\(.10\.1\.0.\)\] ==")
 def test_a_removed_static_route_stops_forwarding_with_no_host(offices):
     offices.site.kill(*offices.site.names("host"))
     offices.remove_static_route("10.9.0.0/16")
@@ -59,6 +62,7 @@ def test_a_removed_static_route_stops_forwarding_with_no_host(offices):
     assert [offices.arrivals("10.9.0"), offices.arrivals("10.1.0")] == [0, FLOWS]
 
 
+@pytest.mark.known_bug("RV15", r"offices\.arrivals\(.10\.1\.5.\) == FLOWS")
 def test_a_removed_discard_route_stops_discarding_once_a_replacement_runs(offices):
     offices.site.kill(*offices.site.names("host"))
     offices.remove_static_route("10.1.5.0/24")
@@ -68,6 +72,7 @@ def test_a_removed_discard_route_stops_discarding_once_a_replacement_runs(office
     assert offices.arrivals("10.1.5") == FLOWS
 
 
+@pytest.mark.known_bug("RV15", r"offices\.reaches_a_new_station\(\)")
 def test_a_new_station_is_reached_with_no_host(offices):
     offices.site.kill(*offices.site.names("host"))
     time.sleep(2)

@@ -3,8 +3,11 @@
 import re
 import time
 
+import pytest
 from spread_site import comes_to_pass, machine_backbone, settled
 from routers import Bird
+
+pytestmark = pytest.mark.long
 
 DAMAGE = "@th,320,16 set 0xdead"  # two bytes of the payload; the checksum is left as it was
 
@@ -36,6 +39,7 @@ def play(world, harm):
     network.assert_no_reset()
 
 
+@pytest.mark.known_bug("OS4", "still owns the customer")
 def test_an_owner_is_left_if_a_third_of_its_datagrams_fail_their_checksum(world):
     play(world, DAMAGE)
 

@@ -2,8 +2,11 @@
 
 from contextlib import closing
 
+import pytest
 from border_network import FLOWS, INTERNET, Flows, Network, Sink
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 PUBLIC = "203.0.113.0/24"
 
@@ -25,6 +28,7 @@ def inbound_packets_lost(world, internet):
         return lost
 
 
+@pytest.mark.known_bug("BD4", "inbound_packets_lost")
 def test_what_the_internet_still_sends_through_a_drained_gateway_arrives(world):
     assert inbound_packets_lost(world, "default") == 0
 

@@ -3,10 +3,13 @@
 import time
 from contextlib import closing
 
+import pytest
 import speaker as bgp
 from border_network import FLOWS, INTERNET, Flows, Network, Sink
 from scripted_router import plain_update
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 PUBLIC, FAR, ROUTES = "203.0.113.0/24", "222.0.0.0/24", 900_000
 HARD_RESET = bgp.message(bgp.NOTIFICATION, b"\6\x09\6\2")
@@ -39,6 +42,7 @@ def seconds_of_loss(world, defaults):
         return time.monotonic() - lost_at
 
 
+@pytest.mark.known_bug("BD8", "seconds_of_loss")
 def test_a_gateway_with_both_families_is_left_at_once(world):
     assert seconds_of_loss(world, ["0.0.0.0/0", "::/0"]) < 1
 

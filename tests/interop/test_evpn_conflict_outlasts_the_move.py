@@ -4,9 +4,12 @@ gate."""
 import re
 import time
 
+import pytest
 from evpn_fabric import Fabric, Leaf, Spine, station
 from test_evpn import internal_config, reach
 from world import UNDERLAY, eventually
+
+pytestmark = pytest.mark.long
 
 
 def loop_mend_and_move(world, loops):
@@ -63,6 +66,7 @@ def loop_mend_and_move(world, loops):
     assert not dark, f"{dark} reach nobody; the status has these problems: {list(fabric.problems())}"
 
 
+@pytest.mark.known_bug("CT5", "the status has these problems")
 def test_the_customer_is_back_after_the_move(world):
     loop_mend_and_move(world, loops=True)
 

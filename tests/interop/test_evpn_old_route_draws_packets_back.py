@@ -6,10 +6,13 @@ import re
 import signal
 import time
 
+import pytest
 from evpn_fabric import Fabric, Leaf, Spine, station
 from test_evpn import reach
 from test_redundant_routers import announce
 from world import UNDERLAY, eventually
+
+pytestmark = pytest.mark.long
 
 VNI, SHARED, EDGE = 3000, "10.7.0.80", "10.7.0.1"
 DEVICE = f"eth{VNI}"
@@ -83,6 +86,7 @@ def second_outage_s(world, spines_are_peers):
     return gap
 
 
+@pytest.mark.known_bug("PB2", "second_outage_s")
 def test_packets_stay_with_the_router_that_took_over(world):
     assert second_outage_s(world, spines_are_peers=True) < 2
 

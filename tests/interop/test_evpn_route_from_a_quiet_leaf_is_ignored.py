@@ -3,10 +3,13 @@ takes over, its leaf announces a route with that address, which must count as gr
 
 import time
 
+import pytest
 from evpn_fabric import Fabric, Leaf, Spine, station
 from test_evpn import internal_config, reach
 from test_redundant_routers import announce, longest_gap_s
 from world import UNDERLAY, eventually
+
+pytestmark = pytest.mark.long
 
 VNI, SHARED, EDGE = 3000, "10.7.0.80", "10.7.0.1"
 DEVICE = f"eth{VNI}"
@@ -59,6 +62,7 @@ def outage_s(world, standby_has_spoken):
     return gap
 
 
+@pytest.mark.known_bug("PB9", "outage_s")
 def test_packets_follow_the_route_of_a_leaf_that_had_been_quiet(world):
     assert outage_s(world, standby_has_spoken=False) < 3
 

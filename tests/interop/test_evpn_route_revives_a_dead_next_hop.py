@@ -3,10 +3,13 @@ address, as leaves do until it ages out. An I/O node that hears that route again
 
 import time
 
+import pytest
 from evpn_fabric import Fabric, Spine
 from test_evpn import internal_config, reach
 from test_redundant_routers import longest_gap_s
 from world import UNDERLAY, eventually
+
+pytestmark = pytest.mark.long
 
 OFFICE, SERVER = "fd24::/64", "fd24::1"
 
@@ -48,6 +51,7 @@ def outage_s(world, leaf_has_the_address):
     return gap
 
 
+@pytest.mark.known_bug("PB4", "outage_s")
 def test_the_backup_route_stays_in_use_when_an_evpn_session_comes_up(world):
     assert outage_s(world, leaf_has_the_address=True) < 2
 

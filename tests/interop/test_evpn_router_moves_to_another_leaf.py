@@ -8,12 +8,15 @@ import socket
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from evpn_fabric import Fabric, Leaf, Spine, station
 from hosts import Host
 from routers import Bird
 from test_evpn import internal_config, reach
 from world import UNDERLAY, eventually
+
+pytestmark = pytest.mark.long
 
 VNI, MAC, ADDRESS, EDGE = 3000, "00:00:5e:00:01:01", "10.7.0.2", "10.7.0.1"
 NEIGHBOUR, NEIGHBOUR_MAC = "10.7.0.9", "02:bb:00:00:00:09"
@@ -93,6 +96,7 @@ def fail_over_in_fabric(world, to_another_leaf):
     return gaps_s({"through Perch": client, "from another leaf": neighbour}, fail_over)
 
 
+@pytest.mark.known_bug("PB1", r"gaps\[.through Perch.\] < LONGEST_GAP_S")
 def test_packets_follow_a_router_to_another_leaf(world):
     gaps = fail_over_in_fabric(world, to_another_leaf=True)
     assert gaps["from another leaf"] < LONGEST_GAP_S, "the fabric itself has not followed"

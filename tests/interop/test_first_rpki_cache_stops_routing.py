@@ -4,6 +4,7 @@ import json
 import time
 from contextlib import closing
 
+import pytest
 from scripted_site import Network, seconds_until
 from world import eventually
 
@@ -33,6 +34,7 @@ def delay_of_a_withdrawal(world, verdict):
         return delay
 
 
+@pytest.mark.known_bug("CR3", "delay_of_a_withdrawal")
 def test_routing_goes_on_while_the_caches_are_silent(world):
     assert delay_of_a_withdrawal(world, "drop") < 3
 

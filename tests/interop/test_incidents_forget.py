@@ -3,8 +3,11 @@ sessions were reset or restarted, and not by their peers"."""
 
 import time
 
+import pytest
 from night_shift import effects_on, start_acme
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def incident_after_flaps(world, flaps):
@@ -22,6 +25,7 @@ def incident_after_flaps(world, flaps):
     return [(row["effect"], row["sessions_lost"]) for row in effects_on(site, "acme")]
 
 
+@pytest.mark.known_bug("OP10", "incident_after_flaps")
 def test_an_incident_keeps_its_lost_sessions_when_a_router_flaps_later(world):
     assert incident_after_flaps(world, 18) == [("lost_sessions", 3)]
 

@@ -6,9 +6,12 @@ That is the last step of docs/direct-peering.md, "Changing to borders".
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import BORDERS, FLOWS, Flows, Network, Sink, site_peers, vpn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 HEAD, BRANCH = "10.1.0.0/16", "10.2.0.0/16"
 
@@ -36,6 +39,7 @@ def losses(world, new_peers):
         return head.router.losses() + branch.router.losses(), lost_packets
 
 
+@pytest.mark.known_bug("BD5", r"losses\(world, site_peers\) == \(\[\], 0\)")
 def test_joining_two_sites_loses_no_route_and_no_packet(world):
     assert losses(world, site_peers) == ([], 0)
 

@@ -2,10 +2,13 @@
 
 import time
 
+import pytest
 from hosts import Host
 from spread_site import comes_to_pass, machine_backbone, settled
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 FULL_SIZE = "-M do -s 1472 -W 1"  # 1,500 bytes with DF
 
@@ -62,10 +65,12 @@ def send_routes(world, spine_sends_icmp):
     assert len(link.router.prefixes()) >= 600
 
 
+@pytest.mark.known_bug("OS3", "assert passes")
 def test_full_size_packets_pass_after_a_detour_of_two_seconds(world):
     send_full_size(world, spine_sends_icmp=True)
 
 
+@pytest.mark.known_bug("OS3", r"self\._established_connections\(\) == self\._connections")
 def test_a_session_outlasts_a_large_update_after_that_detour(world):
     send_routes(world, spine_sends_icmp=True)
 

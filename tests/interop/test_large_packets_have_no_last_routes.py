@@ -3,9 +3,12 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network
 from recoveries import Stream, add_router, own_hosts, restart
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 CLIENT, SERVER, SIZE = "10.2.0.1", "10.1.0.1", 1450
 
@@ -35,6 +38,7 @@ def play(world, hosts_lost):
         assert (sum(at > running_from for at in large.lost), "mtu = 1400" in answer) == (0, True)
 
 
+@pytest.mark.known_bug("RV7", r"\(sum\(at > running_from for at in large\.lost\), .mtu = 1400.")
 def test_large_packets_are_fragmented_or_told_the_mtu_during_a_recovery(world):
     play(world, hosts_lost=2)
 

@@ -4,11 +4,14 @@ import signal
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import Network, vpn
 from scripted_router import vpn_update
 from recoveries import own_hosts, restart, sleep_until
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 PE, DEAD = "100.64.0.5", "10.9.0.0/16"
 
@@ -35,6 +38,7 @@ def seconds_that_the_router_keeps_the_route(world, borders_restart):
         return time.monotonic() - died_at
 
 
+@pytest.mark.known_bug("RV10", "seconds_that_the_router_keeps_the_route")
 def test_its_routes_go_within_120_s_though_the_borders_restart(world):
     assert seconds_that_the_router_keeps_the_route(world, borders_restart=True) <= 120
 

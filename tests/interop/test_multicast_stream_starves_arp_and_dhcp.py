@@ -7,11 +7,14 @@ import sys
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from hosts import Host
 from frames import collect, tap, udp4
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 TRIES, MAC = 40, bytes.fromhex("02cc00000001")
 STREAM = """
@@ -51,6 +54,7 @@ def served_beside_a_stream_to(world, destination):
         return served
 
 
+@pytest.mark.known_bug("PB8", "served_beside_a_stream_to")
 def test_arp_and_dhcp_work_beside_a_multicast_stream(world):
     assert served_beside_a_stream_to(world, "239.1.1.1") == {"DHCP": TRIES, "ARP": TRIES}
 

@@ -7,6 +7,8 @@ from backbone import Backbone
 from routers import Bird, Route
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 PREFIX, FAR_NEXT_HOP = "172.24.0.0/24", "10.9.9.9"
 
 
@@ -39,6 +41,7 @@ def other_router_has_the_route(world, before, after, clears=False):
 
 
 @pytest.mark.parametrize("before, after", [(0, 2), (2, 0)])
+@pytest.mark.known_bug("DR5", "still false after 20 s")
 def test_the_route_follows_the_change(world, before, after):
     other_router_has_the_route(world, before, after)
 

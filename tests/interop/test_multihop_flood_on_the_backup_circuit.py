@@ -4,10 +4,13 @@ import socket
 import time
 from contextlib import closing
 
+import pytest
 from backbone import ASN, Backbone
 from routers import Bird, Session
 from test_neighbour_flood import syn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 OURS, THEIRS = "10.255.0.1", "10.255.0.2"
 NUMBERS = {"a": 1, "b": 2}
@@ -47,6 +50,7 @@ def resets_in_a_flood(world, live_circuit, floods=True):
         return net.site.peers("acme")[THEIRS]["resets"] - before
 
 
+@pytest.mark.known_bug("GD15", "resets_in_a_flood")
 def test_a_session_on_its_backup_circuit_outlasts_a_blind_flood(world):
     assert resets_in_a_flood(world, "b") == 0
 

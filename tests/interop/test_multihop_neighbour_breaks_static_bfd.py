@@ -4,11 +4,14 @@
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from hosts import Host
 from routers import Bird
 from test_customers_without_bgp import OFFICE, OFFICE_SERVER, run_bfd
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def add_a_neighbour(world, **neighbour):
@@ -28,6 +31,7 @@ def add_a_neighbour(world, **neighbour):
         assert client.reaches(OFFICE_SERVER) and router.bfd_is_up(), "the static route is gone"
 
 
+@pytest.mark.known_bug("CT8", "the static route is gone")
 def test_a_multihop_neighbour_leaves_the_static_route_alone(world):
     add_a_neighbour(world, multihop=2, local_address="10.255.0.1")
 

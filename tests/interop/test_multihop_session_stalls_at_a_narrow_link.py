@@ -2,12 +2,15 @@
 
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from multihop_bird import LOOPBACK, BehindARouter
 from evpn_fabric import station
 from hosts import Host
 from routers import Bird, Session
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 ROUTES = 1000
 
@@ -41,6 +44,7 @@ def send_a_table(world, tunnel_mtu):
             print(site.perch("show peers acme"), site.peers("acme")[LOOPBACK].get("last_reset"))
 
 
+@pytest.mark.known_bug("CT7", "still false after 45 s")
 def test_the_neighbour_gets_the_table_across_a_link_of_1476_bytes(world):
     send_a_table(world, 1476)
 

@@ -4,10 +4,13 @@ import json
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from scripted_switch import ICMP, Switch, add_station, udp
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def add_router(switch, customer, number, **options):
@@ -50,6 +53,7 @@ def send_full_size(world, other_routers, add_receiver, size, **circuit):
             print(site.perch(f"trace acme {sender.ipv4} {receiver.ipv4} --size {size}", check=False))
 
 
+@pytest.mark.known_bug("CT4", r"\(send\(size\), \[each\[.kind.\] for each in status\[.problems.\]")
 def test_a_tagged_circuit_beside_32_untagged_ones_is_measured(world):
     send_full_size(world, 32, add_router, 1500, vlans=(7,))
 
@@ -58,6 +62,7 @@ def test_control_a_tagged_circuit_beside_31_untagged_ones_is_measured(world):
     send_full_size(world, 31, add_router, 1500, vlans=(7,))
 
 
+@pytest.mark.known_bug("CT4", r"\(send\(size\), \[each\[.kind.\] for each in status\[.problems.\]")
 def test_a_jumbo_circuit_of_plain_hosts_is_measured(world):
     send_full_size(world, 2, add_station, 9000)
 

@@ -3,9 +3,12 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network
 from recoveries import Stream, add_router, restart, wait_until_protected
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 A_FAILOVER = 25  # packets in half a second
 
@@ -34,6 +37,7 @@ def packets_lost(world, drains_the_standby):
         return len(stream.lost)
 
 
+@pytest.mark.known_bug("RV6", "packets_lost")
 def test_a_protected_customer_keeps_its_last_routes_through_a_failover(world):
     assert packets_lost(world, drains_the_standby=True) <= A_FAILOVER
 

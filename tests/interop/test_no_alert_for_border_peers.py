@@ -5,12 +5,15 @@ import json
 import time
 from pathlib import Path
 
+import pytest
 import yaml
 from backbone import Backbone
 from borders import BehindBorders
 from night_shift import wait_until_protected
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 RULES = Path(__file__).parents[2] / "packaging/monitoring/alerts.yaml"
 
@@ -41,6 +44,7 @@ def alerts_without_reflectors(backbone, reflectors, problem):
     return {each["metric"]["alertname"] for each in query('ALERTS{severity="page"}')}
 
 
+@pytest.mark.known_bug("OP6", "alerts_without_reflectors")
 def test_borders_that_have_lost_all_their_peers_raise_an_alert(world):
     backbone = BehindBorders(world)
     assert alerts_without_reflectors(backbone, backbone.reflectors, "border_peer_down")

@@ -4,10 +4,13 @@ too."""
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from scripted_switch import ICMP, Switch, add_station, udp
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def send_a_jumbo_packet(world, other_routers_mtu):
@@ -35,6 +38,7 @@ def send_a_jumbo_packet(world, other_routers_mtu):
         assert is_delivered, f"too big, with an MTU of {told}\n" + site.perch("status", check=False)
 
 
+@pytest.mark.known_bug("CT18", "with an MTU of")
 def test_one_customer_s_router_sets_no_limit_for_another(world):
     send_a_jumbo_packet(world, other_routers_mtu=1500)
 

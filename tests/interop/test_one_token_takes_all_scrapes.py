@@ -2,8 +2,11 @@
 
 import time
 
+import pytest
 from api_requests import SITE, Api, new_token
 from perch_site import Site
+
+pytestmark = pytest.mark.long
 
 PATH = "/v1/metrics/circuits"
 
@@ -33,6 +36,7 @@ def failed_scrapes_for_billing(world, floods):
     return failures
 
 
+@pytest.mark.known_bug("GD18", "failed_scrapes_for_billing")
 def test_one_tokens_scrapes_fail_none_of_anothers(world):
     assert failed_scrapes_for_billing(world, floods=True) == []
 

@@ -5,8 +5,11 @@ import threading
 import time
 from contextlib import suppress
 
+import pytest
 from api_requests import SITE, Api, new_token, run_perch
 from perch_site import Site
+
+pytestmark = pytest.mark.long
 
 LARGEST = 128 << 20
 
@@ -37,6 +40,7 @@ def apply_beside_uploads(world, uploads):
     return result.stderr
 
 
+@pytest.mark.known_bug("GD18", "apply_beside_uploads")
 def test_one_tokens_uploads_fail_no_change_of_anothers(world):
     assert apply_beside_uploads(world, 2) == ""
 

@@ -5,11 +5,14 @@ import json
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from hosts import Host
 from whole_site import Stream, wait_until_protected
 from routers import Bird, Route
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 SERVER = "172.24.0.1"
 
@@ -35,6 +38,7 @@ def assert_the_session_goes_on(world, with_the_leader):
         assert office.router.connections() == connections
 
 
+@pytest.mark.known_bug("RC11", r"office\.router\.connections\(\) == connections")
 def test_the_lost_controller_is_the_leader(world):
     assert_the_session_goes_on(world, with_the_leader=True)
 

@@ -4,10 +4,13 @@ import struct
 import time
 from contextlib import closing
 
+import pytest
 import speaker as bgp
 from border_network import Network, vpn
 from scripted_router import ASN, VPNV4, VPNV6, Router, tagged, vpn_update
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 FIRST, SECOND, FAR_PE, ROUTE, OTHER = "100.64.0.5", "100.64.0.6", "100.64.0.7", "10.9.0.0/16", "10.8.0.0/16"
 
@@ -49,6 +52,7 @@ def seconds_until_the_withdrawal_arrives(world, kind_of_second):
         return time.monotonic() - withdrawn_at
 
 
+@pytest.mark.known_bug("RV12", "seconds_until_the_withdrawal_arrives")
 def test_the_living_reflectors_withdrawal_counts(world):
     assert seconds_until_the_withdrawal_arrives(world, PlainRouter) < 10
 

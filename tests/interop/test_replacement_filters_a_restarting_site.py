@@ -4,8 +4,11 @@ meanwhile."""
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, site_peers, vpn
 from recoveries import Stream, losses, own_hosts, restart
+
+pytestmark = pytest.mark.long
 
 
 def losses_at_the_branch(world, branch_crashes):
@@ -30,6 +33,7 @@ def losses_at_the_branch(world, branch_crashes):
         return losses(branch.router, stream.began), len(stream.lost)
 
 
+@pytest.mark.known_bug("RV5", "losses_at_the_branch")
 def test_a_replacement_keeps_the_routes_of_a_site_that_is_restarting(world):
     assert losses_at_the_branch(world, branch_crashes=True) == (0, 0)
 

@@ -5,9 +5,12 @@ import socket
 import time
 from contextlib import closing
 
+import pytest
 from recording_switch import BROADCAST, Switch, comes_to_pass, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 SERVER = socket.inet_aton("10.2.0.2")
 
@@ -38,6 +41,7 @@ def play(world, killed):
         assert dark_s < 2, f"packets went to the old MAC for {dark_s:.0f} s"
 
 
+@pytest.mark.known_bug("GT3", "packets went to the old MAC for")
 def test_a_gratuitous_arp_is_heeded_during_a_recovery(world):
     play(world, killed=["owner", "shadow"])
 

@@ -3,8 +3,11 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from recoveries import Stream, losses, own_hosts, restart
+
+pytestmark = pytest.mark.long
 
 
 def losses_at_the_branch(world, *lost):
@@ -23,6 +26,7 @@ def losses_at_the_branch(world, *lost):
         return losses(branch.router, stream.began), len(stream.lost)
 
 
+@pytest.mark.known_bug("RV14", "losses_at_the_branch")
 def test_the_route_is_kept_though_border_a_restarts_too(world):
     assert losses_at_the_branch(world, "head", "border:a") == (0, 0)
 

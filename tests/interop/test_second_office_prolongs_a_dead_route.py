@@ -6,9 +6,12 @@ That one has a neighbour that is always away, as some router of a large customer
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from recoveries import add_absent_neighbour, own_hosts, restart, sleep_until
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 DEAD = "10.1.0.0/16"
 
@@ -36,6 +39,7 @@ def seconds_that_the_branch_keeps_the_dead_route(world, branch_crashes):
         return time.monotonic() - died_at
 
 
+@pytest.mark.known_bug("RV8", "seconds_that_the_branch_keeps_the_dead_route")
 def test_it_goes_within_120_s_though_the_branch_crashes_too(world):
     assert seconds_that_the_branch_keeps_the_dead_route(world, branch_crashes=True) <= 120
 

@@ -4,10 +4,13 @@ reflector."""
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import Network, vpn
 from recoveries import announce_many, losses, restart, wait_until_protected
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 OTHER_PE, SECOND_REFLECTOR, ROUTES = "100.64.0.5", "100.64.0.2", 1000
 
@@ -32,6 +35,7 @@ def routes_that_another_pe_loses(world, peers):
         return losses(pe, second)
 
 
+@pytest.mark.known_bug("RV2", "routes_that_another_pe_loses")
 def test_routes_are_kept_though_a_second_reflector_is_down(world):
     assert routes_that_another_pe_loses(world, [REFLECTOR, SECOND_REFLECTOR]) == 0
 

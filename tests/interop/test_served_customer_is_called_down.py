@@ -3,9 +3,12 @@
 import time
 from contextlib import closing
 
+import pytest
 from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def play(world, seats_cut_off):
@@ -31,6 +34,7 @@ def play(world, seats_cut_off):
         assert "is not being served" not in status, f"no packet and no session was lost, but:\n{status}"
 
 
+@pytest.mark.known_bug("GT9", "no packet and no session was lost")
 def test_gate_and_owner_are_cut_off_from_the_controllers(world):
     play(world, ["gate", "owner"])
 

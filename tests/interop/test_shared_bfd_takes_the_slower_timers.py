@@ -3,6 +3,7 @@
 import time
 from contextlib import closing
 
+import pytest
 from static_bfd_site import PREFIX, StaticOffice
 from scripted_site import seconds_until
 
@@ -21,6 +22,7 @@ def time_to_withdraw_the_fast_route(world, slower):
         return took
 
 
+@pytest.mark.known_bug("CR6", "time_to_withdraw_the_fast_route")
 def test_the_session_runs_at_the_faster_timers(world):
     assert time_to_withdraw_the_fast_route(world, {"interval_ms": 1500, "multiplier": 1}) < 1.5
 

@@ -4,9 +4,12 @@ import json
 import time
 from contextlib import closing
 
+import pytest
 from backbone import REFLECTOR
 from border_network import BORDERS, Network, vpn
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 SERVERS = "10.1.0.0/16"
 
@@ -42,6 +45,7 @@ def prefixes_at_the_branch(world, through_borders):
         return branch.router.prefixes()
 
 
+@pytest.mark.known_bug("BD16", "prefixes_at_the_branch")
 def test_the_banks_offices_keep_each_others_routes_behind_borders(world):
     assert prefixes_at_the_branch(world, through_borders=True) == {SERVERS}
 

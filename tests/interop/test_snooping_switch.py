@@ -4,11 +4,14 @@ passes a group's packets only to ports that have reported it, so a router must r
 import time
 from contextlib import closing, suppress
 
+import pytest
 from backbone import Backbone
 from evpn_fabric import station
 from hosts import Host
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def what_works(world, has_querier):
@@ -41,6 +44,7 @@ def what_works(world, has_querier):
         return works
 
 
+@pytest.mark.known_bug("PB5", r"all\(works\.values\(\)\)")
 def test_ipv6_works_behind_a_switch_that_snoops(world):
     works = what_works(world, has_querier=True)
     assert all(works.values()), works

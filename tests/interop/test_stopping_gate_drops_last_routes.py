@@ -6,11 +6,14 @@ import signal
 import time
 from contextlib import ExitStack, closing
 
+import pytest
 from backbone import Backbone
 from hosts import Host
 from whole_site import Stream, wait_until_protected
 from routers import Bird, Route
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 OFFICE, SERVER = "172.24.0.0/16", "172.24.0.1"
 CUSTOMERS = 18  # where each goes is the planner's choice, so the stopped node has several

@@ -3,8 +3,11 @@
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 SERVERS = "10.1.0.0/16"
 
@@ -35,6 +38,7 @@ def losses_at_the_branch(world, by_policy):
         return branch.router.losses()
 
 
+@pytest.mark.known_bug("BD9", "losses_at_the_branch")
 def test_a_route_whose_target_a_policy_adds_is_kept(world):
     assert losses_at_the_branch(world, by_policy=True) == []
 

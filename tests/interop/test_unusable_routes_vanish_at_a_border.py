@@ -2,6 +2,7 @@
 
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from scripted_router import vpn_update
 from world import eventually
@@ -25,6 +26,7 @@ def listed_as_filtered(world, through_borders):
         return {line.split()[0] for line in lines if "filtered" in line}
 
 
+@pytest.mark.known_bug("BD19", "listed_as_filtered")
 def test_they_are_listed_behind_borders(world):
     assert listed_as_filtered(world, through_borders=True) == {STACKED, BY_IPV6}
 

@@ -1,0 +1,13 @@
+# A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn
+
+Bug BD8. Open. Effect: routing.
+
+**Found by** an independent test of the borders, BD8.
+
+**How it showed.** A gateway with 900,000 IPv4 routes lost its router. Flows reached the other gateway after 5 to 11 s.
+
+**Cause.** A gateway is in service while it has a default route of either family, and `::/0` is withdrawn last.
+
+**Until it is fixed.** Withdraw a gateway's default routes before you end its session.
+
+**Test.** `tests/interop/test_dual_stack_gateway_is_left_late.py`. No fix has been tried.

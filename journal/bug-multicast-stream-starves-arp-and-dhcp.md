@@ -1,0 +1,13 @@
+# A multicast stream of 100 Mbit/s on a customer's LAN makes up to half of its ARP and DHCP requests fail
+
+Bug PB8. Open. Effect: routing.
+
+**Found by** an independent test of other routers' faults, PB8.
+
+**How it showed.** Beside 10,000 multicast packets a second, about half of the LAN's DHCP and ARP requests failed.
+
+**Cause.** Every multicast frame is charged to the bucket that ARP and DHCP need.
+
+**Until it is fixed.** Have the switches keep multicast streams from Perch.
+
+**Test.** `tests/interop/test_multicast_stream_starves_arp_and_dhcp.py`. No fix has been tried.

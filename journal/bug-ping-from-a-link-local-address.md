@@ -1,0 +1,13 @@
+# `perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16
+
+Bug CT14. Open. Effect: status.
+
+**Found by** an independent test of the circuits, CT14.
+
+**How it showed.** `perch ping` got no answer from a live host across the VPN.
+
+**Cause.** It sends from the sandbox's lowest address, even if that is link-local.
+
+**Until it is fixed.** Give `--source`.
+
+**Test.** `tests/interop/test_ping_from_a_link_local_address.py`. No fix has been tried.

@@ -1,0 +1,13 @@
+# A static route with BFD at 3 x 100 ms outlives its router for 4 s, if another user of the session has `multiplier: 1`
+
+Bug CR6. Open. Effect: routing.
+
+**Found by** an independent search for crashes and stalls, CR6.
+
+**How it showed.** A route with BFD at 3 x 100 ms was withdrawn 4 s after its router was cut off.
+
+**Cause.** `config::faster_of` takes 1 x 1,500 ms for the faster of the two.
+
+**Until it is fixed.** Give all users of one next hop the same BFD timers.
+
+**Test.** `tests/interop/test_shared_bfd_takes_the_slower_timers.py`. No fix has been tried.
