@@ -97,7 +97,7 @@ paths:
         - &ticket {name: ticket, in: query, required: true, schema: {type: string}, description: From /v1/ticket. No try with it can undo a later change. A dry run may leave it out}
         - &diff {name: diff, in: query, schema: *flag}
         - &comment {name: comment, in: query, schema: &text {type: string}}
-        - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer}
+        - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer and another change gets 400}
         - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
         - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
         - {name: prune, in: query, schema: *flag, description: Also delete the customers that the document lacks}
