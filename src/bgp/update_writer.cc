@@ -35,15 +35,22 @@ Writer add_multiprotocol_update(Buffer& out, Type type, AfiSafi kind, size_t res
   return body;
 }
 
-// With its length before it and the reserved byte after.
-size_t next_hop_field_bytes(AfiSafi kind) {
-  return 1 + (is_vpn(kind) ? 8 : 0) + address_bytes(family_of(kind)) + 1;
+// RFC 4659, 3.2.1.2.
+bool needs_mapping(AfiSafi kind, const IpAddress& next_hop) {
+  return family_of(kind) == Family::ipv6 && next_hop.family == Family::ipv4;
+}
+
+// With its length before it and the reserved byte after. A collector is sent other PEs' next hops as they
+// came, so one need not be of its route's family.
+size_t next_hop_field_bytes(AfiSafi kind, const IpAddress& next_hop) {
+  const Family written = needs_mapping(kind, next_hop) ? Family::ipv6 : next_hop.family;
+  return 1 + (is_vpn(kind) ? 8 : 0) + address_bytes(written) + 1;
 }
 
 void write_next_hop_field(Writer& out, AfiSafi kind, const IpAddress& next_hop) {
-  out.u8(static_cast<uint8_t>(next_hop_field_bytes(kind) - 2));
+  out.u8(static_cast<uint8_t>(next_hop_field_bytes(kind, next_hop) - 2));
   if (is_vpn(kind)) out.u64(0);
-  if (kind == AfiSafi::vpnv6) {  // IPv4-mapped (RFC 4659, 3.2.1.2)
+  if (needs_mapping(kind, next_hop)) {
     out.u64(0);
     out.u32(0xffff);
   }
@@ -121,7 +128,7 @@ void UpdateWriter::announce_plain(Bytes attributes, Bytes& prefixes) {
 }
 
 void UpdateWriter::announce_multiprotocol(Bytes attributes, Bytes& prefixes) {
-  const size_t next_hop_bytes = next_hop_field_bytes(kind_);
+  const size_t next_hop_bytes = next_hop_field_bytes(kind_, next_hop_);
   const Fitted fitted =
       take_what_fits(prefixes, kMultiprotocolHeaderBytes + next_hop_bytes + attributes.size());
   Writer body =
@@ -168,9 +175,10 @@ void encode_membership(Buffer& out, config::Asn asn, config::ExtendedCommunity t
   add_attribute(attributes, Type::origin, 1).u8(0);
   add_attribute(attributes, Type::as_path, 0);
   add_attribute(attributes, Type::local_pref, 4).u32(100);
-  Writer body = add_multiprotocol_update(out, Type::mp_reach, kKind,
-                                         next_hop_field_bytes(kKind) + kMembershipBytes, attributes.size());
-  write_next_hop_field(body, kKind, IpAddress::from(next_hop));
+  const IpAddress address = IpAddress::from(next_hop);
+  Writer body = add_multiprotocol_update(
+      out, Type::mp_reach, kKind, next_hop_field_bytes(kKind, address) + kMembershipBytes, attributes.size());
+  write_next_hop_field(body, kKind, address);
   write_membership(body, asn, target);
   body.bytes(attributes);
 }

@@ -31,6 +31,7 @@ class Collector : tcp::SegmentSink {
   bool reads = true;
   bool silent = false;
   Routes routes;
+  std::map<Prefix, IpAddress> next_hops;  // as last announced
   std::set<IpAddress> peers;
   std::vector<std::pair<Time, Buffer>> segments;
   bool terminated = false;
@@ -93,6 +94,7 @@ class Collector : tcp::SegmentSink {
       each(nlri, [&](const Prefix& p) { routes.erase({peer, p}); });
     for (const Announcement& announced : update.announced) {
       each(announced.nlri, [&](const Prefix& p) {
+        next_hops[p] = announced.next_hop;
         routes[{peer, p}] = routing::to_string(update.attributes.as_path);
       });
     }
@@ -237,6 +239,29 @@ TEST(Monitor, ASandboxThatShutsDownResetsACollectorThatDoesNotRead) {
   scene.sim.run_for(2s);
   EXPECT_TRUE(scene.sim.speaker().has_taken_leave());
   EXPECT_TRUE(scene.collector.is_closed());
+}
+
+TEST(Monitor, ReportsVpnRoutesWithTheirIpv6NextHop) {
+  const IpAddress next_hop = ip("2001:db8:ffff::9");
+  // By hand, as the fake router shares the monitor's writer.
+  const auto announcement = [](const std::string& afi) {
+    const std::string attributes =
+        "400101 00  400200  400504 00000064  c01008 0002fbf400000007  800e2b" + afi +
+        "80 18 0000000000000000 20010db8ffff00000000000000000009 00  68 000641 0000fbf400000009 2001";
+    return message(MessageType::update, update_body("", attributes, ""));
+  };
+  for (const bool comes_late : {false, true}) {
+    Scene scene;
+    scene.collector.silent = comes_late;
+    scene.sim.start();
+    scene.sim.run_for(5s);
+    for (const char* afi : {"0001", "0002"}) scene.sim.reflector(0).send(announcement(afi));
+    scene.sim.run_for(5s);
+    scene.collector.silent = false;
+    scene.sim.run_for(60s);
+    EXPECT_EQ(scene.collector.next_hops[prefix("32.1.0.0/16")], next_hop);
+    EXPECT_EQ(scene.collector.next_hops[prefix("2001::/16")], next_hop);
+  }
 }
 
 TEST(Monitor, IsNotToldOfAnotherVpnsRoutes) {
