@@ -68,8 +68,11 @@ void Attributes::apply(const config::Set& edit) {
   if (edit.local_pref) local_pref = edit.local_pref;
   if (edit.med) med = edit.med;
   for (auto asn = edit.prepend.rbegin(); asn != edit.prepend.rend(); ++asn) as_path.prepend(*asn);
+  const bool is_long_lived_stale = has(kLlgrStale);
   sweep(edit, communities, large_communities);
   edit_list(communities, edit.remove_communities.standard, edit.add_communities.standard);
+  // Only this tells other routers to prefer any live route, so no policy removes it (RFC 9494, 4.3).
+  if (is_long_lived_stale) add(kLlgrStale);
   edit_list(extended_communities, edit.remove_communities.extended, edit.add_communities.extended);
   edit_list(large_communities, edit.remove_communities.large, edit.add_communities.large);
 }
@@ -90,6 +93,7 @@ void compose(config::Set& edit, const config::Set& then) {
 }
 
 bool carries(const Attributes& attributes, const config::Set& edit, Community community) {
+  if (community == kLlgrStale && attributes.has(community)) return true;
   return contains(edit.add_communities.standard, community) ||
          (attributes.has(community) && !contains(edit.remove_communities.standard, community) &&
           !is_swept(edit, community));

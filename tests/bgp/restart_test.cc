@@ -190,6 +190,20 @@ TEST(Helper, KeepsLongLivedRoutesAsALastResort) {
   EXPECT_FALSE(sim.routes("20.0.0.1"));
 }
 
+TEST(Helper, NoPolicyRemovesTheTagOfALongLivedRoute) {
+  Sim sim;
+  config::Policy& scrub = sim.config.customer.policies.emplace_back();
+  scrub.name = "scrub";
+  scrub.terms.emplace_back().set.remove_communities.standard = {routing::kLlgrStale};
+  sim.neighbour(0).import_policy = sim.neighbour(1).export_policy = scrub.name;
+  sim.ce(0).open.long_lived = sim.ce(1).open.long_lived = {{AfiSafi::ipv4}, {AfiSafi::ipv4}, 60};
+  start_with_routes(sim);
+  go_away(sim, sim.ce(0));
+  sim.run_for(31s);
+  EXPECT_TRUE(sim.ce(1).route(kKept).attributes.has(routing::kLlgrStale));
+  EXPECT_FALSE(sim.ce(2).has(kKept));
+}
+
 uint32_t total_offered_s(const Open& open) {
   return open.hold_s + open.graceful_restart->restart_s + open.long_lived->stale_s;
 }
