@@ -198,7 +198,8 @@ void Session::configure(const SessionContext& context, SessionSettings settings,
     schedule_connect(context);
   }
   for (Channel& channel : channels_) {
-    channel.tcp().change_md5_key(*settings.md5_password);
+    // The peer must be able to read the Cease, and may not have the new key.
+    if (channel.phase() != Phase::closing) channel.tcp().change_md5_key(*settings.md5_password);
     channel.tcp().limit_mss(settings.mss);
   }
   if (retry_at_once || settings.md5_password != settings_.md5_password ||

@@ -94,6 +94,17 @@ TEST(Configure, ChangesAnMd5PasswordUnderALiveSession) {
   EXPECT_GT(sim.peer(sim.ce(0))["counters"]["bad_signatures"], 0);
 }
 
+TEST(Configure, SignsACeaseWithThePasswordOfItsSession) {
+  Sim sim;
+  sim.neighbour(0).md5_password = sim.ce(0).md5_password = "old";
+  sim.start();
+  sim.neighbour(0).md5_password = "new";
+  sim.neighbour(0).asn = 65050;
+  sim.reconfigure();
+  sim.run_for(1s);
+  EXPECT_EQ(sim.ce(0).last_notification(), "other configuration change");
+}
+
 TEST(Configure, RemovesShutsDownAndBringsBackNeighbours) {
   Sim sim;
   sim.start();
