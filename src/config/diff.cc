@@ -14,6 +14,17 @@ using Labels = std::vector<std::string>;
 
 const Json kNothing;
 
+std::string_view last_key(std::string_view path) { return path.substr(path.rfind('.') + 1); }
+
+// Such an object switches something on by being there, and needs no key. So the loss of its keys does not say
+// whether it is off or back at its defaults.
+bool is_switch(std::string_view key) { return key == "bfd" || key == "router_advertisements"; }
+
+// Whether it matters where in such a list a new item goes.
+bool is_ordered(std::string_view key) {
+  return key == "terms" || key == "rpki_caches" || key == "via" || key == "prepend";
+}
+
 std::string label_of(const Json& item) {
   if (!item.is_object()) return item.dump();
   for (const char* key : {"name", "address", "prefix"}) {
@@ -56,8 +67,7 @@ class Differ {
       return compare(path, kNothing, after);
     }
     const Json& either = before.is_null() ? after : before;
-    // An empty object, such as `bfd: {}`, has no key to show that it has come or gone.
-    if (either.is_object() && !(before.empty() && after.empty())) return compare_objects(path, before, after);
+    if (either.is_object()) return compare_objects(path, before, after);
     if (either.is_array()) return compare_lists(path, before, after);
     const auto shown = [&](const Json& value) {
       return !value.is_null() && path.ends_with("_password") ? Json(kRedacted) : value;
@@ -69,6 +79,10 @@ class Differ {
 
  private:
   void compare_objects(const std::string& path, const Json& before, const Json& after) {
+    const auto presence = [](const Json& side) { return side.is_null() ? kNothing : Json::object(); };
+    const bool has_no_keys = before.empty() && after.empty();
+    if (before.is_null() != after.is_null() && (has_no_keys || is_switch(last_key(path))))
+      found.push_back({path, presence(before), presence(after)});
     std::set<std::string> keys;
     for (const Json* side : {&before, &after}) {
       for (auto item = side->begin(); item != side->end(); ++item) keys.insert(item.key());
@@ -80,16 +94,18 @@ class Differ {
   }
 
   void compare_lists(const std::string& path, const Json& before, const Json& after) {
+    // An empty list is printed only where it overrides something, such as a template's.
+    const auto if_empty = [](const Json& side) { return side.empty() ? side : kNothing; };
+    if (if_empty(before) != if_empty(after)) found.push_back({path, if_empty(before), if_empty(after)});
     const List old_list(before, false);
     const List new_list(after, false);
     if (!old_list.is_labelled() || !new_list.is_labelled())
       return compare_items(path, {before, true}, {after, true});
     compare_items(path, old_list, new_list);
-    // The first term that matches decides, so where a new one goes matters too.
     const bool reordered = old_list.shared_with(new_list) != new_list.shared_with(old_list);
-    const bool new_term =
-        path.ends_with("terms") && !before.empty() && new_list.shared_with(old_list) != new_list.labels;
-    if (!reordered && !new_term) return;
+    const bool inserted =
+        is_ordered(last_key(path)) && !before.empty() && new_list.shared_with(old_list) != new_list.labels;
+    if (!reordered && !inserted) return;
     const bool plain = !after.front().is_object();
     found.push_back(
         {path + " (order)", plain ? before : Json(old_list.labels), plain ? after : Json(new_list.labels)});
