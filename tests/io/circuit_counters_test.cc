@@ -54,6 +54,18 @@ TEST(CircuitCounters, StayWithTheirCircuitWhenAnotherIsRemoved) {
   EXPECT_EQ(gate.read().discontinuity_ms(), 2U);
 }
 
+TEST(CircuitCounters, StartFromZeroUnderANewName) {
+  config::Router renamed = with_circuits({20});
+  renamed.customer.circuits[0].name = "10";
+  Gate gate(6, 2);
+  gate.counters.configure(renamed, 99);
+  EXPECT_EQ(gate.read().received_bytes(), 0U);
+  gate.offer(Gate(2, 0).leave());
+  ASSERT_TRUE(gate.transfer.is_readable());
+  EXPECT_EQ(gate.read().received_bytes(), 0U);
+  EXPECT_EQ(gate.read().discontinuity_ms(), 99U);
+}
+
 TEST(CircuitCounters, NeitherFallNorCountTwiceWhenAFrameIsSentAgain) {
   Gate gate(2, 0);
   gate.counters.discount_received(2, 100);

@@ -15,10 +15,11 @@ void CircuitCounters::configure(const config::Router& config, uint64_t unix_ms) 
   for (size_t i = 0; i < circuits.size(); ++i) {
     auto& [vni, name] = circuits[i];
     const auto old = old_index.find(vni);
-    if (old != old_index.end()) {
+    // A series is named by its circuit, so counts that went on under another name would be billed again.
+    if (old != old_index.end() && details_[old->second].name == name) {
       traffic[i] = traffic_[old->second];
       details[i] = std::move(details_[old->second]);
-      if (details[i].name == name) continue;
+      continue;
     }
     details[i].vni = vni;
     details[i].name = std::move(name);
@@ -74,13 +75,13 @@ void CircuitCounters::add(const proto::Counts& earlier) {
   for (const auto& [reason, count] : earlier.drops()) drops_[reason] += count;
   for (size_t i = 0; i < details_.size(); ++i) {
     const auto found = earlier.circuits().find(raw(details_[i].vni));
-    if (found == earlier.circuits().end()) continue;
+    if (found == earlier.circuits().end() || found->second.name() != details_[i].name) continue;
     const proto::Counts::Circuit& circuit = found->second;
     traffic_[i].received.add(circuit.received_packets(), circuit.received_bytes());
     traffic_[i].sent.add(circuit.sent_packets(), circuit.sent_bytes());
     details_[i].least_received.add(circuit.received_packets(), circuit.received_bytes());
     for (const auto& [reason, count] : circuit.drops()) details_[i].drops[reason] += count;
-    if (circuit.name() == details_[i].name) details_[i].discontinuity_ms = circuit.discontinuity_ms();
+    details_[i].discontinuity_ms = circuit.discontinuity_ms();
   }
 }
 
