@@ -89,11 +89,9 @@ class Speaker {
            (monitor_ && monitor_->has_work());
   }
 
-  // After an outage, static routes with BFD are relearned like a peer's. Recovery waits while this is set.
-  void set_awaits_static_bfd(bool awaits) {
-    has_work_ |= std::exchange(awaits_static_bfd_, awaits) != awaits;
-  }
-  [[nodiscard]] bool awaits_static_bfd() const { return awaits_static_bfd_; }
+  // After an outage, static routes are relearned by their next hops. Recovery waits while this is set.
+  void set_awaits_next_hops(bool awaits) { has_work_ |= std::exchange(awaits_static_bfd_, awaits) != awaits; }
+  [[nodiscard]] bool awaits_next_hops() const { return awaits_static_bfd_; }
 
   // Gives up on the last words of each session that has a successor. A session that comes up leaves work to
   // do, so call it before work().

@@ -7,7 +7,26 @@ KeyPrefix key_of(const Adjacency& neighbour) {
   return {neighbour_key(neighbour.is_ipv6 != 0, neighbour.address), kKeyBits};
 }
 
+MacAddress mac_of(const Adjacency& neighbour) {
+  MacAddress mac;
+  store_be(mac.octets.data(), static_cast<uint16_t>(neighbour.mac >> 32));
+  store_be(&mac.octets[2], static_cast<uint32_t>(neighbour.mac));
+  return mac;
+}
+
 }  // namespace
+
+IpAddress to_address(Family family, Key key) {
+  IpAddress address;
+  address.family = family;
+  store_be<uint64_t>(address.octets.data(), key.high);
+  store_be<uint64_t>(&address.octets[8], key.low);
+  return address;
+}
+
+IpAddress address_of(const Adjacency& adjacency) {
+  return to_address(adjacency.is_ipv6 != 0 ? Family::ipv6 : Family::ipv4, adjacency.address);
+}
 
 // A PE is on whatever circuit is the core, and subnets have no address.
 Ref Adjacencies::hold(Hop::Kind kind, Vni circuit, const IpAddress& address) {
@@ -73,6 +92,21 @@ void Adjacencies::count_station(const Adjacency& neighbour, int change, Ref& sta
     const KeyPrefix station = KeyPrefix::of(key, length);
     trie.set(station, trie.get(station) + change);
   }
+}
+
+std::vector<Neighbour> Adjacencies::older_neighbours(uint32_t generation, const Neighbour& after,
+                                                     size_t limit) const {
+  const Key key = KeyPrefix::of(after.address).key;
+  std::vector<Neighbour> found;
+  for (auto next = by_name_.upper_bound(
+           {Hop::neighbour, after.circuit, after.address.family == Family::ipv6, key.high, key.low});
+       next != by_name_.end() && next->first.kind == Hop::neighbour && found.size() < limit; ++next) {
+    const Adjacency& each = at(next->second);
+    if (each.mac == 0 || each.generation >= generation) continue;
+    found.push_back(
+        {Vni{each.vni}, address_of(each), Neighbour::State::reachable, mac_of(each), {each.heard_via}});
+  }
+  return found;
 }
 
 bool Adjacencies::sweep(uint32_t generation, Ref& stations, size_t& budget) {

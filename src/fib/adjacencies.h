@@ -7,6 +7,9 @@
 
 namespace perch::fib {
 
+IpAddress to_address(Family family, Key key);
+IpAddress address_of(const Adjacency& adjacency);
+
 class Adjacencies {
  public:
   Adjacencies(Account& account, const Circuits& circuits) : account_(account), circuits_(circuits) {}
@@ -17,6 +20,10 @@ class Adjacencies {
 
   // `stations` is the root of TableRecord::stations.
   void set_neighbour(const Neighbour& neighbour, uint32_t generation, Ref& stations);
+
+  // Up to `limit` resolved neighbours of generations before that, in order.
+  [[nodiscard]] std::vector<Neighbour> older_neighbours(uint32_t generation, const Neighbour& after,
+                                                        size_t limit) const;
 
   // Forgets some neighbours of generations before that. Returns whether it has been through all of them.
   bool sweep(uint32_t generation, Ref& stations, size_t& budget);

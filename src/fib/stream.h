@@ -7,7 +7,8 @@
 //   Offer        ------------>
 //                <------------  Answer: where the table stands, so that the owner can go on from there
 //   Chunk 1, 2...  ---------->
-//                <------------  Ack
+//                <------------  Ack, with a page of the neighbours from before a restart if the owner wants
+//                one
 //                <------------  Reset: the node has lost the table, or has no room for it
 
 #include <variant>
@@ -52,6 +53,7 @@ struct TableState {
       false;  // the owner lets no segment overtake its changes, so the gate may use the table
   bool is_recovering = false;  // the sandbox has yet to hear End-of-RIB
   Revision revision{};  // of the config that all the owner's entries have been through; zero if not yet known
+  std::optional<Neighbour> wants_neighbours_after;  // by its circuit and address; see NeighbourPage
 
   bool operator==(const TableState&) const = default;
 };
@@ -66,9 +68,19 @@ struct Chunk {
   Buffer update;  // by encode(); it is decoded only when its turn comes
 };
 
+// Some of the neighbours that the node has from before a restart. It forwards to them without asking, so the
+// new sandbox would otherwise never learn of them. An empty page is the last.
+struct NeighbourPage {
+  static constexpr size_t kMaxNeighbours = 24;  // for one datagram
+
+  Neighbour after;
+  std::vector<Neighbour> neighbours;
+};
+
 struct Ack {
   uint64_t applied = 0;
   uint32_t waiting = 0;  // a bit for each of the chunks after that one, if it has arrived
+  std::optional<NeighbourPage> page;
 };
 static_assert(kWindowChunks <= 8 * sizeof(Ack::waiting));
 

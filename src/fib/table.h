@@ -41,6 +41,10 @@ class Table {
     return reviewing_ != Reviewing::nothing || sweeping_ != Sweeping::nothing;
   }
 
+  [[nodiscard]] std::vector<Neighbour> last_neighbours(const Neighbour& after, size_t limit) const {
+    return adjacencies_.older_neighbours(generation_, after, limit);
+  }
+
   [[nodiscard]] size_t bytes() const { return account_.bytes(); }
   [[nodiscard]] size_t routes() const { return routes_; }
 

@@ -32,19 +32,11 @@ bool lead_the_same_way(Hop a, Hop b) {
   return a.kind() == b.kind() && a.ref() == b.ref() && is_internet(a) == is_internet(b);
 }
 
-IpAddress to_address(Family family, Key key) {
-  IpAddress address;
-  address.family = family;
-  store_be<uint64_t>(address.octets.data(), key.high);
-  store_be<uint64_t>(&address.octets[8], key.low);
-  return address;
-}
-
 NextHop to_next_hop(Memory memory, Hop hop) {
   if (hop.kind() == Hop::discard) return {};
   const Adjacency& adjacency = memory.at<Adjacency>(hop.ref());
   return {.kind = static_cast<NextHop::Kind>(hop.kind() - Hop::discard),
-          .address = to_address(adjacency.is_ipv6 != 0 ? Family::ipv6 : Family::ipv4, adjacency.address),
+          .address = address_of(adjacency),
           .circuit = Vni{adjacency.vni},
           .is_internet = is_internet(hop)};
 }

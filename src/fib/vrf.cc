@@ -126,6 +126,10 @@ bool Vrf::forwards(Time now) const {
   return may_forward(fib_.memory(), record_, Stage::user_space, now.time_since_epoch().count());
 }
 
+std::vector<Neighbour> Vrf::last_neighbours(const Neighbour& after, size_t limit) const {
+  return table_ ? table_->last_neighbours(after, limit) : std::vector<Neighbour>();
+}
+
 size_t Vrf::routes() const { return table_ ? table_->routes() : 0; }
 
 size_t Vrf::bytes() const {

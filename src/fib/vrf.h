@@ -67,6 +67,9 @@ class Vrf {
   // For Packet::in. It lasts until the next configure().
   [[nodiscard]] Ref find_circuit(Vni vni) const { return circuits_.find(vni); }
 
+  // Up to `limit` of the neighbours that are stale, in order.
+  [[nodiscard]] std::vector<Neighbour> last_neighbours(const Neighbour& after, size_t limit) const;
+
   [[nodiscard]] size_t routes() const;
   [[nodiscard]] size_t bytes() const;
 

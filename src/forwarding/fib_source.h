@@ -13,7 +13,8 @@ struct FibSource {
   const Links& links;
   const routing::FibLog& log;
   Time now;                        // by the sandbox's clock
-  bool awaits_static_bfd = false;  // see bgp::Speaker
+  bool awaits_next_hops = false;   // see bgp::Speaker
+  bool awaits_static_bfd = false;  // and among them, one that has BFD
   fib::Awaited awaited;
 };
 

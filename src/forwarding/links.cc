@@ -152,6 +152,13 @@ void Links::relearn_static_bfd(Time now) {
   }
 }
 
+bool Links::is_relearning_next_hops() const {
+  for (const Interface& interface : interfaces_->all()) {
+    if (std::ranges::any_of(neighbours_.on(interface), &Neighbour::is_unproven_next_hop)) return true;
+  }
+  return is_relearning_static_bfd();
+}
+
 bool Links::is_relearning_static_bfd() const {
   return std::ranges::any_of(bfd_, [](const BfdPeer& peer) {
     return peer.is_for_routes && peer.verdict == BfdPeer::Verdict::relearning;
@@ -170,6 +177,18 @@ void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAdd
 
 void Links::resolve(Time now, Vni circuit, const IpAddress& address) {
   if (const Interface* on = interfaces_->find(circuit)) neighbours_.resolve(now, *on, address);
+}
+
+const Neighbour* Links::find_neighbour(Vni circuit, const IpAddress& address) const {
+  const Interface* on = interfaces_->find(circuit);
+  return on != nullptr ? neighbours_.find(*on, address) : nullptr;
+}
+
+void Links::inherit(Time now, std::span<const fib::Neighbour> neighbours) {
+  for (const fib::Neighbour& each : neighbours) {
+    if (const Interface* on = interfaces_->find(each.circuit))
+      neighbours_.inherit(now, *on, each.address, each.mac, each.via);
+  }
 }
 
 void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {

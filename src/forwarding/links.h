@@ -3,6 +3,7 @@
 // The part of forwarding that is journalled: who is on each circuit, and whether they are alive. A
 // deterministic state machine, which the packet path only reads.
 
+#include "fib/update.h"
 #include "forwarding/bfd_session.h"
 #include "forwarding/neighbours.h"
 #include "forwarding/pe_watch.h"
@@ -47,6 +48,7 @@ class Links {
   void on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, LinkListener& listener);
 
   void resolve(Time now, Vni circuit, const IpAddress& address);
+  void inherit(Time now, std::span<const fib::Neighbour> neighbours);
   void poll(Time now, wire::FrameSink& out, LinkListener& listener);
   [[nodiscard]] Time next_deadline() const;
 
@@ -61,6 +63,8 @@ class Links {
   // Call it after a restart() that follows an outage. A session that is new may have been down before that.
   void relearn_static_bfd(Time now);
   [[nodiscard]] bool is_relearning_static_bfd() const;
+  // Whether BFD, ARP or neighbour discovery has yet to say if some static next hop works.
+  [[nodiscard]] bool is_relearning_next_hops() const;
 
   // When pes() has a deadline.
   void probe_pes(Time now, const routing::RemotePes& in_table, wire::FrameSink& out) {
@@ -79,6 +83,7 @@ class Links {
 
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
+  [[nodiscard]] const Neighbour* find_neighbour(Vni circuit, const IpAddress& address) const;
   [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour) const;
   [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.

@@ -68,6 +68,11 @@ bool Neighbour::is_past_asking() const {
   return !configured && !is_next_hop && !resolved && unanswered >= kTries;
 }
 
+// A sandbox that hears nobody finds nobody dead, and so does not wait for that.
+bool Neighbour::is_unproven_next_hop() const {
+  return configured && is_next_hop && !resolved && !is_dead() && (unanswered < 2 * kTries || missed > 0);
+}
+
 Neighbours::Neighbours(const Interfaces& interfaces, uint64_t seed)
     : interfaces_(&interfaces),
       tables_(interfaces.all().size()),
@@ -308,6 +313,19 @@ void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address
   } else {
     ++version_;
   }
+}
+
+void Neighbours::inherit(Time now, const Interface& on, const IpAddress& address, const MacAddress& mac,
+                         Ipv4Address via) {
+  if (mac.is_multicast() || find(on, address) != nullptr) return;
+  Neighbour* added = find_or_learn(on, address);
+  if (added == nullptr) return;
+  added->mac = mac;
+  added->resolved = true;
+  if (on.has_switch(via)) added->via = via;
+  log_change(on, *added);
+  // Spread out, so that a large LAN's answers do not come all at once.
+  schedule(*added, round_up(now + Duration(random_.below(kNextHopRefresh.count()))));
 }
 
 void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) {

@@ -35,6 +35,8 @@ struct Neighbour {
   [[nodiscard]] bool is_silent() const;       // it has missed enough requests to be thought gone
   [[nodiscard]] bool is_dead() const;         // and that is not because we are cut off ourselves
   [[nodiscard]] bool is_past_asking() const;  // it never answered, and the last request has gone out
+  [[nodiscard]] bool is_unproven_next_hop()
+      const;  // of a static route; it has yet to answer or be found dead
 };
 
 class Neighbours {
@@ -67,6 +69,10 @@ class Neighbours {
 
   // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
+
+  // Adds what a predecessor had resolved, unless there is an entry already, and asks for it within seconds.
+  void inherit(Time now, const Interface& on, const IpAddress& address, const MacAddress& mac,
+               Ipv4Address via);
 
   // Takes a neighbour for silent until it answers, and asks for it at once.
   void doubt(Time now, const Interface& on, const IpAddress& address);

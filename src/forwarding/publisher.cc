@@ -107,9 +107,19 @@ class Publisher::Slice {
  private:
   void add_route(const Prefix& prefix, const routing::FibEntry& entry) {
     // Only the gate's table knows which of their next hops worked before the outage.
-    if (publisher_.is_overlay_ && source_.awaits_static_bfd && routes_.has_route_with_bfd(prefix)) return;
+    if (publisher_.is_overlay_ && source_.awaits_next_hops && is_unproven(prefix, entry)) return;
     update_.routes.push_back({prefix, entry.next_hops.empty() ? fib::kNoGroup : group_of(entry)});
     used_ += kRouteBytes[prefix.family()];
+  }
+
+  [[nodiscard]] bool is_unproven(const Prefix& prefix, const routing::FibEntry& entry) const {
+    // A route by a next hop that has been found dead stays until the table's next walk.
+    const auto is_unproven_hop = [this](const routing::NextHop& hop) {
+      const Neighbour* known = source_.links.find_neighbour(hop.circuit, hop.address);
+      return known != nullptr && (known->is_unproven_next_hop() || known->is_dead());
+    };
+    return (source_.awaits_static_bfd && routes_.has_route_with_bfd(prefix)) ||
+           (entry.is_local && std::ranges::any_of(entry.next_hops, is_unproven_hop));
   }
 
   fib::GroupId group_of(const routing::FibEntry& entry) {

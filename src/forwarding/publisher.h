@@ -22,7 +22,7 @@ inline constexpr Prefix kEveryRoute{{}, UINT8_MAX};
 class Publisher {
  public:
   // For an empty table, or an overlay. An overlay leaves out the prefixes that have a static route with BFD,
-  // until the sandbox has relearned that.
+  // or by a next hop that has not answered, until the sandbox knows which of those work.
   explicit Publisher(const FibSource& source, bool is_overlay = false);
   // For a table that has all changes before `cursor`, and no group defined.
   explicit Publisher(uint64_t cursor, bool is_overlay = false) : cursor_(cursor), is_overlay_(is_overlay) {}

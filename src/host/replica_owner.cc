@@ -184,6 +184,7 @@ Time Replica::serve(Time now) {
   const auto timers_at = [&] { return hold_.has_begun() ? hold_.ends_by() : sandbox.next_deadline(); };
   if (is_running()) {
     apply_config(now);
+    if (publication_) sandbox.inherit_neighbours(now, publication_->take_last_neighbours(), outbox_.output());
     if (go_by_ != kNever && !std::exchange(shut_down_, true)) sandbox.shut_down(now, outbox_.output());
     if (hears_gate && timers_at() <= now) sandbox.poll(now, outbox_.output());
     if (sandbox.has_journal()) list_sessions(now);

@@ -4,8 +4,7 @@ namespace perch::sandbox {
 namespace {
 
 bool is_dead(const forwarding::Links& links, const bgp::PeerKey& router) {
-  const forwarding::Interface* on = links.interfaces()->find(router.circuit);
-  const forwarding::Neighbour* known = on != nullptr ? links.neighbours().find(*on, router.address) : nullptr;
+  const forwarding::Neighbour* known = links.find_neighbour(router.circuit, router.address);
   return known != nullptr && known->is_dead();
 }
 

@@ -29,7 +29,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   uint32_t run(const Input& input) {
     std::visit([this](const auto& held) { on(held); }, input);
-    if (speaker_.awaits_static_bfd()) review_static_bfd();
+    if (speaker_.awaits_next_hops()) review_static_bfd();
     digest_last_frame();
     return backbone_prefixes_;
   }
@@ -59,6 +59,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     poll_links();
   }
 
+  void on(const input::InheritNeighbours& inherited) { links_.inherit(now_, inherited.neighbours); }
+
   void on(const input::Configure& change) {
     const auto former_interfaces = links_.interfaces();
     former_first_hops_ = first_hops_to_multihop_peers();
@@ -86,7 +88,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (restart.outage) history().note_interruption(now_);
     links_.restart(now_);
     if (restart.outage) links_.relearn_static_bfd(now_);
-    speaker_.set_awaits_static_bfd(links_.is_relearning_static_bfd());
+    speaker_.set_awaits_next_hops(links_.is_relearning_next_hops());
     with_bgp([&](auto& bgp) { bgp.restart(now_, restart.outage, restart.told); });
     note_fault();
     poll();
@@ -162,7 +164,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   // Routes follow a session's state only with the table's next walk, so a recovery waits for that too.
   void review_static_bfd() {
     tell_table_of_bfd();
-    speaker_.set_awaits_static_bfd(plane_.table_.is_revising() || links_.is_relearning_static_bfd());
+    speaker_.set_awaits_next_hops(plane_.table_.is_revising() || links_.is_relearning_next_hops());
   }
 
   void on_segment(Vni circuit, const wire::IpPacket& packet) override {

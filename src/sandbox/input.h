@@ -9,6 +9,7 @@
 #include "bgp/clear.h"
 #include "bgp/told_peers.h"
 #include "config/packed.h"
+#include "fib/update.h"
 #include "forwarding/waiting_packet.h"
 #include "wire/frame.h"
 
@@ -85,10 +86,16 @@ struct PassOn {
   std::vector<forwarding::WaitingPacket> packets;
 };
 
+// The gate has these from before a restart.
+struct InheritNeighbours {
+  std::vector<fib::Neighbour> neighbours;
+};
+
 }  // namespace input
 
-using Input = std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure,
-                           input::Restart, input::Resume, input::Announce, input::ShutDown, input::HostMemory,
-                           input::EndHold, input::DoubtGateway, input::PassOn, bgp::Clear>;
+using Input =
+    std::variant<wire::Frame, input::Poll, input::Work, input::Resolve, input::Configure, input::Restart,
+                 input::Resume, input::Announce, input::ShutDown, input::HostMemory, input::EndHold,
+                 input::DoubtGateway, input::PassOn, bgp::Clear, input::InheritNeighbours>;
 
 }  // namespace perch::sandbox

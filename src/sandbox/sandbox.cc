@@ -32,10 +32,21 @@ routing::Table table_for(const config::Customer& customer) {
   return table;
 }
 
-// A forwarding::Publisher leaves them out of an overlay.
-void log_routes_with_bfd(const config::Packed& config, routing::FibLog& log) {
+// No longer than it is relearning, as the gate then sweeps whatever has been left out.
+bool awaits_next_hops(const ControlPlane& control) {
+  return control.speaker().awaits_next_hops() && control.speaker().is_relearning();
+}
+
+// Routes follow a session's state only with the table's next walk.
+bool awaits_static_bfd(const ControlPlane& control) {
+  return awaits_next_hops(control) &&
+         (control.table().is_revising() || control.links().is_relearning_static_bfd());
+}
+
+// A forwarding::Publisher may have left them out of an overlay.
+void log_routes_with_next_hops(const config::Packed& config, routing::FibLog& log) {
   for (const config::StaticRoute& route : config.static_routes()) {
-    if (route.bfd) log.add_route(route.prefix);
+    if (!route.via.empty()) log.add_route(route.prefix);
   }
 }
 
@@ -51,9 +62,11 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
     fib_log.add_route(forwarding::kEveryRoute);
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
-  const bool awaited_bfd = control.speaker().awaits_static_bfd();
+  const bool awaited_next_hops = awaits_next_hops(control);
+  const bool awaited_bfd = awaits_static_bfd(control);
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments}, validator);
-  if (awaited_bfd && !control.speaker().awaits_static_bfd()) log_routes_with_bfd(*control.config(), fib_log);
+  if ((awaited_next_hops && !awaits_next_hops(control)) || (awaited_bfd && !awaits_static_bfd(control)))
+    log_routes_with_next_hops(*control.config(), fib_log);
   if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
     forwarder.set_waiting(time, passed->packets);
@@ -184,6 +197,11 @@ void Sandbox::expect_repeated_frames(Time now) {
   state_->forwarder.expect_repeated_frames(state_->clock(now));
 }
 
+void Sandbox::inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbours, Output out) {
+  if (!neighbours.empty())
+    state_->journal_and_apply(now, input::InheritNeighbours{std::move(neighbours)}, out);
+}
+
 void Sandbox::doubt_gateway(Time now, Ipv4Address gateway, Output out) {
   if (state_->control.links().relies_on_gateway(gateway))
     state_->journal_and_apply(now, input::DoubtGateway{gateway}, out);
@@ -270,11 +288,8 @@ const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, for
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }
 
 forwarding::FibSource Sandbox::fib_source(Time now) const {
-  return {state_->control.table(),
-          state_->control.links(),
-          state_->fib_log,
-          state_->clock(now),
-          state_->control.speaker().awaits_static_bfd(),
+  return {state_->control.table(),    state_->control.links(),           state_->fib_log,
+          state_->clock(now),         awaits_next_hops(state_->control), awaits_static_bfd(state_->control),
           awaited_by(state_->control)};
 }
 

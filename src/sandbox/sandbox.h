@@ -112,6 +112,9 @@ class Sandbox {
   // See io/datapath/parking.h. This is no input, as waiting packets are no part of the state.
   void on_granted(wire::Original original);
 
+  // The gate forwards to these from before a restart. We take over those that we do not know, and check them.
+  void inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbours, Output out);
+
   // The gate no longer hears that gateway of the core. Flows take the others until it answers us.
   void doubt_gateway(Time now, Ipv4Address gateway, Output out);
 

@@ -4,8 +4,11 @@ to call again."""
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, site_peers, vpn
 from recoveries import Stream, restart
+
+pytestmark = pytest.mark.long
 
 LAN = "10.1.0.0/16"
 

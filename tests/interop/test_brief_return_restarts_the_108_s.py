@@ -4,9 +4,12 @@ import signal
 import time
 from contextlib import closing
 
+import pytest
 from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird, Route
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 
 def play(world, hosts_return):

@@ -3,9 +3,12 @@
 import time
 from contextlib import closing
 
+import pytest
 from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.alone
 
 
 def cut(site, table, role):

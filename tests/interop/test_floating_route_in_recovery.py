@@ -5,11 +5,14 @@ import json
 import time
 from contextlib import closing
 
+import pytest
 from backbone import Backbone
 from hosts import Host
 from whole_site import Stream, kill_both_hosts, wait_until_protected
 from routers import Bird, Route
 from world import eventually
+
+pytestmark = pytest.mark.alone
 
 OFFICE, SERVER = "172.24.0.0/16", "172.24.0.1"
 

@@ -7,6 +7,8 @@ from border_network import FLOWS, INTERNET, Flows, Network, Sink
 from recoveries import add_router, own_hosts, restart
 from world import eventually
 
+pytestmark = pytest.mark.alone
+
 # What the customer has bought, its own route, and a network that this route leads to.
 ROUTES = [("default", "0.0.0.0/0", "10.7.0"), ("full", "25.0.0.0/8", "25.1.0")]
 

@@ -10,7 +10,7 @@ from recording_switch import BROADCAST, Switch, comes_to_pass, settled_seats, sp
 from routers import Bird
 from world import eventually
 
-pytestmark = pytest.mark.long
+pytestmark = pytest.mark.alone
 
 SERVER = socket.inet_aton("10.2.0.2")
 
@@ -41,7 +41,6 @@ def play(world, killed):
         assert dark_s < 2, f"packets went to the old MAC for {dark_s:.0f} s"
 
 
-@pytest.mark.known_bug("GT3", "packets went to the old MAC for")
 def test_a_gratuitous_arp_is_heeded_during_a_recovery(world):
     play(world, killed=["owner", "shadow"])
 

@@ -8,7 +8,7 @@ from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import eventually
 
-pytestmark = pytest.mark.long
+pytestmark = pytest.mark.alone
 
 
 def play(world, stations, killed):
@@ -32,7 +32,6 @@ def play(world, stations, killed):
         assert len(lost) == 0, f"{len(lost)} packets were lost, from {lost[0]:.1f} to {lost[-1]:.1f} s after the fault"
 
 
-@pytest.mark.known_bug("GT2", "packets were lost")
 def test_a_replacement_costs_a_large_lan_no_packet(world):
     play(world, stations=2000, killed=["owner", "shadow"])
 

@@ -5,8 +5,11 @@ import re
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from recoveries import Stream, own_hosts, restart
+
+pytestmark = pytest.mark.alone
 
 LAN = "10.1.0.0/16"
 

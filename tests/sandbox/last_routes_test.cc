@@ -4,6 +4,7 @@
 #include "fib/stream.h"
 #include "forwarding/publisher.h"
 #include "net/vpn.h"
+#include "sandbox/state.h"
 
 namespace perch::test {
 namespace {
@@ -19,7 +20,7 @@ class Replacement : public testing::Test {
 
   // The first branch's router goes on answering ARP, but opens no session.
   void crash_with_a_slow_router() {
-    vpn.run_for(10s);
+    vpn.run_for(20s);
     gate_ = std::make_unique<fib::RestartedGate>(vpn.west.config());
     open_stream(/*is_overlay=*/false);
     ASSERT_EQ(next_hop(), kItsRouter);
@@ -48,15 +49,17 @@ class Replacement : public testing::Test {
     return vpn.run_until([&] { return !vpn.west.owner().summary().relearning; });
   }
 
-  Vpn vpn;
-  Prefix lan = Vpn::route(1, 0);
+  fib::RestartedGate& gate() { return *gate_; }
 
- private:
   void open_stream(bool is_overlay) {
     vpn.west.owner().fib_log().enable(true);
     publisher_ = forwarding::Publisher(vpn.west.owner().fib_source(vpn.now), is_overlay);
   }
 
+  Vpn vpn;
+  Prefix lan = Vpn::route(1, 0);
+
+ private:
   std::unique_ptr<fib::RestartedGate> gate_;
   forwarding::Publisher publisher_{uint64_t{0}};
 };
@@ -86,6 +89,39 @@ TEST_F(Replacement, PutsNeitherAnotherPesBackupNorItsWithdrawalOverALastRoute) {
   expect_last_route_for(10s);
   vpn.east.configure(vpn.now, [](config::Customer& customer) { customer.static_routes.clear(); });
   expect_last_route_for(5s);
+}
+
+TEST_F(Replacement, PutsNoStaticRouteByADeadNextHopOverALastRoute) {
+  add_route(vpn.west, {lan, {ip("192.168.2.77")}});
+  crash_with_a_slow_router();
+  vpn.drops = {};
+  expect_last_route_for(15s);
+  EXPECT_FALSE(vpn.west.owner().summary().recovering);
+}
+
+TEST_F(Replacement, TakesOverTheGatesStationsAndForgetsThoseThatDoNotAnswer) {
+  crash_with_a_slow_router();
+  sandbox::Sandbox& west = vpn.west.owner();
+  const fib::Neighbour station{kFirstBranch, ip("192.168.1.77"), fib::Neighbour::State::reachable, mac(0x77),
+                               vpn.west.config().customer.circuits[0].switches[0].address};
+  gate().apply({.neighbours = {station}});
+  gate().vrf().begin_overlay();
+  open_stream(/*is_overlay=*/true);
+  expect_last_route_for(1s);
+  const auto last_neighbours = [&] { return gate().vrf().last_neighbours({}, 100); };
+  ASSERT_EQ(std::ranges::count(last_neighbours(), station), 1);
+
+  sandbox::Discard nowhere;
+  west.inherit_neighbours(vpn.now, last_neighbours(), {nowhere, nowhere});
+  const auto find = [&] {
+    return west.fib_source(vpn.now).links.find_neighbour(kFirstBranch, station.address);
+  };
+  ASSERT_NE(find(), nullptr);
+  EXPECT_EQ(find()->mac, station.mac);
+  expect_last_route_for(1ms);
+  EXPECT_EQ(std::ranges::count(last_neighbours(), station), 0) << "so the sweep spares it";
+  vpn.run_for(18s);
+  EXPECT_EQ(find(), nullptr);
 }
 
 TEST_F(Replacement, TurnsToTheBackupOnceTheRouterIsFoundDead) {

@@ -2,6 +2,7 @@
 // are in a reserve if hosts forward, and otherwise at its gate.
 
 #include "seats_fixture.h"
+#include "wire/arp.h"
 #include "wire/ip_frame.h"
 #include "wire/vxlan.h"
 
@@ -202,6 +203,34 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesWithTheStandbyToo) {
   timeline.run_for(6s);
   holder_of("gate").power_off();
   EXPECT_TRUE(forwards_after(500ms));
+}
+
+TEST_F(LostHostsOfAGatesTable, LeaveTheirStationsToTheReplacement) {
+  constexpr uint8_t kStations = 60;  // several pages of them
+  const Json circuit = lab_config()["circuits"][0];
+  const Ipv4Address sandbox = Prefix::parse(circuit["addresses"][0].get<std::string>()).value().address.v4();
+  const Endpoint gate{holder_of("gate").address(), kOutsidePort};
+  for (uint8_t i = 0; i < kStations; ++i) {
+    Buffer datagram(wire::kVxlanHeaderBytes + wire::kArpFrameBytes);
+    Writer out(datagram);
+    wire::write_vxlan(out, Vni{circuit["vni"].get<uint32_t>()});
+    wire::write_arp_frame(
+        out, MacAddress::broadcast(),
+        {wire::ArpOperation::request, {{2, 0x77, 0, 0, 0, i}}, {sandbox.value + 100 + i}, {}, sandbox});
+    underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort}, {gate, datagram});
+    timeline.run_for(10ms);
+  }
+  const auto stations = [&] {
+    const Json page = get(customer + "/show/neighbours");
+    return std::ranges::count_if(page.at("neighbours"), [](const Json& each) {
+      return each.dump().find("\"02:77:00:00:00:") != std::string::npos;
+    });
+  };
+  ASSERT_EQ(stations(), kStations);
+  kill_both_hosts();
+  underlay.set_filter({});
+  timeline.run_for(3s);
+  EXPECT_EQ(stations(), kStations);
 }
 
 // One router opens no session with the replacement, which waits 75 s for it. Only the gate has its routes.

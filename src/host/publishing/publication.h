@@ -17,6 +17,7 @@ class Publication {
 
   // As in TableStream.
   Time poll(Time now, const TableSource& source, Cost& spent);
+  std::vector<fib::Neighbour> take_last_neighbours() { return streams_.front().take_last_neighbours(); }
 
   // These are as of the last poll().
   [[nodiscard]] uint64_t applied_through() const { return applied_through_; }

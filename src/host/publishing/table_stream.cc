@@ -25,6 +25,7 @@ void TableStream::on_message(Time now, const fib::Message& message) {
     if (!first_answer_) first_answer_ = answer_;
     may_be_in_use_ = is_to_gate_ && answer_.is_in_use;
   } else if (const auto* ack = std::get_if<fib::Ack>(&message.body)) {
+    on_page(*ack);
     const std::optional<SendWindow::Receipt> receipt = window_.on_ack(now, *ack);
     if (!receipt) return;
     may_be_in_use_ = receipt->is_synchronous || window_.has_synchronous_chunk();
@@ -38,6 +39,18 @@ void TableStream::on_message(Time now, const fib::Message& message) {
     may_be_in_use_ = false;
     offer_at_ = now + ownership::kRepeatSlowly;
   }
+}
+
+// Every chunk asks for a page. So a gate that acknowledges one without any has none to give.
+void TableStream::on_page(const fib::Ack& ack) {
+  if (ack.applied == 0 || (ack.page && ack.page->after != wants_neighbours_after_)) return;
+  if (ack.page) last_neighbours_ = ack.page->neighbours;
+  if (last_neighbours_.empty()) wants_neighbours_after_.reset();
+}
+
+std::vector<fib::Neighbour> TableStream::take_last_neighbours() {
+  if (!last_neighbours_.empty()) wants_neighbours_after_ = last_neighbours_.back();
+  return std::exchange(last_neighbours_, {});
 }
 
 Time TableStream::poll(Time now, const TableSource& source, const std::optional<fib::Answer>& gates_table,
@@ -80,6 +93,9 @@ void TableStream::open(const TableSource& source, const fib::Answer& gates_table
     start_ = source.is_recovering && has_last_routes && !has_opened_ ? Start::overlay : Start::replace;
     publisher_.emplace(source.entries, start_ == Start::overlay);
   }
+  const bool is_overlaid = start_ == Start::overlay || (start_ == Start::resume && answer_.is_overlaid);
+  wants_neighbours_after_ = is_to_gate_ && is_overlaid ? std::optional(fib::Neighbour{}) : std::nullopt;
+  last_neighbours_.clear();
   state_ = State::open;
   has_opened_ = true;
   sent_ = {.is_synchronous = may_be_in_use_};
@@ -95,10 +111,12 @@ fib::TableState TableStream::table_state(Time now, const TableSource& source) co
   version.complete = std::max(version.complete, sent_.version.complete);
   const bool is_overdue = behind_since_ != kNever && now >= behind_since_ + kMaxTableLag;
   const bool may_sweep = has_all && routing::FibReader::is_settled(source.entries.table);
-  return {.version = version,
-          .is_synchronous = is_to_gate_ && (has_all || (sent_.is_synchronous && !is_overdue)),
-          .is_recovering = source.is_recovering || (!may_sweep && sent_.is_recovering),
-          .revision = has_all ? std::max(source.revision, sent_.revision) : sent_.revision};
+  return {
+      .version = version,
+      .is_synchronous = is_to_gate_ && (has_all || (sent_.is_synchronous && !is_overdue)),
+      .is_recovering = source.is_recovering || wants_neighbours_after_ || (!may_sweep && sent_.is_recovering),
+      .revision = has_all ? std::max(source.revision, sent_.revision) : sent_.revision,
+      .wants_neighbours_after = wants_neighbours_after_};
 }
 
 // Nothing waits for a standby, so it gets the changes of all customers together, once in a heartbeat's time.

@@ -37,6 +37,9 @@ class TableStream {
   // The last batch whose segments may leave, as the node forwards by nothing older (rule 9).
   [[nodiscard]] uint64_t applied_through(const TableSource& source) const;
 
+  // Some that the gate has from before a restart. Give them to the sandbox before the next poll().
+  std::vector<fib::Neighbour> take_last_neighbours();
+
   [[nodiscard]] Incarnation node() const { return window_.node(); }
   [[nodiscard]] bool may_be_in_use() const { return may_be_in_use_; }
   [[nodiscard]] bool is_walking() const { return publisher_ && publisher_->is_walking(); }
@@ -46,6 +49,7 @@ class TableStream {
  private:
   enum class State : uint8_t { closed, offered, answered, open };
 
+  void on_page(const fib::Ack& ack);
   void offer(Time now, const TableSource& source);
   void open(const TableSource& source, const fib::Answer& gates_table);
   [[nodiscard]] fib::TableState table_state(Time now, const TableSource& source) const;
@@ -63,6 +67,8 @@ class TableStream {
   std::optional<fib::Answer> first_answer_;
   std::optional<forwarding::Publisher> publisher_;
   fib::TableState sent_;
+  std::optional<fib::Neighbour> wants_neighbours_after_;  // until the sandbox has been given them all
+  std::vector<fib::Neighbour> last_neighbours_;           // the page after that
   uint64_t applied_through_ = 0;
   Time behind_since_ = kNever;  // the node may lack a change that was made then
 };

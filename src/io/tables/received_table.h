@@ -24,6 +24,7 @@ struct ReceivedTable {
     uint64_t offered_routes = 0;
     uint64_t applied = 0;
     std::map<uint64_t, fib::Chunk> waiting;  // by sequence
+    std::optional<fib::Neighbour> wants_neighbours_after;
 
     [[nodiscard]] bool has_next_chunk() const { return waiting.contains(applied + 1); }
   };

@@ -47,6 +47,7 @@ void remove_forbidden_routes(Customer& customer) {
 void enter(Customer& customer, const fib::TableState& state) {
   ReceivedTable& table = customer.table;
   table.version = state.version;
+  table.stream->wants_neighbours_after = state.wants_neighbours_after;
   if (table.is_complete()) customer.vrf->commit_table();
   if (table.is_complete() && table.is_overlaid && !state.is_recovering) {
     table.is_overlaid = false;
@@ -168,7 +169,9 @@ bool TableReceiver::poll(Time now) {
     const Stream& stream = *customer->table.stream;
     fib::Ack ack{stream.applied};
     for (const auto& [sequence, chunk] : stream.waiting) ack.waiting |= 1U << (sequence - stream.applied - 1);
-    if (stream.state == Stream::State::open) send(*customer, ack);
+    if (const auto& after = stream.wants_neighbours_after; after && customer->vrf)
+      ack.page = {*after, customer->vrf->last_neighbours(*after, fib::NeighbourPage::kMaxNeighbours)};
+    if (stream.state == Stream::State::open) send(*customer, std::move(ack));
   }
   unacknowledged_.clear();
   return !queue_.empty();
