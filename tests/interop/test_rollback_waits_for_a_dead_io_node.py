@@ -9,8 +9,8 @@ from loopback_site import Site, comes_true
 pytestmark = pytest.mark.long
 
 
+@pytest.mark.alone  # the prune must be in effect before its trial lapses
 @pytest.mark.parametrize("standby", ["silent", "control_fenced", "control_running"])
-@pytest.mark.known_bug("ST9", "comes_true")
 def test_the_pruned_customer_comes_back(tmp_path, standby):
     with Site(tmp_path, hosts=2, io_nodes=2) as site:
         site.apply({"site": site.config(), "customers": [site.customer("acme", 7),

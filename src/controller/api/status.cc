@@ -463,7 +463,18 @@ void add_certificates(const LeaderState& leader, Json& status) {
   status["problems"].back()["command"] = "perch renew FOLDER " + names;
 }
 
-void add_trial(const History& history, Json& status) {
+// One that has yet to let go of what `revision` gave up, and that the leader does not hear.
+const Process* silent_gate_after(Revision revision, const LeaderState& leader) {
+  for (const auto& [id, record] : leader.catalog.vacated().records()) {
+    for (const Process& gate : record.gates) {
+      if (record.revision == revision && !leader.cell.fleet.up(gate)) return &gate;
+    }
+  }
+  return nullptr;
+}
+
+void add_trial(const LeaderState& leader, Json& status) {
+  const History& history = leader.catalog.history();
   const RevisionRecord* trial = history.open_trial();
   if (!trial) return;
   const int64_t left_s = std::chrono::ceil<std::chrono::seconds>(history.trial_left()).count();
@@ -471,14 +482,20 @@ void add_trial(const History& history, Json& status) {
                            : history.obstacle().empty()
                                ? "now"
                                : fmt::format("as soon as it can be ({})", history.obstacle());
-  status["problems"].push_back(
-      {{"kind", "unconfirmed"},
-       {"message",
-        fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when)},
-       {"nodes", Json::array()},
-       {"customers", Json::array()},
-       {"count", 0},
-       {"command", fmt::format("perch confirm {}", raw(trial->revision))}});
+  std::string message =
+      fmt::format("revision {} is rolled back {}, unless it is confirmed", raw(trial->revision), when);
+  std::string command = fmt::format("perch confirm {}", raw(trial->revision));
+  if (const Process* gate =
+          history.obstacle().empty() ? nullptr : silent_gate_after(trial->revision, leader)) {
+    message += fmt::format("; bring {} back, or switch it off and fence it", gate->node);
+    command = "perch fence " + gate->node;
+  }
+  status["problems"].push_back({{"kind", "unconfirmed"},
+                                {"message", message},
+                                {"nodes", Json::array()},
+                                {"customers", Json::array()},
+                                {"count", 0},
+                                {"command", command}});
 }
 
 }  // namespace
@@ -511,7 +528,7 @@ Json status_view(const LeaderState& leader) {
   add_certificates(leader, status);
   for (const auto& [kind, warning] : leader.options.etcd_warnings())
     status["problems"].push_back(node_problem(kind, leader.options.name, warning));
-  add_trial(leader.catalog.history(), status);
+  add_trial(leader, status);
   if (!status.contains("verdict")) status["verdict"] = status["problems"].empty() ? "healthy" : "degraded";
   return status;
 }

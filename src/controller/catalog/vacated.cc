@@ -67,6 +67,11 @@ bool free_public_prefixes(VacatedRecord& record) {
   return had_any;
 }
 
+bool is_return_of(const VacatedRecord& deleted, const config::Customer& customer) {
+  return deleted.customer == customer.name && deleted.tenant_or_name() == customer.tenant_or_name() &&
+         deleted.address == customer.identity.address && deleted.label == customer.identity.label;
+}
+
 }  // namespace
 
 std::vector<config::Tenure> all_tenures_of(const VacatedRecord& record) {
@@ -152,7 +157,8 @@ void Vacated::note(const Customer& customer, const config::Customer* next, const
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   const auto holds = [&](CustomerId former) {
     const auto record = records_.find(former);
-    return former != id && record != records_.end() && !record->second.gates.empty();
+    if (former == id || record == records_.end() || record->second.gates.empty()) return false;
+    return !is_return_of(record->second, customer) || !have_hosts_let_go(former, record->second);
   };
   const auto held = [&](CustomerId former, const std::string& what) {
     const VacatedRecord& record = records_.at(former);
@@ -403,19 +409,21 @@ bool Vacated::has_heard(const Process& gate, CustomerId id, Revision revision) c
   return Revision{report->assigned_revision()} >= revision && !report->keeps_removed_circuit();
 }
 
+bool Vacated::have_hosts_let_go(CustomerId id, const VacatedRecord& record) const {
+  const auto found = dismissals_.find(id);
+  const auto has_let_go = [&](const Process& host) { return has_heard(host, id, record.revision); };
+  return record.hosts_have_let_go ||
+         (found != dismissals_.end() && std::ranges::all_of(found->second.hosts, has_let_go));
+}
+
 std::vector<Vacated::Deletion> Vacated::deletions_not_in_effect() const {
   std::vector<Deletion> deletions;
   for (const auto& entry : records_) {
     const VacatedRecord& record = entry.second;
-    if (!record.address || record.gates.empty()) continue;
+    if (!record.address || record.gates.empty() || have_hosts_let_go(entry.first, record)) continue;
     Deletion deletion{record.customer, record.revision};
-    if (const auto found = dismissals_.find(entry.first); found != dismissals_.end()) {
-      const auto has_let_go = [&](const Process& host) {
-        return has_heard(host, entry.first, record.revision);
-      };
-      if (std::ranges::all_of(found->second.hosts, has_let_go)) continue;
+    if (const auto found = dismissals_.find(entry.first); found != dismissals_.end())
       deletion.at = found->second.at;
-    }
     for (const Process& gate : record.gates) deletion.nodes.insert(gate.node);
     deletions.push_back(std::move(deletion));
   }
@@ -446,6 +454,9 @@ void Vacated::tick() {
       for (const Vni vni : record.vnis) by_circuit_.erase({nesting_order(vni), id});
       record.vnis.clear();
       dismissals_.erase(id);
+    } else if (!record.hosts_have_let_go && have_hosts_let_go(id, record)) {
+      record.hosts_have_let_go = true;
+      has_changed = true;
     }
     const Duration age = let_go_for(id, record);
     if (let_go_at_.contains(id)) has_changed |= free_public_prefixes(record);

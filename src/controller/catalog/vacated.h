@@ -2,6 +2,7 @@
 
 // VNIs and addresses that a customer has given up. A gate that has not heard so would still take their frames
 // for that customer, so no other may have them until every gate of its terms has heard, or is gone.
+// A deleted customer itself may come back to them as soon as its hosts have let it go.
 //
 // Route targets are held too, and for longer: the reflectors may keep the customer's routes for 120 s.
 // Another tenant's sandbox would refuse those of our sandbox, but other vendors' PEs neither name nor check a
@@ -111,6 +112,7 @@ class Vacated {
   [[nodiscard]] std::string doubt_about_label(const Customer& customer) const;
   [[nodiscard]] bool has_heard(const Process& gate, CustomerId id, Revision revision) const;
   [[nodiscard]] Duration let_go_for(CustomerId id, const VacatedRecord& record);
+  [[nodiscard]] bool have_hosts_let_go(CustomerId id, const VacatedRecord& record) const;
   void add(CustomerId id, VacatedRecord record);
   void retire(CustomerId id, VacatedRecord record);
   void forget_retired(CustomerId id);
@@ -124,7 +126,7 @@ class Vacated {
   Index<std::optional<Ipv4Address>> by_address_;
   Index<uint64_t> by_circuit_;  // see nesting_order()
   Index<std::string> by_name_;
-  std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the I/O nodes alone
+  std::map<CustomerId, Dismissal> dismissals_;  // not stored, so a new leader goes by the record alone
   std::map<CustomerId, Time> let_go_at_;        // not stored, so a new leader waits the whole time again
 };
 

@@ -135,10 +135,13 @@ struct VacatedRecord {
   std::string tenant;                         // empty stands for `customer`
   bool is_retired = false;                    // only the label is left, which no other tenant is given
   std::vector<config::Tenure> tenures;        // its Internet access, and its earlier tenants' targets
+  bool hosts_have_let_go = false;             // of a deleted customer
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
   [[nodiscard]] Format since(const void* field) const {
-    return field == &tenant || field == &is_retired || field == &tenures ? kTenantFormat : Format{};
+    return field == &tenant || field == &is_retired || field == &tenures || field == &hosts_have_let_go
+               ? kTenantFormat
+               : Format{};
   }
 };
 
