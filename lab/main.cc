@@ -13,6 +13,7 @@ struct Arguments {
   std::optional<uint64_t> seed;
   std::optional<std::string> forwarding;
   std::optional<std::string> backbone;
+  std::optional<uint32_t> foreign_rds;
   bool check = false;
   Options options;
   std::string lab;
@@ -30,6 +31,8 @@ CLI::App* add_command(CLI::App& app, const std::string& name, const std::string&
       ->check(CLI::IsMember({"gate", "host"}));
   command->add_option("--backbone", arguments.backbone, "In place of the file's fleet.backbone")
       ->check(CLI::IsMember({"borders", "direct"}));
+  command->add_option("--foreign-rds", arguments.foreign_rds, "In place of the file's fleet.foreign_rds")
+      ->check(CLI::Range(0, 10'000'000));
   command->add_flag("--check", arguments.check, "Only validate the file");
   return command;
 }
@@ -100,6 +103,9 @@ int dispatch(const std::string& command, const Arguments& arguments) {
   scenario->fleet.forwarding = arguments.forwarding.value_or(scenario->fleet.forwarding);
   if (arguments.backbone)
     scenario->fleet.backbone = arguments.backbone == "borders" ? Backbone::borders : Backbone::direct;
+  scenario->fleet.foreign_rds = arguments.foreign_rds.value_or(scenario->fleet.foreign_rds);
+  if (scenario->fleet.foreign_rds != 0 && scenario->fleet.backbone != Backbone::borders)
+    return give_up(fail("foreign RDs are sent only to borders; add --backbone borders"), kBadInput);
   if (arguments.options.linger_us != 0) scenario->lab.linger = arguments.options.linger_us * 1us;
   if (arguments.check) {
     say("{} is valid.", arguments.file);

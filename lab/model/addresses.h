@@ -34,6 +34,10 @@ constexpr Ipv4Address backbone_reflector_address(uint32_t site, uint32_t shard, 
   return core_address(site, 0x100 + shard * kReflectors + reflector);
 }
 
+constexpr Ipv4Address foreign_reflector_address(uint32_t site, PeerIndex reflector) {
+  return core_address(site, 21 + reflector);
+}
+
 inline Ipv4Address sandbox_address(const CustomerPlan& customer) {
   return core_address(customer.name.site, kFirstSandboxHost + customer.in_site);
 }
@@ -48,6 +52,7 @@ constexpr MacAddress peer_mac(PeerIndex peer) { return make_mac(0x1b, peer); }
 constexpr MacAddress backbone_reflector_mac(uint32_t shard, PeerIndex reflector) {
   return make_mac(0x1c, shard * kReflectors + reflector);
 }
+constexpr MacAddress foreign_reflector_mac(PeerIndex reflector) { return make_mac(0x2c, reflector); }
 
 inline std::optional<uint32_t> number_in(const MacAddress& mac, uint8_t kind) {
   return mac.octets[0] == 0x02 && mac.octets[1] == kind ? std::optional(load_be<uint32_t>(&mac.octets[2]))

@@ -90,6 +90,9 @@ json borders(const Plan& plan, uint32_t site) {
                                   {"border", number == 0 ? "a" : "b"},
                                   {"vpns", "all"}});
     }
+    if (plan.scenario().fleet.foreign_rds == 0) continue;
+    borders["peers"].push_back({{"address", to_string(foreign_reflector_address(site, number))},
+                                {"border", number == 0 ? "a" : "b"}});
   }
   return borders;
 }

@@ -28,6 +28,7 @@ struct FleetSpec {
   IoPort port = IoPort::udp;
   std::string forwarding;  // "gate" or "host", for the sites' config; empty leaves it to Perch
   Backbone backbone = Backbone::direct;
+  uint32_t foreign_rds = 0;  // of VPNs that the borders are sent, and nobody imports
 };
 
 inline constexpr uint32_t kReflectors = 2;         // in each site

@@ -31,6 +31,7 @@ class BackboneReflector final : public Scheduled, SessionUser {
 
   Link& link() { return link_; }
   Session& session() { return session_; }
+  [[nodiscard]] Customer& spokesman() const;
 
  private:
   [[nodiscard]] Open offer() const override;
@@ -47,7 +48,6 @@ class BackboneReflector final : public Scheduled, SessionUser {
   void start_feed(Peer& peer);
   void for_each_peer(const auto& action);
   Result<> hand_out(std::span<const Destination> routes, const auto& action);
-  [[nodiscard]] Customer& spokesman() const;
   void follow_acknowledgements(Time now);
   size_t write(Time now);
 

@@ -30,7 +30,12 @@ CoreRouter::CoreRouter(ShardContext& context, const std::vector<Customer*>& cust
       number_(number),
       reflector_(context, site, shard, number),
       to_borders_(kBorders, Link(*context.switches[SwitchId{site, switch_of(number)}.index()],
-                                 {{kCoreVni}, peer_mac(number)})) {}
+                                 {{kCoreVni}, peer_mac(number)})) {
+  uint32_t first = 0;
+  while (first < context.plan.shards() && !context.plan.serves(first, site)) ++first;
+  if (shard == first && context.plan.scenario().fleet.foreign_rds != 0)
+    foreign_.emplace(context, site, number, reflector_);
+}
 
 std::optional<PeerIndex> CoreRouter::border_at(Ipv4Address address) const {
   const uint32_t border = address.value - border_address(site_, 0).value;
@@ -40,6 +45,7 @@ std::optional<PeerIndex> CoreRouter::border_at(Ipv4Address address) const {
 void CoreRouter::learn(PeerIndex border, Endpoint gate, const MacAddress& mac) {
   to_borders_[border].learn(gate, mac);
   if (border == number_) reflector_.link().learn(gate, mac);
+  if (border == number_ && foreign_) foreign_->link().learn(gate, mac);
 }
 
 bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& frame, Customer* sender) {
@@ -55,6 +61,8 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
     if (is_for_gateway && !sibling) forward_to_sandbox(now, *border, *packet);
     if (*border == number_ && frame.destination == reflector_.link().hop().from)
       reflector_.on_packet(now, *packet);
+    if (*border == number_ && foreign_ && frame.destination == foreign_->link().hop().from)
+      foreign_->on_packet(now, *packet);
     return true;
   }
   const auto border = border_at(packet->destination.v4());
@@ -73,18 +81,23 @@ bool CoreRouter::on_frame(Time now, Endpoint from, const wire::EthernetFrame& fr
   return true;
 }
 
+// Null unless it answers that border for the address.
+const Link* CoreRouter::link_with(Ipv4Address address, PeerIndex border) {
+  if (address == reflector_address(site_, number_)) return &to_borders_[border];
+  if (border != number_) return nullptr;
+  if (address == backbone_reflector_address(site_, shard_, number_)) return &reflector_.link();
+  return foreign_ && address == foreign_reflector_address(site_, number_) ? &foreign_->link() : nullptr;
+}
+
 bool CoreRouter::on_arp(Endpoint from, const wire::EthernetFrame& frame) {
   const auto arp = wire::parse_arp(frame.payload);
   const auto border = arp ? border_at(arp->sender) : std::nullopt;
   if (!border) return false;
   learn(*border, from, frame.source);
-  const bool asks_for_gateway = arp->target == reflector_address(site_, number_);
-  const bool asks_for_reflector =
-      *border == number_ && arp->target == backbone_reflector_address(site_, shard_, number_);
-  if (arp->operation != wire::ArpOperation::request || !(asks_for_gateway || asks_for_reflector)) return true;
-  const Link& link = asks_for_gateway ? to_borders_[*border] : reflector_.link();
-  send_arp(link, frame.source,
-           {wire::ArpOperation::reply, link.hop().from, arp->target, frame.source, arp->sender});
+  const Link* link = link_with(arp->target, *border);
+  if (arp->operation != wire::ArpOperation::request || link == nullptr) return true;
+  send_arp(*link, frame.source,
+           {wire::ArpOperation::reply, link->hop().from, arp->target, frame.source, arp->sender});
   return true;
 }
 

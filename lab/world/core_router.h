@@ -7,6 +7,7 @@
 // passes it to the one that knows where the sandbox is.
 
 #include "lab/speakers/backbone_reflector.h"
+#include "lab/speakers/foreign_reflector.h"
 
 namespace perch::lab {
 
@@ -23,6 +24,7 @@ class CoreRouter {
  private:
   [[nodiscard]] std::optional<PeerIndex> border_at(Ipv4Address address) const;
   void learn(PeerIndex border, Endpoint gate, const MacAddress& mac);
+  const Link* link_with(Ipv4Address address, PeerIndex border);
   bool on_arp(Endpoint from, const wire::EthernetFrame& frame);
   void forward_to_sandbox(Time now, PeerIndex border, const wire::IpPacket& packet);
 
@@ -32,7 +34,8 @@ class CoreRouter {
   uint32_t shard_;
   PeerIndex number_;
   BackboneReflector reflector_;
-  std::vector<Link> to_borders_;  // from the gateway's MAC
+  std::optional<ForeignReflector> foreign_;  // in the first shard that serves the site
+  std::vector<Link> to_borders_;             // from the gateway's MAC
 };
 
 }  // namespace perch::lab
