@@ -131,7 +131,8 @@ void Peer::note_relayed_staleness(Time now, Bytes body) {
     if (membership.target == kRelaysStaleRoutes) {
       relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
       relayed_pes_.clear();
-    } else if (membership.target == notice(Notice::stale_pe, pe)) {
+    } else if (membership.target == notice(Notice::stale_pe, pe) &&
+               !std::ranges::binary_search(relayed_pes_, pe)) {
       relayed_pes_.insert(std::ranges::lower_bound(relayed_pes_, pe), pe);
     }
   }

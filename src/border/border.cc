@@ -334,7 +334,7 @@ void Border::conclude(Time now) {
   if (has_outside_changed_) {
     has_outside_changed_ = false;
     flush_outvoted_reflectors();
-    tell_clients_of_stale_routes(now);
+    review_stale_routes();
   }
   if (restart_.active()) advance_restart(now);
 }
@@ -385,7 +385,7 @@ bool Border::is_covered(Ipv4Address lost, Time since) const {
   return has_any;
 }
 
-void Border::tell_clients_of_stale_routes(Time now) {
+void Border::review_stale_routes() {
   bool relays = false;
   std::vector<Ipv4Address> reflectors;
   for (const Ipv4Address address : outside_) {
@@ -396,9 +396,19 @@ void Border::tell_clients_of_stale_routes(Time now) {
   if (relays == relays_stale_routes_ && reflectors == stale_reflectors_) return;
   relays_stale_routes_ = relays;
   stale_reflectors_ = std::move(reflectors);
-  for_each_peer([&](Peer& peer) {
-    if (peer.is_client()) peer.tell_of_stale_routes(context_at(now));
-  });
+  next_to_tell_ = Ipv4Address{};
+}
+
+void Border::tell_clients_of_stale_routes(Time now) {
+  constexpr int kToldInASlice = 64;
+  for (int told = 0; next_to_tell_ && told < kToldInASlice; ++told) {
+    const auto next = peers_.lower_bound(*next_to_tell_);
+    if (next == peers_.end()) return next_to_tell_.reset();
+    const Ipv4Address address = (*next).first;
+    next_to_tell_ = Ipv4Address{address.value + 1};
+    if (Peer& peer = peers_.at(address).peer; peer.is_client()) peer.tell_of_stale_routes(context_at(now));
+    update_status(address);
+  }
 }
 
 void Border::update_status(Ipv4Address address) {

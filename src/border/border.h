@@ -63,7 +63,7 @@ class Border {
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);
   [[nodiscard]] bool has_work(bool /*with_backbone_allowance*/) const {
-    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || !scrap_.empty();
+    return rib_.has_sweeps() || !readers_.empty() || !writers_.empty() || next_to_tell_ || !scrap_.empty();
   }
 
   // These cover the sessions to the outside. A client's is its own customer's to report.
@@ -124,6 +124,7 @@ class Border {
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
             last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, stale_reflectors_,
             reviewed_targets_, history_);
+    archive.advisory(next_to_tell_);
   }
 
   bool finish_loading(bool is_sound);
@@ -146,6 +147,7 @@ class Border {
   void flush_outvoted_reflectors();
   void consult_sibling(Time now);
   [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;
+  void review_stale_routes();
   void tell_clients_of_stale_routes(Time now);
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
@@ -175,6 +177,7 @@ class Border {
   uint32_t earlier_resets_ = 0;                // before the last restart
   std::vector<Ipv4Address> stale_reflectors_;  // these two, as the clients were last told
   bool relays_stale_routes_ = false;
+  std::optional<Ipv4Address> next_to_tell_;  // while some have yet to be
   bool running_ = false;
   bgp::SessionHistory history_;
 

@@ -24,6 +24,7 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   for (const Ipv4Address address : gone) forget_if_gone(context, address);
   read_backlogged_client(context);
   conclude(now);
+  tell_clients_of_stale_routes(now);
   take_turns(writers_, last_writer_, [&](Peer& peer, Cost allowance) { write(context, peer, allowance); });
   poll(now, out);
 }

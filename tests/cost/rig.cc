@@ -136,7 +136,13 @@ bool Rig::run_round() {
   for (const test::Sent& frame : sent_.take()) deliver(frame);
   if (inbox_.size() > 16 * kFramesInARound) return true;  // the routers wait for their ACKs
   std::vector<Packet> packets;
-  for (FakeRouter& router : routers) router.poll(now_, packets);
+  // A border has too many routers to poll them all in each round.
+  const std::set<size_t> addressed = std::exchange(addressed_, {});
+  for (size_t index = 0; index < routers.size(); ++index) {
+    if (!config.site.borders || addressed.contains(index) || !busy || index % 64 == rounds_ % 64)
+      routers[index].poll(now_, packets);
+  }
+  ++rounds_;
   for (const Packet& packet : packets) send_to_sandbox(packet);
   poll_collector();
   return busy || !inbox_.empty();
@@ -154,6 +160,7 @@ void Rig::deliver(const test::Sent& frame) {
     return;
   } else if (const auto found = router_at_.find(packet->destination); found != router_at_.end()) {
     FakeRouter& router = routers[found->second];
+    addressed_.insert(found->second);
     router.on_packet(now_, {router.envelope, copy_of(packet->payload)});
   } else if (const auto segment = tcp::decode(packet->source, packet->destination, packet->payload)) {
     if (auto accepted = tcp::Connection::accept(*segment, {5}, {})) {

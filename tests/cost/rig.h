@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include <nlohmann/json.hpp>
 
@@ -69,6 +70,8 @@ class Rig {
   test::Capture sent_;
   std::deque<test::Sent> inbox_;
   std::map<IpAddress, size_t> router_at_;
+  std::set<size_t> addressed_;  // the routers that have had a segment since they were polled
+  size_t rounds_ = 0;
   tcp::Connection collector_;
   std::unique_ptr<sandbox::Sandbox> owner_;
   std::unique_ptr<sandbox::Sandbox> shadow_;
