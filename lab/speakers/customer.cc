@@ -44,8 +44,6 @@ bool Customer::may_speak(Time now, Origin origin) const {
   const auto ready = [](Peer& peer) { return peer.speaking() && peer.feed().backlog() < kMaxBacklog; };
   if (!present_ || routes_.arriving()) return false;
   if (routes_.is_own(origin)) return ready(*peers_[origin.peer]);
-  // A route's first announcement, like a change, is given time to pass both borders before the next is sent.
-  if (plan_.behind_borders && now <= arrived_at_ + kOvertaking) return false;
   return ready(*peers_[0]) && ready(*peers_[1]) && peers_[0]->backlogged(now) == peers_[1]->backlogged(now);
 }
 
@@ -120,7 +118,6 @@ void Customer::on_peer_polled(Time now, PeerIndex peer) {
     for (Lapse& lapse : lapses_) lapse.until = std::min(lapse.until, now);
     context_.recorder.end_outage(plan_.index, now);
   }
-  if (routes_.arriving()) arrived_at_ = now;
   routes_.set_arriving(false);
 }
 

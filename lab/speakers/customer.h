@@ -99,7 +99,6 @@ class Customer {
   size_t converged_peers_ = 0;
   bool present_;
   bool in_service_ = false;
-  Time arrived_at_ = Time::min();  // if it was added during the run
   uint32_t sessions_lost_ = 0;
   uint32_t hold_expiries_ = 0;
   std::vector<Lapse> lapses_;  // the open ones last

@@ -13,10 +13,23 @@ constexpr size_t kPullLimit = 1024;
 // A revision is in effect without a peer that is still not reading after this long.
 constexpr Duration kPatienceWithSlowReaders = 10s;
 
+// Returns when it is next due.
+Time review_borders(const PeerContext& context, const config::Site& site, const Peers& peers) {
+  std::array borders{routing::kNoPeer, routing::kNoPeer};
+  for (size_t index = 0; site.borders && index < std::min(borders.size(), site.borders->addresses.size());
+       ++index) {
+    const PeerKey key{site.core.vni, IpAddress::from(site.borders->addresses[index])};
+    const auto found = std::ranges::lower_bound(peers, key, {}, &Peer::key);
+    if (found != peers.end() && found->key() == key) borders[index] = found->id();
+  }
+  return context.table.review_twins(context.now, borders);
+}
+
 }  // namespace
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
+  review_borders(context, config_->outline().site, peers_);
   const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);
   is_shedding || changes_wait ? table_.tidy() : work_on_table();
@@ -100,6 +113,8 @@ void Speaker::review(PeerContext& context) {
   review_at_ = recovery_.next_deadline(now);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
   if (!recovery_.deferring()) flush_stale_reflectors(context);
+  if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)
+    review_at_ = std::min(review_at_, due);
 
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;

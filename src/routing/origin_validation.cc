@@ -73,7 +73,7 @@ void import_again(TableState& table, const std::vector<Outdated>& outdated) {
     const Attributes attributes = table.paths.received(id);
     Importer importer(table.paths, table.next_hops, *table.peer(name.peer).rules, prefix.family(),
                       path.source, path.received, attributes, validity, table.spent);
-    writer.put(prefix, name, importer.path_for(prefix));
+    writer.put(prefix, name, *table.paths.held_back(importer.path_for(prefix), path.verdict.hold()));
   }
 }
 

@@ -117,6 +117,14 @@ Held<PathId> Paths::intern(Path path, const Merit& as_received) {
   });
 }
 
+Held<PathId> Paths::held_back(PathId path, uint16_t hold) {
+  if (hold == 0 || path == kNoPath) return this->hold(path);
+  const Path& free = (*this)[path];
+  return intern(
+      Path{free.source, free.received, EditId{}, {Verdict::Kind::lost_next_hop, free.verdict.validity, hold}},
+      received(path));
+}
+
 Held<ListId> Paths::intern(PathList list) {
   return add<ListId>(std::move(list), [&](PathList& added) {
     for (const PathId path : added.paths) retain(path);

@@ -92,6 +92,9 @@ struct Verdict {
     return kind == Kind::dead_next_hop || kind == Kind::bfd_down;
   }
   [[nodiscard]] bool accepted() const { return kind <= Kind::silent_next_hop; }
+  // Zero unless the path is held back; see twins.h. It has no Kind of its own, so that every release reads
+  // it.
+  [[nodiscard]] uint16_t hold() const { return kind == Kind::lost_next_hop ? term : 0; }
   bool operator==(const Verdict&) const = default;
 };
 
@@ -249,6 +252,7 @@ class Paths {
   Held<PathId> intern(Path path, const Attributes& received);
   Held<PathId> intern(Path path, const Merit& as_received);
   Held<ListId> intern(PathList list);
+  Held<PathId> held_back(PathId path, uint16_t hold);  // the path itself, if that is zero
 
   // For any number of paths, in the order of their names.
   Held<Entry> entry_of(PathIds paths, uint8_t max_paths);

@@ -59,6 +59,7 @@ std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
     case Verdict::Kind::invalid_origin:
       return "RPKI invalid: no ROA allows this origin and length";
     case Verdict::Kind::lost_next_hop:
+      if (verdict.hold() != 0) return "the other border's word on this route may be newer";
       return "its next hop has long been silent, and so has the reflector";
     case Verdict::Kind::unreachable_next_hop:
       return "its next hop is outside site.core.subnet, and the site has no gateway";

@@ -44,6 +44,11 @@ size_t take_within(TableState& table, Cost until, std::span<const Prefix> prefix
   return taken;
 }
 
+void put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name, PathId path) {
+  table.twins.has(name.peer) ? table.twins.put(table, writer, prefix, name, path)
+                             : writer.put(prefix, name, path);
+}
+
 void free_what_was_read(TableState& table) {
   trim_log(table);
   if (std::ranges::none_of(table.peers, [&](const Peer& peer) { return has_updates(table, peer); })) {
@@ -132,6 +137,11 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
+Time Table::review_twins(Time now, std::array<PeerId, 2> peers) {
+  state_->twins.review(*state_, now, peers);
+  return state_->twins.deadline();
+}
+
 size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
                        std::span<const Prefix> prefixes, Cost allowance) {
   if (prefixes.empty()) return 0;
@@ -165,7 +175,8 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
     const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
     state_->rechecks.is_enabled |= is_specific;
     const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
-    writer.put(prefix, {id, via.rd}, is_filtered ? importer->path_inside_vpn() : importer->path_for(prefix));
+    put(*state_, writer, prefix, {id, via.rd},
+        is_filtered ? importer->path_inside_vpn() : importer->path_for(prefix));
   });
 }
 
@@ -174,7 +185,7 @@ size_t Table::withdraw(PeerId peer, config::RouteDistinguisher rd, std::span<con
   prefetch_all(*state_, prefixes);
   RouteWriter writer(*state_);
   return take_within(*state_, state_->spent + allowance, prefixes, [&](const Prefix& prefix) {
-    writer.put(prefix, {peer, rd}, kNoPath);
+    put(*state_, writer, prefix, {peer, rd}, kNoPath);
   });
 }
 
@@ -335,7 +346,7 @@ Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const {
   return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() ||
-         state_->rechecks.has_work() || state_->revalidation.position;
+         state_->rechecks.has_work() || state_->revalidation.position || state_->twins.has_work();
 }
 
 bool Table::is_revising() const {
@@ -359,6 +370,7 @@ void Table::work() {
   tidy();
   if (is_congested()) return;
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
+  if (state_->twins.has_work()) state_->twins.release_slice(*state_);
   if (state_->rechecks.has_work()) run_rechecks(*state_);
   if (state_->upkeep) run_upkeep(*state_);
   if (!is_congested()) run_revalidation(*state_);

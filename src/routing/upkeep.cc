@@ -47,32 +47,9 @@ Held<PathId> revisit_static(TableState& table, PathId id) {
   return table.paths.intern(path, table.paths.received(id));
 }
 
-// The path as it would be if it came in now; none if it is not to be kept.
 Held<PathId> revisit(TableState& table, const Prefix& prefix, PathId id) {
-  Paths& paths = table.paths;
-  const Path path = paths[id];
-  if (paths[path.source].peer == kNoPeer) return revisit_static(table, id);
-  const Peer& peer = table.peer(paths[path.source].peer);
-  if (!peer.addresses.empty() && !paths[path.source].via.indirect &&
-      !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
-    return {};
-  Attributes attributes = paths.received(id);
-  if (peer.rules->discards(paths[path.source].via, attributes)) return {};
-  Held<AttributesId> received = paths.hold(path.received);
-
-  if (paths[path.source].generation < peer.in[prefix.family()].tag_below) {  // RFC 9494, 4.2
-    if (attributes.has(kNoLlgr) || carries(attributes, paths.edit_of(id), kNoLlgr)) return {};
-    attributes.add(kLlgrStale);
-    received = paths.intern(PackedAttributes(attributes));
-  }
-  Source from = paths[path.source];
-  const Held<SourceId> source =
-      resolve_indirect(table, from.via) ? paths.intern(from) : paths.hold(path.source);
-  const config::Validity validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
-  Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), *source, *received, attributes,
-                    validity, table.spent);
-  const bool is_filtered = from.via.next_hop.is_internet && is_inside_vpn(table, prefix);
-  return paths.hold(is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
+  const uint16_t hold = table.paths[id].verdict.hold();
+  return table.paths.held_back(*import_anew(table, prefix, id), hold);
 }
 
 // Takes the paths from `from` on. Returns the one at which the slice ended, if it did.
@@ -160,6 +137,33 @@ void pass_end(TableState& table) {
 }
 
 }  // namespace
+
+Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
+  Paths& paths = table.paths;
+  const Path path = paths[id];
+  if (paths[path.source].peer == kNoPeer) return revisit_static(table, id);
+  const Peer& peer = table.peer(paths[path.source].peer);
+  if (!peer.addresses.empty() && !paths[path.source].via.indirect &&
+      !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
+    return {};
+  Attributes attributes = paths.received(id);
+  if (peer.rules->discards(paths[path.source].via, attributes)) return {};
+  Held<AttributesId> received = paths.hold(path.received);
+
+  if (paths[path.source].generation < peer.in[prefix.family()].tag_below) {  // RFC 9494, 4.2
+    if (attributes.has(kNoLlgr) || carries(attributes, paths.edit_of(id), kNoLlgr)) return {};
+    attributes.add(kLlgrStale);
+    received = paths.intern(PackedAttributes(attributes));
+  }
+  Source from = paths[path.source];
+  const Held<SourceId> source =
+      resolve_indirect(table, from.via) ? paths.intern(from) : paths.hold(path.source);
+  const config::Validity validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
+  Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), *source, *received, attributes,
+                    validity, table.spent);
+  const bool is_filtered = from.via.next_hop.is_internet && is_inside_vpn(table, prefix);
+  return paths.hold(is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
+}
 
 void mark_revised(TableState& table) {
   for (Peer& peer : table.peers) {

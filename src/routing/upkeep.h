@@ -14,6 +14,9 @@ inline constexpr uint8_t kLapsToBeSure = 2;
 // Notes that each peer is owed what has been logged so far, as a config may have caused it.
 void mark_revised(TableState& table);
 
+// The path as it would be if it came in now, and were not held back; none if it is not to be kept.
+Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id);
+
 void request_flush(TableState& table);
 void request_revisit(TableState& table);
 

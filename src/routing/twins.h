@@ -1,0 +1,79 @@
+#pragma once
+
+// Two peers that pass on the same routes, each at its own pace: a site's borders. If their paths simply
+// competed, the slower one would bring back what the faster has replaced or withdrawn.
+//
+// A route has no version, so which of two copies is older is told from the order of their arrival. One that
+// is or may be older is *held back*: it is stored, but filtered.
+//
+// - While the copies are equal both count, so either peer may lose the route and it stays.
+// - The peer that first changes a route leads, and the other's copy is held back until it is equal again.
+// - A peer that leaves a state which the other never had knows that the other *lags* in that RD, and may yet
+//   send that state. One that lags leads nowhere in the RD, and its new routes wait for the other's copies.
+//
+// The two may also differ for good, as when only one reaches a route's source. So each hold has an end.
+// journal/bug-route-goes-back-in-time.md has the designs that lost.
+
+#include <map>
+
+#include "routing/route.h"
+
+namespace perch::routing {
+
+struct TableState;
+class RouteWriter;
+enum class PathId : uint32_t;
+
+class Twins {
+ public:
+  using Peers = std::array<PeerId, 2>;
+
+  [[nodiscard]] bool has(PeerId peer) const { return peer == sides_[0].peer || peer == sides_[1].peer; }
+
+  // See Table::review_twins().
+  void review(TableState& table, Time now, Peers peers);
+  [[nodiscard]] Time deadline() const { return release_at_; }
+  [[nodiscard]] bool has_work() const { return position_.has_value(); }
+  void release_slice(TableState& table);  // of the holds that are over
+
+  // In place of RouteWriter::put(), for a path of one of the two.
+  void put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name, PathId path);
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(sides_, rds_, position_, release_at_, now_);
+    archive.require(Time{} <= now_ && now_ < kNever - 1h);
+  }
+
+ private:
+  class Change;
+
+  struct Side {
+    PeerId peer = kNoPeer;
+    uint32_t generation = 0;   // of its routes, which changes when it loses a session
+    bool is_released = false;  // the walk that is under way ends all its holds
+  };
+
+  // What is known of one side's pace in one RD.
+  struct Pace {
+    Time lags_until{};
+    uint32_t owed_withdrawals = 0;  // that the other has sent first
+  };
+
+  struct Paces {
+    std::array<Pace, 2> of;
+    Time kept_until{};
+  };
+
+  Paces* find_paces(config::RouteDistinguisher rd);
+  Paces& note_paces(config::RouteDistinguisher rd);
+  void release_all(size_t side);
+
+  std::array<Side, 2> sides_;
+  std::map<config::RouteDistinguisher, Paces> rds_;
+  std::optional<Prefix> position_;  // of the walk that ends holds
+  Time release_at_ = kNever;        // when the next begins
+  Time now_{};
+};
+
+}  // namespace perch::routing

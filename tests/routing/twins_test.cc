@@ -1,0 +1,158 @@
+// Two borders pass on the same changes, each at its own pace.
+
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "fixtures.h"
+
+namespace perch::routing::testing {
+namespace {
+
+using ::testing::ElementsAre;
+
+// A version of a route is its label.
+using Version = uint32_t;
+constexpr Version kNone = 0;
+constexpr size_t kA = 0;
+constexpr size_t kB = 1;
+
+class TwoBorders {
+ public:
+  TwoBorders() {
+    for (const size_t side : {kA, kB}) {
+      borders[side] = table.add_peer(address(side == kA ? "100.64.0.1" : "100.64.0.2"), Protocol::ibgp,
+                                     {Policy::accept_all()});
+    }
+    wait(0s);
+  }
+
+  void send(size_t side, std::initializer_list<Version> versions, uint32_t route = 0) {
+    const Prefix prefix = slash24(route);
+    for (const Version version : versions) {
+      const NextHop hop{NextHop::Kind::backbone, address("100.64.0.9"), {}, config::Label{version}};
+      version == kNone ? table.withdraw(borders[side], kRd, {&prefix, 1})
+                       : table.announce(borders[side], {kRd, hop}, through({version}), {&prefix, 1});
+      look(route);
+    }
+  }
+
+  void wait(Duration duration) {
+    for (const Time end = now_ + duration;; now_ = std::min(end, table.review_twins(now_, borders))) {
+      table.review_twins(now_, borders);
+      finish_work(table);
+      look(0);
+      if (now_ == end) return;
+    }
+  }
+
+  Table table;
+  std::array<PeerId, 2> borders{};
+  std::map<uint32_t, std::vector<Version>> seen;  // by which each route has forwarded
+
+ private:
+  static constexpr config::RouteDistinguisher kRd{7};
+
+  void look(uint32_t route) {
+    const auto hops = table.lookup(slash24(route).address);
+    const Version version = hops.empty() ? kNone : raw(hops.front().label);
+    if (version != (seen[route].empty() ? kNone : seen[route].back())) seen[route].push_back(version);
+  }
+
+  Time now_{65'500s};  // just before the ends of holds go round
+};
+
+class EitherLeads : public TwoBorders, public ::testing::TestWithParam<size_t> {
+ protected:
+  const size_t fast = GetParam();
+  const size_t slow = 1 - GetParam();
+};
+
+INSTANTIATE_TEST_SUITE_P(Twins, EitherLeads, ::testing::Values(kA, kB));
+
+TEST_P(EitherLeads, AWithdrawnRouteStaysWithdrawn) {
+  send(fast, {1, kNone});
+  wait(46s);
+  send(slow, {1});
+  wait(2s);
+  send(slow, {kNone});
+  wait(200s);
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone));
+}
+
+TEST_P(EitherLeads, AReplacedRouteStaysReplacedThroughACopyAndNewRules) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, 3, kNone});
+  table = copy_at_once(table).value();
+  table.set_import_rules(borders[slow], {.policy = Policy::accept_all(), .allowas_in = 1});
+  wait(46s);
+  send(slow, {2, 3, kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, AChangeThatWasUndoneIsNotMadeAgain) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  for (const size_t side : {fast, slow}) send(side, {2, 1});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+TEST_P(EitherLeads, ARouteThatBothHaveStaysUntilBothHaveLostIt) {
+  for (const size_t side : {fast, slow}) send(side, {1, 2});
+  send(fast, {kNone});
+  wait(45s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+  send(slow, {kNone});
+  send(fast, {3});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, kNone, 3));
+}
+
+TEST_P(EitherLeads, ARouteThatOnlyTheSlowOneHasWaitsTenSecondsAtMost) {
+  send(fast, {1, kNone});
+  send(slow, {2});
+  wait(10s);
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2));
+}
+
+TEST_P(EitherLeads, NothingWaitsForOneThatHasLostItsSession) {
+  send(fast, {1, kNone});
+  send(slow, {2});
+  table.mark_stale(borders[fast], Family::ipv4);
+  wait(0s);
+  send(slow, {kNone, 3});
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2, kNone, 3));
+}
+
+bool is_in_order(std::vector<Version> seen) {
+  std::erase(seen, kNone);
+  return std::ranges::adjacent_find(seen, std::greater_equal()) == seen.end();
+}
+
+TEST(Twins, NoRouteGoesBackHoweverTheBordersTakeTurns) {
+  constexpr uint32_t kRoutes = 3;
+  for (uint64_t seed = 1; seed <= 3000; ++seed) {
+    Random random{mix(seed)};
+    std::vector<std::pair<uint32_t, Version>> changes;
+    std::array<Version, kRoutes> last{};
+    for (Version version = 1; version <= 20; ++version) {
+      const auto route = static_cast<uint32_t>(random.below(kRoutes));
+      last[route] = last[route] != kNone && random.chance(0.4) ? kNone : version;
+      changes.emplace_back(route, last[route]);
+    }
+    TwoBorders site;
+    std::string story;
+    std::array<size_t, 2> sent{};
+    for (size_t side = kA; sent[kA] + sent[kB] < 2 * changes.size(); side ^= random.chance(0.4) ? 1 : 0) {
+      if (sent[side] == changes.size()) continue;
+      const auto [route, version] = changes[sent[side]++];
+      site.send(side, {version}, route);
+      story += fmt::format(" {}:{}={}", side == kA ? 'A' : 'B', route, version);
+    }
+    for (const auto& [route, seen] : site.seen) {
+      ASSERT_TRUE(is_in_order(seen)) << fmt::format("route {} was {} after{}", route, fmt::join(seen, " "),
+                                                    story);
+      ASSERT_EQ(seen.empty() ? kNone : seen.back(), last[route]) << story;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace perch::routing::testing
