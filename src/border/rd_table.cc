@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/random.h"
 #include "border/path_codec.h"
 
 namespace perch::border {
@@ -40,6 +41,13 @@ void write_record_head(Buffer& value, const Record& record) {
   out.varint(record.number - record.since);
   out.varint(record.difference.size());
   append(value, record.difference);
+}
+
+// Of what never changes in a kind. It is never zero.
+uint64_t hash_of(const Source::Kind& kind) {
+  uint64_t hash = mix(kind.peer.value);
+  for (const Target target : kind.targets) hash = mix(hash + raw(target));
+  return hash | 1;
 }
 
 }  // namespace
@@ -226,7 +234,10 @@ class RdTable::Edit {
     if (source.routes == 0) source.first_record = record.number;
     source.first_record = std::min(source.first_record, record.number);
     source.last_record = std::max(source.last_record, record.number);
+    const bool was_free = source.routes == 0;
     source.routes += routes;
+    table_.count_routes(source.kind, routes);
+    if (was_free || source.routes == 0) table_.list_source(record.source);
     if (record.rank != Rank::alternate) source.best_routes += routes;
   }
 
@@ -269,15 +280,75 @@ void RdTable::change(const Source::Kind& kind, const Path* path, Bytes prefixes,
   edit.commit();
 }
 
-uint32_t RdTable::find_or_add_source(const Source::Kind& kind, const Path& path) {
-  auto found = std::ranges::find_if(
-      sources_, [&](const Source& each) { return each.routes != 0 && each.kind == kind; });
-  if (found == sources_.end()) {
-    found = std::ranges::find(sources_, 0U, &Source::routes);
-    if (found == sources_.end()) found = sources_.emplace(found);
-    *found = {.kind = kind, .first = path};
+void RdTable::edit_kinds(absl::FunctionRef<void(Source::Kind&)> edit) {
+  for (Source& source : sources_) {
+    if (source.routes == 0) continue;
+    count_routes(source.kind, -int64_t{source.routes});
+    edit(source.kind);
+    count_routes(source.kind, source.routes);
   }
-  return static_cast<uint32_t>(found - sources_.begin());
+}
+
+uint32_t RdTable::find_or_add_source(const Source::Kind& kind, const Path& path) {
+  if (const auto found = find_source(kind)) return *found;
+  const uint32_t index = free_source();
+  if (index == sources_.size()) {
+    const uint32_t first_unlisted = lists_sources() ? index : 0;
+    sources_.emplace_back();
+    for (uint32_t each = first_unlisted; each <= index; ++each) list_source(each);
+  }
+  attribute_bytes_ += path.attributes.size() - sources_[index].first.attributes.size();
+  sources_[index] = {.kind = kind, .first = path};
+  return index;
+}
+
+std::optional<uint32_t> RdTable::find_source(const Source::Kind& kind) const {
+  if (!lists_sources()) {
+    for (uint32_t index = 0; index < sources_.size(); ++index) {
+      if (sources_[index].routes != 0 && sources_[index].kind == kind) return index;
+    }
+    return std::nullopt;
+  }
+  const uint64_t hash = hash_of(kind);
+  for (auto each = listed_sources_.lower_bound({hash, 0});
+       each != listed_sources_.end() && (*each).first == hash; ++each) {
+    if (sources_[(*each).second].kind == kind) return (*each).second;
+  }
+  return std::nullopt;
+}
+
+// The first, or else the end.
+uint32_t RdTable::free_source() const {
+  if (!lists_sources())
+    return static_cast<uint32_t>(std::ranges::find(sources_, 0U, &Source::routes) - sources_.begin());
+  const auto [hash, index] = listed_sources_.first_key();
+  return hash == 0 ? index : static_cast<uint32_t>(sources_.size());
+}
+
+void RdTable::list_source(uint32_t index) {
+  if (!lists_sources()) return;
+  const uint64_t hash = hash_of(sources_[index].kind);
+  const bool is_free = sources_[index].routes == 0;
+  listed_sources_.insert({is_free ? 0 : hash, index});
+  listed_sources_.erase({is_free ? hash : 0, index});
+}
+
+void RdTable::count_routes(const Source::Kind& kind, int64_t routes) {
+  routes_ += routes;
+  if (routes == 0 || kind.action == Source::Action::flush) return;
+  SenderCounts* counts = std::ranges::find(tally_, kind.peer, &SenderCounts::peer);
+  if (counts == tally_.end()) counts = &tally_.emplace_back(SenderCounts{kind.peer});
+  counts->routes += static_cast<uint32_t>(routes);
+  if (kind.stale) counts->stale += static_cast<uint32_t>(routes);
+  if (counts->routes == 0) tally_.erase(counts);
+}
+
+void RdTable::finish_loading() {
+  for (uint32_t index = 0; index < sources_.size(); ++index) {
+    list_source(index);
+    count_routes(sources_[index].kind, sources_[index].routes);
+    attribute_bytes_ += sources_[index].first.attributes.size();
+  }
 }
 
 bool RdTable::visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> visitor) const {
@@ -317,16 +388,8 @@ const Source& RdTable::source(uint32_t index) const {
   return index < sources_.size() ? sources_[index] : kNone;
 }
 
-uint64_t RdTable::routes() const {
-  uint64_t routes = 0;
-  for (const Source& source : sources_) routes += source.routes;
-  return routes;
-}
-
 uint64_t RdTable::memory_bytes() const {
-  uint64_t bytes = index_.memory_bytes() + log_.memory_bytes();
-  for (const Source& source : sources_) bytes += sizeof(Source) + source.first.attributes.size();
-  return bytes;
+  return index_.memory_bytes() + log_.memory_bytes() + sources_.size() * sizeof(Source) + attribute_bytes_;
 }
 
 }  // namespace perch::border

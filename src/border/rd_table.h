@@ -7,8 +7,9 @@
 // peer, which needs only a cursor in it, and it holds a prefix once however often that changes. An index
 // leads from each prefix to its records, the best first.
 //
-// What a border decides by (whose a path is, its targets, whether it is stale) is kept in a few `Source`s, so
-// marking a million routes stale changes one flag.
+// What a border decides by (whose a path is, its targets, whether it is stale) is kept in `Source`s, so
+// marking a million routes stale changes one flag. Most tables have few, but a hub may have one for each
+// spoke.
 
 #include "border/packed_map.h"
 #include "border/path.h"
@@ -74,6 +75,17 @@ struct BestChange {
   bool is_repeated = false;
 };
 
+// Of one peer's routes in a table, without those that are to be flushed.
+struct SenderCounts {
+  Ipv4Address peer;
+  uint32_t routes = 0;
+  uint32_t stale = 0;
+
+  bool operator==(const SenderCounts&) const = default;
+};
+
+using Tally = absl::InlinedVector<SenderCounts, 2>;
+
 class RdTable {
  public:
   static constexpr size_t kMostPrefixesInARecord = 64;  // as taking one out rewrites the record
@@ -84,6 +96,8 @@ class RdTable {
   // this table. Lists the changes of the prefixes that had a best route. Their sources keep their kinds until
   // the next call.
   void change(const Source::Kind& kind, const Path* path, Bytes prefixes, BestChanges& changes);
+  // For each source that has routes. Its peer and targets must stay.
+  void edit_kinds(absl::FunctionRef<void(Source::Kind&)> edit);
 
   // In order, until the visitor returns false. Returns whether it reached the end.
   bool visit(RecordNumber from, absl::FunctionRef<bool(const Record&)> visitor) const;
@@ -94,27 +108,42 @@ class RdTable {
   [[nodiscard]] RecordNumber end() const { return end_; }
   [[nodiscard]] Path path_of(const Record& record) const;
   [[nodiscard]] const Source& source(uint32_t index) const;
-  [[nodiscard]] std::span<Source> sources() { return sources_; }
   [[nodiscard]] std::span<const Source> sources() const { return sources_; }
   [[nodiscard]] bool empty() const { return index_.empty(); }
-  [[nodiscard]] uint64_t routes() const;
+  [[nodiscard]] uint64_t routes() const { return routes_; }
+  [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] uint64_t memory_bytes() const;
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(index_, log_, sources_, end_);
+    if constexpr (Archive::kLoading) finish_loading();
   }
 
  private:
   class Edit;
 
+  static constexpr size_t kMostSearchedSources = 8;
+
   [[nodiscard]] Record record(RecordNumber number) const;
   uint32_t find_or_add_source(const Source::Kind& kind, const Path& path);
+  [[nodiscard]] std::optional<uint32_t> find_source(const Source::Kind& kind) const;
+  [[nodiscard]] uint32_t free_source() const;
+  [[nodiscard]] bool lists_sources() const { return sources_.size() > kMostSearchedSources; }
+  void list_source(uint32_t index);
+  void count_routes(const Source::Kind& kind, int64_t routes);
+  void finish_loading();
 
   PackedMap index_;  // from a packed prefix to the numbers of its records
   PackedMap log_;    // from a number to its record
   std::vector<Source> sources_;
   RecordNumber end_ = 0;
+
+  // Derived from the above, so that a change need not look at every source.
+  PagedSet<std::pair<uint64_t, uint32_t>> listed_sources_;  // if many: by a hash, which is zero for free ones
+  Tally tally_;
+  uint64_t routes_ = 0;
+  uint64_t attribute_bytes_ = 0;  // of the sources
 };
 
 }  // namespace perch::border

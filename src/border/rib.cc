@@ -234,34 +234,22 @@ void Rib::change(TableKey key, Table& table, const Source::Kind& kind, const Pat
   edit_routes(table, [&] { table.routes.change(kind, path, prefixes, changes); });
   tell_subscribers(key, table, old_end, kind.targets, changes);
   spent_ += kPathCost + kPathByteCost * (path != nullptr ? path->attributes.size() : 0) +
-            kSourceCost * table.routes.sources().size() + kRouteCost * changes.size();
+            kRouteCost * changes.size();
 }
 
 // Whatever changes the number or the kind of a table's routes goes through here, which keeps the peers'
 // counts.
 void Rib::edit_routes(Table& table, absl::FunctionRef<void()> edit) {
-  const Tally before = tally(table.routes);
+  const Tally before = table.routes.tally();
   edit();
-  const Tally after = tally(table.routes);
+  const Tally& after = table.routes.tally();
   if (after == before) return;
   count_routes(after, 1);
   count_routes(before, -1);
 }
 
-Rib::Tally Rib::tally(const RdTable& routes) {
-  Tally tally;
-  for (const Source& source : routes.sources()) {
-    if (source.routes == 0 || source.kind.action == Action::flush) continue;
-    auto* found = std::ranges::find(tally, source.kind.peer, &Tally::value_type::first);
-    if (found == tally.end()) found = &tally.emplace_back(source.kind.peer, RouteCounts{});
-    found->second.received += source.routes;
-    found->second.stale += source.kind.stale ? source.routes : 0;
-  }
-  return tally;
-}
-
 void Rib::count_routes(const Tally& tally, int sign) {
-  for (const auto& [peer, counts] : tally) add_counts(peer, counts, sign);
+  for (const auto& [peer, routes, stale] : tally) add_counts(peer, {routes, stale}, sign);
 }
 
 void Rib::add_counts(Ipv4Address peer, const RouteCounts& more, int sign) {
@@ -272,15 +260,28 @@ void Rib::add_counts(Ipv4Address peer, const RouteCounts& more, int sign) {
   if (counts == RouteCounts{}) counts_.erase(peer);
 }
 
+// Each of a table's targets is charged all its bytes. So one with many waits until it has gained or lost a
+// few bytes for each, and a change costs no more on average than in any other table.
+void Rib::charge_targets(Table& table) {
+  constexpr size_t kFewTargets = 16;
+  constexpr int64_t kSlackBytesForATarget = 16;
+  const size_t targets = table.targets.size();
+  const uint64_t growth =
+      kTableBytes + 2 * kTargetBytes * targets + table.routes.memory_bytes() - table.charged_bytes;
+  const int64_t slack = targets > kFewTargets ? kSlackBytesForATarget * static_cast<int64_t>(targets) : 0;
+  if (std::abs(static_cast<int64_t>(growth)) <= slack) return;
+  table.charged_bytes += growth;
+  memory_bytes_ += growth;
+  for (const Target target : table.targets) targets_.at(target).bytes += growth;
+  spent_ += kVisitCost * targets;
+}
+
 // Brings the accounts up to date after a change, and removes a table that is of no more use.
 void Rib::settle(TableKey key, Table& table) {
   routes_ -= table.counted_routes;
   table.counted_routes = table.routes.routes();
   routes_ += table.counted_routes;
-  const uint64_t bytes = kTableBytes + 2 * kTargetBytes * table.targets.size() + table.routes.memory_bytes();
-  const uint64_t growth = bytes - std::exchange(table.charged_bytes, bytes);
-  memory_bytes_ += growth;
-  for (const Target target : table.targets) targets_.at(target).bytes += growth;
+  charge_targets(table);
   if (!table.routes.empty()) return;
   // A subscription to an empty table ends once it has sent its withdrawals, and comes back here then.
   if (std::any_of(table.subscribers.begin(), table.subscribers.end(),
@@ -292,10 +293,10 @@ void Rib::settle(TableKey key, Table& table) {
   }
   for (const Target target : table.targets) {
     targets_.at(target).tables.erase(key);
-    targets_.at(target).bytes -= bytes;
+    targets_.at(target).bytes -= table.charged_bytes;
     drop_if_unused(target);
   }
-  memory_bytes_ -= bytes;
+  memory_bytes_ -= table.charged_bytes;
   spent_ += kTableCost;
   sweeps_.erase(key);
   tables_.erase(key);

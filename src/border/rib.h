@@ -256,7 +256,6 @@ class Rib {
   };
 
   using Walks = PagedMap<uint64_t, Walk>;  // numbered in their order, with no gaps
-  using Tally = absl::InlinedVector<std::pair<Ipv4Address, RouteCounts>, 4>;
 
   template <class Archive>
   void common_fields(Archive& archive) {
@@ -271,10 +270,10 @@ class Rib {
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path,
               std::span<const Prefix> prefixes);
   void edit_routes(Table& table, absl::FunctionRef<void()> edit);
-  [[nodiscard]] static Tally tally(const RdTable& routes);
   void count_routes(const Tally& tally, int sign);
   void add_counts(Ipv4Address peer, const RouteCounts& more, int sign = 1);
   void sweep_table(TableKey key, Table& table);
+  void charge_targets(Table& table);
   void settle(TableKey key, Table& table);
   [[nodiscard]] bool is_imported(const Targets& targets) const;
   [[nodiscard]] bool has_room(const Targets& targets, uint64_t share) const;

@@ -57,7 +57,7 @@ bool Rib::finish_loading() {
   if (open_links() != 0 || !fits({})) return false;
   counts_.clear();
   imported_.clear();
-  for (const auto& [key, table] : tables_) count_routes(tally(table.routes), 1);
+  for (const auto& [key, table] : tables_) count_routes(table.routes.tally(), 1);
   for (const auto& [target, use] : targets_) {
     if (use.clients != 0) imported_.insert(target);
   }

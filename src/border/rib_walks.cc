@@ -113,13 +113,12 @@ void Rib::visit(Ipv4Address peer, Walk& walk, TableKey key) {
   if (walk.task == Task::unsubscribe) return drop_ended_subscription(peer, key, *table);
   if (walk.task == Task::flush_stale_beside && !has_live_routes(table->routes, walk.other)) return;
   edit_routes(*table, [&] {
-    for (Source& source : table->routes.sources()) {
-      Source::Kind& kind = source.kind;
-      if (source.routes == 0 || kind.action == Action::flush) continue;
+    table->routes.edit_kinds([&](Source::Kind& kind) {
+      if (kind.action == Action::flush) return;
       if (walk.task == Task::discard_unimported) discard_if_unimported(kind);
       if (kind.peer == peer) walk.edit(kind);
       if (kind.action != Action::keep) sweeps_.insert(key);
-    }
+    });
   });
 }
 

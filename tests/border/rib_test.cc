@@ -416,6 +416,20 @@ TEST_F(OneClient, ALostGatewaysDefaultRouteIsWithdrawnBeforeItsTable) {
   EXPECT_EQ(view.size(), 0);
 }
 
+TEST_F(OneClient, AHubWithATargetForEachSpokeCostsInProportionToItsSpokes) {
+  const auto cost_of = [&](uint32_t spokes) {
+    const Cost before = rib.spent();
+    for (uint32_t spoke = 1; spoke <= spokes; ++spoke) {
+      const Prefix prefix = prefix_number(Family::ipv4, spoke);
+      rib.announce(kClient, {config::RouteDistinguisher{spokes}, Family::ipv4}, path_of({{target(spoke)}}),
+                   {&prefix, 1});
+    }
+    return rib.spent() - before;
+  };
+  EXPECT_LT(cost_of(5000), 11 * cost_of(500));
+  EXPECT_EQ(pull(rib, kOutside, view).prefixes, 5500);
+}
+
 TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
   const auto cost_of_a_table = [&](uint64_t rd) {
     const Cost before = rib.spent();
