@@ -17,6 +17,7 @@ Subscribing a reflector only to tables with clients' routes would save memory, b
 A walk takes a set of tables as its list of work, and an announcement first brings its own table up to date. Counts are kept as they change. Clients hear of stale routes 64 at a time.
 
 **Test.** `cost_fuzz --borders --largest`, with 300,000 RDs and 2,500 clients; `Rib.DoesSoThoughChangesOvertakeItsWalks`; `tests/interop/test_border_copy_hangs_hosts.py` and `test_reflector_reset_stalls_hosts.py`.
+As the least of six runs, the longest slice of work takes 4.2 ms, a chunk 5.0 ms, a query 0.2 ms, and a restart 10.5 ms, which is just over its bound.
 The drain of the first now takes 1.4 s. The lab has `--foreign-rds`.
 
 **Cost.** A peer's `advertised` follows each table's turn at being sent. During a copy, what changes is held twice. A host asks for slices by a new field, so the last release is still sent, and still sends,

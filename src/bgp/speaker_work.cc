@@ -22,7 +22,7 @@ Time review_borders(const PeerContext& context, const config::Site& site, const 
     const auto found = std::ranges::lower_bound(peers, key, {}, &Peer::key);
     if (found != peers.end() && found->key() == key) borders[index] = found->id();
   }
-  return context.table.review_twins(context.now, borders);
+  return context.table.review_borders(context.now, borders);
 }
 
 }  // namespace

@@ -6,11 +6,11 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/archive.h"
+#include "routing/border_pair.h"
 #include "routing/known_pes.h"
 #include "routing/next_hop_tracker.h"
 #include "routing/paths.h"
 #include "routing/peer.h"
-#include "routing/twins.h"
 
 namespace perch {
 class TaggedLoader;
@@ -74,7 +74,7 @@ struct Ledger {
   KnownPes known_pes;
   Rechecks rechecks;
   Revalidation revalidation;
-  Twins twins;
+  BorderPair border_pair;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -90,7 +90,7 @@ struct Ledger {
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
-    archive.advisory(twins);
+    archive.advisory(border_pair);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

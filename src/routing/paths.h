@@ -92,8 +92,8 @@ struct Verdict {
     return kind == Kind::dead_next_hop || kind == Kind::bfd_down;
   }
   [[nodiscard]] bool accepted() const { return kind <= Kind::silent_next_hop; }
-  // Zero unless the path is held back; see twins.h. It has no Kind of its own, so that every release reads
-  // it.
+  // Zero unless the path is held back; see border_pair.h. It has no Kind of its own, so that every release
+  // reads it.
   [[nodiscard]] uint16_t hold() const { return kind == Kind::lost_next_hop ? term : 0; }
   bool operator==(const Verdict&) const = default;
 };

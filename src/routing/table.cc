@@ -45,8 +45,8 @@ size_t take_within(TableState& table, Cost until, std::span<const Prefix> prefix
 }
 
 void put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name, PathId path) {
-  table.twins.has(name.peer) ? table.twins.put(table, writer, prefix, name, path)
-                             : writer.put(prefix, name, path);
+  table.border_pair.has(name.peer) ? table.border_pair.put(table, writer, prefix, name, path)
+                                   : writer.put(prefix, name, path);
 }
 
 void free_what_was_read(TableState& table) {
@@ -137,9 +137,9 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
-Time Table::review_twins(Time now, std::array<PeerId, 2> peers) {
-  state_->twins.review(*state_, now, peers);
-  return state_->twins.deadline();
+Time Table::review_borders(Time now, std::array<PeerId, 2> peers) {
+  state_->border_pair.review(*state_, now, peers);
+  return state_->border_pair.deadline();
 }
 
 size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
@@ -346,7 +346,7 @@ Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const {
   return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() ||
-         state_->rechecks.has_work() || state_->revalidation.position || state_->twins.has_work();
+         state_->rechecks.has_work() || state_->revalidation.position || state_->border_pair.has_work();
 }
 
 bool Table::is_revising() const {
@@ -370,7 +370,7 @@ void Table::work() {
   tidy();
   if (is_congested()) return;
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
-  if (state_->twins.has_work()) state_->twins.release_slice(*state_);
+  if (state_->border_pair.has_work()) state_->border_pair.release_slice(*state_);
   if (state_->rechecks.has_work()) run_rechecks(*state_);
   if (state_->upkeep) run_upkeep(*state_);
   if (!is_congested()) run_revalidation(*state_);

@@ -70,9 +70,10 @@ class Table {
   [[nodiscard]] PeerCounts counts(PeerId peer, Family family) const;
   [[nodiscard]] uint32_t flushed_routes(PeerId peer) const;  // that work() has yet to remove
 
-  // Names the two peers that pass on the same routes (twins.h), or kNoPeer for one that is missing. Call it
-  // before each slice of their routes, when one has lost its session, and by the time that it returns.
-  Time review_twins(Time now, std::array<PeerId, 2> peers);
+  // Names the two peers that pass on the same routes (border_pair.h), or kNoPeer for one that is missing.
+  // Call it before each slice of their routes, when one has lost its session, and by the time that it
+  // returns.
+  Time review_borders(Time now, std::array<PeerId, 2> peers);
 
   // --- Routes in. The prefixes of a call are of one family, and have no host bits.
 

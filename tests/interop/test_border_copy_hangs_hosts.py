@@ -6,6 +6,8 @@ The control has as many routes, under 100 RDs."""
 import pytest
 from large_tables import harm_beside_a_large_backbone
 
+pytestmark = pytest.mark.alone
+
 
 def drain(site, _reflector):
     print(site.perch(f"drain {site.customer('border:a')['owner']} --timeout 25s 2>&1 | tail -n 2", check=False))

@@ -7,6 +7,8 @@ import socket
 import pytest
 from large_tables import harm_beside_a_large_backbone
 
+pytestmark = pytest.mark.alone
+
 
 def reset_sessions(_site, reflector):
     for stream, _ in list(reflector.streams.values()):

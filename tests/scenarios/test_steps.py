@@ -46,6 +46,11 @@ def test_hosts_are_given_the_memory_that_a_file_names_for_borders(tmp_path):
     held(tmp_path, "room-for-borders")
 
 
+@pytest.mark.long
+def test_borders_are_moved_with_the_rds_of_a_whole_backbone(tmp_path):
+    held(tmp_path, "foreign-rds")
+
+
 def test_a_site_is_patched_a_rack_at_a_time(tmp_path):
     assert outcomes(held(tmp_path, "patch-by-rack")) == ["done"]
 

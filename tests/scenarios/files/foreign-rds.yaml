@@ -9,5 +9,5 @@ steps:
   - {at_s: 14, undrain: [host-0, host-1]}
   - {at_s: 15, drain: [host-2, host-3]}
 run_s: 26
-expect: {session_resets: 0, packets_lost: 0, backbone_updates: 0, customer_updates: 0}
+expect: {session_resets: 0, packets_lost: 0, backbone_updates: 0, customer_updates: 0, route_delay_max_ms: 5000}
 expect_at_least: {moves: 20}

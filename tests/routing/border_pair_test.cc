@@ -37,8 +37,8 @@ class TwoBorders {
   }
 
   void wait(Duration duration) {
-    for (const Time end = now_ + duration;; now_ = std::min(end, table.review_twins(now_, borders))) {
-      table.review_twins(now_, borders);
+    for (const Time end = now_ + duration;; now_ = std::min(end, table.review_borders(now_, borders))) {
+      table.review_borders(now_, borders);
       finish_work(table);
       look(0);
       if (now_ == end) return;
@@ -67,7 +67,7 @@ class EitherLeads : public TwoBorders, public ::testing::TestWithParam<size_t> {
   const size_t slow = 1 - GetParam();
 };
 
-INSTANTIATE_TEST_SUITE_P(Twins, EitherLeads, ::testing::Values(kA, kB));
+INSTANTIATE_TEST_SUITE_P(BorderPair, EitherLeads, ::testing::Values(kA, kB));
 
 TEST_P(EitherLeads, AWithdrawnRouteStaysWithdrawn) {
   send(fast, {1, kNone});
@@ -112,6 +112,18 @@ TEST_P(EitherLeads, ARouteThatOnlyTheSlowOneHasWaitsTenSecondsAtMost) {
   EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2));
 }
 
+TEST_P(EitherLeads, CopiesThatAlwaysDifferNeverWaitForEachOther) {
+  Random random{fast};
+  for (int flap = 0; flap < 100; ++flap) {
+    const size_t first = random.below(2);
+    for (const size_t side : {first, 1 - first}) {
+      const Version own = side == kA ? 1 : 2;
+      send(side, {own, kNone, own});
+    }
+    ASSERT_NE(seen[0].back(), kNone) << "after flap " << flap;
+  }
+}
+
 TEST_P(EitherLeads, NothingWaitsForOneThatHasLostItsSession) {
   send(fast, {1, kNone});
   send(slow, {2});
@@ -126,7 +138,7 @@ bool is_in_order(std::vector<Version> seen) {
   return std::ranges::adjacent_find(seen, std::greater_equal()) == seen.end();
 }
 
-TEST(Twins, NoRouteGoesBackHoweverTheBordersTakeTurns) {
+TEST(BorderPair, NoRouteGoesBackHoweverTheBordersTakeTurns) {
   constexpr uint32_t kRoutes = 3;
   for (uint64_t seed = 1; seed <= 3000; ++seed) {
     Random random{mix(seed)};

@@ -1,4 +1,4 @@
-#include "routing/twins.h"
+#include "routing/border_pair.h"
 
 #include "routing/route_writer.h"
 #include "routing/upkeep.h"
@@ -22,15 +22,22 @@ constexpr Cost kVisitCost = 20;
 constexpr Cost kComparisonCost = 60;
 constexpr Cost kHoldCost = 300;
 
-// The end of a hold is kept in sixteen bits, as a second of a clock that goes round. It is never zero.
-constexpr int64_t kSecondsInARound = UINT16_MAX;
+enum class Reason : uint8_t { replaced = 1, in_doubt };
+
+// A hold has sixteen bits: two for its reason, and its end as a second of a clock that goes round.
+constexpr int64_t kSecondsInARound = 1 << 14;
 
 int64_t second_of(Time time) { return time.time_since_epoch() / 1s; }
-uint16_t stamp_of(Time end) { return static_cast<uint16_t>(1 + second_of(end) % kSecondsInARound); }
+Reason reason_of(uint16_t hold) { return Reason(hold / kSecondsInARound); }
+
+uint16_t hold_for(Reason reason, Time now) {
+  const Time end = now + (reason == Reason::replaced ? kLongestLag : kLongestDoubt);
+  return static_cast<uint16_t>(raw(reason) * kSecondsInARound + second_of(end) % kSecondsInARound);
+}
 
 // No later than `now` if it is over.
-Time end_of(uint16_t stamp, Time now) {
-  const seconds left((stamp - stamp_of(now) + kSecondsInARound) % kSecondsInARound);
+Time end_of(uint16_t hold, Time now) {
+  const seconds left((hold - second_of(now)) & (kSecondsInARound - 1));
   return left <= kLongestLag ? Time(seconds(second_of(now)) + left) : now;
 }
 
@@ -45,16 +52,16 @@ PathId find_path(const Paths& paths, Entry entry, PathName name) {
 }  // namespace
 
 // One peer's announcement or withdrawal of one route.
-class Twins::Change {
+class BorderPair::Change {
  public:
-  Change(Twins& twins, TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name)
-      : twins_(twins),
+  Change(BorderPair& border_pair, TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name)
+      : pair_(border_pair),
         table_(table),
         writer_(writer),
         prefix_(prefix),
         name_(name),
-        side_(name.peer == twins.sides_[0].peer ? 0 : 1),
-        others_name_{twins.sides_[1 - side_].peer, name.rd},
+        side_(name.peer == border_pair.sides_[0].peer ? 0 : 1),
+        others_name_{border_pair.sides_[1 - side_].peer, name.rd},
         entry_(table.entries.get(prefix)),
         own_(live_path(name)),
         other_(live_path(others_name_)) {}
@@ -66,19 +73,21 @@ class Twins::Change {
 
     if (are_equal(path, other_)) {
       writer_.put(prefix_, name_, path);
-      if (!counts(other_)) writer_.put(prefix_, others_name_, *import_anew(table_, prefix_, other_));
+      if (!counts(other_)) release_other();
     } else if (may_be_older()) {
-      hold_back(name_, path, kLongestDoubt);
+      hold_back(name_, path, Reason::in_doubt);
     } else {
       const bool replaces_other = counts(other_) && are_equal(own_, other_);
       writer_.put(prefix_, name_, path);
-      if (replaces_other) hold_back(others_name_, other_, kLongestLag);
+      if (replaces_other) hold_back(others_name_, other_, Reason::replaced);
     }
   }
 
   void withdraw() {
     if (own_ != kNoPath && counts(other_)) {
-      ++twins_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
+      ++pair_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
+    } else if (counts(own_) && is_in_doubt(other_) && !lags(1 - side_)) {
+      release_other();  // to be older, it would have had to miss a state
     } else if (counts(own_) && (other_ != kNoPath || !settle_withdrawal(side_))) {
       note_that_other_lags();
     }
@@ -100,39 +109,53 @@ class Twins::Change {
     return path != kNoPath && table_.paths[path].verdict.hold() == 0;
   }
 
+  [[nodiscard]] bool is_in_doubt(PathId path) const {
+    return path != kNoPath && reason_of(table_.paths[path].verdict.hold()) == Reason::in_doubt;
+  }
+
+  // Copies may have come by reflectors that each put their own address as the next hop.
   [[nodiscard]] bool are_equal(PathId a, PathId b) const {
     const Paths& paths = table_.paths;
-    return a != kNoPath && b != kNoPath && paths[a].received == paths[b].received &&
-           paths.source_of(a).via.next_hop == paths.source_of(b).via.next_hop;
+    if (a == kNoPath || b == kNoPath || paths[a].received != paths[b].received) return false;
+    const NextHop& first = paths.source_of(a).via.next_hop;
+    const NextHop& second = paths.source_of(b).via.next_hop;
+    return first == second || first.address != second.address;
+  }
+
+  [[nodiscard]] bool lags(size_t side) const {
+    const Paces* paces = pair_.find_paces(name_.rd);
+    return paces != nullptr && pair_.now_ < paces->of[side].lags_until;
   }
 
   // For an announcement that differs from the other's copy.
   [[nodiscard]] bool may_be_older() const {
-    const Paces* paces = twins_.find_paces(name_.rd);
-    const bool lags = paces != nullptr && twins_.now_ < paces->of[side_].lags_until;
-    return counts(own_) ? lags && counts(other_) && are_equal(own_, other_) : lags || counts(other_);
+    return counts(own_) ? lags(side_) && counts(other_) && are_equal(own_, other_)
+                        : lags(side_) || counts(other_);
   }
 
+  // If both lagged, each would wait for the other.
   void note_that_other_lags() {
-    twins_.note_paces(name_.rd).of[1 - side_].lags_until = twins_.now_ + kLongestLag;
+    if (!lags(side_)) pair_.note_paces(name_.rd).of[1 - side_].lags_until = pair_.now_ + kLongestLag;
   }
+
+  void release_other() { writer_.put(prefix_, others_name_, *import_anew(table_, prefix_, other_)); }
 
   // Returns whether that side owed one.
   bool settle_withdrawal(size_t side) {
-    Paces* paces = twins_.find_paces(name_.rd);
+    Paces* paces = pair_.find_paces(name_.rd);
     if (paces == nullptr || paces->of[side].owed_withdrawals == 0) return false;
     --paces->of[side].owed_withdrawals;
     return true;
   }
 
-  void hold_back(PathName name, PathId path, seconds longest) {
+  void hold_back(PathName name, PathId path, Reason reason) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
-    const uint16_t stamp = stamp_of(twins_.now_ + longest);
-    writer_.put(prefix_, name, *table_.paths.held_back(path, stamp));
-    twins_.release_at_ = std::min(twins_.release_at_, end_of(stamp, twins_.now_));
+    const uint16_t hold = hold_for(reason, pair_.now_);
+    writer_.put(prefix_, name, *table_.paths.held_back(path, hold));
+    pair_.release_at_ = std::min(pair_.release_at_, end_of(hold, pair_.now_));
   }
 
-  Twins& twins_;
+  BorderPair& pair_;
   TableState& table_;
   RouteWriter& writer_;
   const Prefix& prefix_;
@@ -144,26 +167,27 @@ class Twins::Change {
   PathId other_;
 };
 
-void Twins::put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name, PathId path) {
+void BorderPair::put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name,
+                     PathId path) {
   table.spent += kComparisonCost;
   Change change(*this, table, writer, prefix, name);
   path != kNoPath ? change.announce(path) : change.withdraw();
 }
 
-Twins::Paces* Twins::find_paces(config::RouteDistinguisher rd) {
+BorderPair::Paces* BorderPair::find_paces(config::RouteDistinguisher rd) {
   auto found = rds_.find(rd);
   if (found == rds_.end()) found = rds_.find(kOtherRds);
   return found != rds_.end() ? &found->second : nullptr;
 }
 
-Twins::Paces& Twins::note_paces(config::RouteDistinguisher rd) {
+BorderPair::Paces& BorderPair::note_paces(config::RouteDistinguisher rd) {
   Paces* found = find_paces(rd);
   Paces& paces = found != nullptr ? *found : rds_[rds_.size() < kMostRds ? rd : kOtherRds];
   paces.kept_until = now_ + kLongestLag;
   return paces;
 }
 
-void Twins::review(TableState& table, Time now, Peers peers) {
+void BorderPair::review(TableState& table, Time now, Peers peers) {
   if (second_of(std::exchange(now_, now)) != second_of(now))
     std::erase_if(rds_, [&](const auto& entry) { return entry.second.kept_until <= now; });
   for (size_t side = 0; side < sides_.size(); ++side) {
@@ -178,8 +202,8 @@ void Twins::review(TableState& table, Time now, Peers peers) {
   release_at_ = kNever;
 }
 
-// Its twin has lost its session, so its own word is all that there is.
-void Twins::release_all(size_t side) {
+// The other has lost its session, so its own word is all that there is.
+void BorderPair::release_all(size_t side) {
   for (auto& [rd, paces] : rds_) {
     paces.of[side] = {};
     paces.of[1 - side].owed_withdrawals = 0;
@@ -188,7 +212,7 @@ void Twins::release_all(size_t side) {
   position_ = Prefix{};
 }
 
-void Twins::release_slice(TableState& table) {
+void BorderPair::release_slice(TableState& table) {
   const Paths& paths = table.paths;
   std::vector<std::pair<Prefix, PathId>> due;
   Cost planned = 0;
@@ -197,11 +221,11 @@ void Twins::release_slice(TableState& table) {
     paths.for_each_path(Entry(value), [&](PathId path) {
       planned += kVisitCost;
       table.spent += kVisitCost;
-      const uint16_t stamp = paths[path].verdict.hold();
-      if (stamp == 0) return;
+      const uint16_t hold = paths[path].verdict.hold();
+      if (hold == 0) return;
       const PeerId peer = paths.source_of(path).peer;
       if (!has(peer)) return;
-      if (const Time end = end_of(stamp, now_);
+      if (const Time end = end_of(hold, now_);
           end > now_ && !sides_[peer == sides_[0].peer ? 0 : 1].is_released) {
         release_at_ = std::min(release_at_, end);
         return;

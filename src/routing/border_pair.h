@@ -24,13 +24,13 @@ struct TableState;
 class RouteWriter;
 enum class PathId : uint32_t;
 
-class Twins {
+class BorderPair {
  public:
   using Peers = std::array<PeerId, 2>;
 
   [[nodiscard]] bool has(PeerId peer) const { return peer == sides_[0].peer || peer == sides_[1].peer; }
 
-  // See Table::review_twins().
+  // See Table::review_borders().
   void review(TableState& table, Time now, Peers peers);
   [[nodiscard]] Time deadline() const { return release_at_; }
   [[nodiscard]] bool has_work() const { return position_.has_value(); }
