@@ -11,4 +11,5 @@ reset, and 76 moves failed.
 
 **Until it is fixed.** Upgrade a large site in a quiet hour, and expect sessions with fast BFD to be reset.
 
-**Test.** `tests/interop/test_upgrade_stalls_a_borders_hosts.py`. No fix has been tried.
+**Test.** `tests/interop/test_upgrade_stalls_a_borders_hosts.py`. No fix has been tried. [Copies go in slices](bug-border-works-in-one-step.md), but a released build saves and loads only whole borders.
+So for the upgrade from one, the leader would have to keep a border's owner and shadow on one build.

@@ -69,7 +69,8 @@ class BorderPair::Change {
   void announce(PathId path) {
     if (table_.paths[path].merit.long_lived_stale) return writer_.put(prefix_, name_, path);
     if (own_ == kNoPath && other_ != kNoPath) settle_withdrawal(1 - side_);
-    if (counts(own_) && !counts(other_) && !are_equal(own_, path)) note_that_other_lags();
+    const bool was_alone = counts(own_) ? !counts(other_) : is_in_doubt(own_);
+    if (was_alone && !are_equal(own_, path)) note_that_other_lags();
 
     if (are_equal(path, other_)) {
       writer_.put(prefix_, name_, path);
@@ -84,6 +85,7 @@ class BorderPair::Change {
   }
 
   void withdraw() {
+    if (is_in_doubt(own_)) note_that_other_lags();
     if (own_ != kNoPath && counts(other_)) {
       ++pair_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
     } else if (counts(own_) && is_in_doubt(other_) && !lags(1 - side_)) {

@@ -18,19 +18,19 @@ pytestmark = pytest.mark.alone
 OTHERS = 20_000
 
 
-def start(net, role=""):
+def start(net):
     site = net.site
     near, far = (net.add_customer(name).add_router(asn, daemon=TableRouter, families=["ipv4"])
                  for name, asn in (("near", 65001), ("far", 65002)))
     for link in net.links:
         link.router.serve(link.neighbour["asn"], [link.session], link.theirs)
+    far.router.watched = {nlri_of(0)}
     site.perch("drain host-6")
     net.apply()
     net.wait_until_well()
     site.perch("undrain host-6")
-    site.perch(f"move border:a {role} --to host-6")  # which then holds nothing else
+    site.perch("move border:a --to host-6")  # which then holds nothing else
     net.wait_until_well()
-    far.router.watched = {nlri_of(0)}
     time.sleep(1)
     return near, far
 
@@ -40,6 +40,7 @@ def test_a_withdrawn_route_stays_withdrawn(world, fault):
     with closing(BehindBorders(world, reflector=TableReflector, hosts=7, addresses=[])) as net:
         site = net.site
         near, far = start(net)
+
         if fault == "crash":
             site.kill("host-6", silently=True)
         elif fault:
@@ -62,13 +63,17 @@ def test_a_withdrawn_route_stays_withdrawn(world, fault):
 
 def test_a_replaced_route_stays_replaced_while_a_borders_shadow_is_silent(world):
     with closing(BehindBorders(world, reflector=TableReflector, hosts=7, addresses=[])) as net:
-        near, far = start(net, "--shadow")
-        net.site.processes["host-6"].signal(signal.SIGSTOP)
+        near, far = start(net)
+        net.site.perch(f"move border:a --to {net.site.customer('border:a')['shadow']}")
+        net.wait_until_well()
+        assert net.site.customer("border:a")["shadow"] == "host-6"
+        shadow = net.site.processes["host-6"]
+        shadow.signal(signal.SIGSTOP)
         for count, tag in enumerate((1000, 2000), 1):
             near.router.send(announcements(near, 0, 1, tag))
             eventually(lambda: len(far.router.news) >= count)
         near.router.send(withdrawals(0, 1))
         eventually(lambda: far.router.news[-1][-1] == "withdrawn")
-        net.site.processes["host-6"].signal(signal.SIGCONT)
+        shadow.signal(signal.SIGCONT)
         time.sleep(3)  # for whatever border A has kept back
         assert [kind for *_, kind in far.router.news] == ["announced", "announced", "withdrawn"]
