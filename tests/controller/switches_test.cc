@@ -34,6 +34,15 @@ std::vector<uint32_t> probed_vnis(const Switches& switches, size_t first = SIZE_
   return vnis;
 }
 
+TEST(Switches, TheBordersPeersAreProbedIfTheyAreOnTheCore) {
+  const auto address = [](const char* text) { return IpAddress::parse(text)->v4(); };
+  config::Site site{.core = {.switches = {kSwitch}, .subnet = *Prefix::parse("100.64.0.0/16")}};
+  site.borders.emplace().peers = {{address("100.64.0.2")}, {address("192.0.2.2")}};
+  Switches switches;
+  switches.set_site(&site);
+  EXPECT_THAT(probed_vnis(switches), SizeIs(1));
+}
+
 TEST(Switches, AFewRoutersAreProbedAndOfDifferentCustomersHoweverManyThereAre) {
   Switches switches;
   for (uint32_t id = 1; id <= 33; ++id) switches.set_customer(CustomerId{id}, customer_with(50, 100 * id));

@@ -38,12 +38,16 @@ std::vector<Prefix> routers_on(const config::Circuit& circuit, const Routers& ro
   return found;
 }
 
-// A reflector that is not on the core circuit is reached through a gateway.
+// A peer that is not on the core circuit is reached through a gateway. Another site's border has no fixed
+// switch.
 std::set<Ipv4Address> routers_on_core(const config::Site& site) {
-  std::set<Ipv4Address> routers(site.core.gateways.begin(), site.core.gateways.end());
-  for (const Ipv4Address reflector : site.reflectors) {
-    if (site.core.subnet.contains(IpAddress::from(reflector))) routers.insert(reflector);
+  std::set<Ipv4Address> routers(site.reflectors.begin(), site.reflectors.end());
+  for (const config::BorderPeer& peer :
+       site.borders ? site.borders->peers : std::vector<config::BorderPeer>()) {
+    if (peer.role != config::PeerRole::site) routers.insert(peer.address);
   }
+  std::erase_if(routers, [&](Ipv4Address each) { return !site.core.subnet.contains(IpAddress::from(each)); });
+  routers.insert(site.core.gateways.begin(), site.core.gateways.end());
   return routers;
 }
 
