@@ -25,15 +25,14 @@ constexpr Duration kTimeForLastWords = 5s;
 }  // namespace
 
 void Monitor::configure(Time now, const config::Router* config) {
-  const auto before = std::exchange(wanted_, std::nullopt);
+  wanted_.reset();
   if (config != nullptr && config->site.bmp) {
     const config::Collector& collector = *config->site.bmp;
     wanted_ = {{IpAddress::from(config->customer.identity.address.value_or(Ipv4Address{})),
                 IpAddress::from(collector.address), kLocalPort, collector.port},
                tcp::mss_for(Family::ipv4, config->site.core.mtu)};
   }
-  // A connection keeps its MSS, and stalls if that no longer fits the path.
-  if (wanted_ && wanted_->tuple == tcp_.tuple() && (!before || wanted_->mss >= before->mss)) return;
+  if (wanted_ && wanted_->tuple == tcp_.tuple()) return tcp_.limit_mss(wanted_->mss);
   if (greeted_) {
     Buffer message;
     bmp::encode_termination(message);
