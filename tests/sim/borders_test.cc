@@ -55,6 +55,19 @@ TEST_F(BehindBorders, PatchingEveryNodeTellsNobodyAnything) {
   expect_that_nobody_noticed();
 }
 
+TEST_F(BehindBorders, ABorderWithNoPeerOutsideIsNotReplacedWhileItsHostsStall) {
+  Json config = call("GET", "site").at("config");
+  config["borders"].erase("peers");
+  ASSERT_TRUE(call("POST", "apply", {{"site", config}}).contains("revision"));
+  timeline.run_for(5s);
+  const Names hosts = nodes_of("border:a");
+  for (const std::string& host : hosts) machine(host).pause();
+  timeline.run_for(3s);
+  for (const std::string& host : hosts) machine(host).resume();
+  timeline.run_for(20s);
+  EXPECT_EQ(call("GET", "customers/c-0").at("resets"), 0);
+}
+
 TEST_F(BehindBorders, TheCrashOfAnyOneNodeOfABorderTellsNobodyAnything) {
   for (const char* seat : {"owner", "shadow", "gate", "standby"}) reboot(nodes_of("border:a", {seat}));
   const lab::Figures total = finish();

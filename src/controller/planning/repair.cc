@@ -331,7 +331,8 @@ class Repairer {
     const auto may_wake = [&](const Process* host) {
       if (!host || fleet_.gone(*host)) return false;
       const proto::ReplicaReport* report = customer_.replica(*host);
-      if (report && report->established() == 0) return false;
+      // A border's count leaves out its sessions with the site's own sandboxes.
+      if (report && report->established() == 0 && !customer_.is_border()) return false;
       const Duration silence = fleet_.silence(witness, *host);
       return silence > 0s && silence < longest_stall(customer_);
     };
