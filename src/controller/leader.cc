@@ -11,6 +11,7 @@
 #include "controller/site/reports.h"
 #include "controller/site/site_format.h"
 #include "controller/site/trials.h"
+#include "ownership/timing.h"
 
 namespace perch::controller {
 namespace {
@@ -32,6 +33,14 @@ constexpr size_t kMostDoubted = 600;  // customers in one tick
 // lost.
 bool may_lack_entries_of(const Node& node, const Cell& cell) {
   return node.figures_after <= node.taken_for_gone_until || !node.strays.empty() || cell.era.is_gathering;
+}
+
+// A new leader has yet to hear of a node that runs, so it must not go by which of two namesakes calls first.
+bool keeps_its_name(const Node& node, Endpoint rival, const Cell& cell) {
+  if (node.up) return node.process().endpoint != rival;
+  return node.process().endpoint.address != rival.address &&
+         (cell.fleet.is_heard(node.process()) ||
+          cell.fleet.listening_time(cell.now()) - node.silent_since < ownership::kHostLost);
 }
 
 }  // namespace
@@ -149,7 +158,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
 Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   const Process process = ownership::from_proto(hello.process());
   const Node* known = cell.fleet.find(process.node);
-  if (known && known->up && known->process().endpoint != process.endpoint) {
+  if (known && keeps_its_name(*known, process.endpoint, cell)) {
     spdlog::error("event=name_in_use node={} at={} also_at={}", process.node, known->process().endpoint,
                   process.endpoint);
     cell.network.close(stream);

@@ -72,6 +72,13 @@ void TestSite::add_machine(const std::string& role, int index, sim::Machine::Boo
       std::make_unique<sim::Machine>(name, address, timeline, underlay, offset, 0, std::move(boot));
 }
 
+void TestSite::start_namesake(const std::string& host) {
+  const auto boot = [this](sim::Machine& machine) { return boot_node(machine, proto::ROLE_HOST, 0); };
+  machines_["namesake"] =
+      std::make_unique<sim::Machine>(host, Ipv4Address{0x0a00ffff}, timeline, underlay, 0s, 0, boot);
+  machine("namesake").start();
+}
+
 std::unique_ptr<runtime::Node> TestSite::boot_controller(sim::Machine& machine) {
   auto& store = stores_[machine.name()];
   store = std::make_unique<support::MemoryStore>(

@@ -92,6 +92,7 @@ class TestSite {
   void cut(const Names& one, const Names& other);
   void heal();
   void replace_leader();
+  void start_namesake(const std::string& host);  // at another address, as the machine "namesake"
 
   // Restarts the controllers on what `etcd.list("")` gave, as docs/perchd.md says; or on empty disks.
   void set_etcd_back_to(const Listing& snapshot);
