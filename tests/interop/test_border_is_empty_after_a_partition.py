@@ -9,6 +9,8 @@ from border_network import Network, site_peers, vpn
 from recoveries import Stream, announce_many, cut_off, losses, restart
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 ROUTES = 50_000
 
 
@@ -36,6 +38,7 @@ def cut(seconds):
 
 
 @pytest.mark.parametrize("seconds", [30, 50])
+@pytest.mark.known_bug("RV3", "losses_at_the_other_site")
 def test_no_route_is_withdrawn_as_the_cut_heals(world, seconds):
     assert losses_at_the_other_site(world, cut(seconds)) == (0, 0)
 

@@ -10,6 +10,8 @@ from borders import BORDERS, BehindBorders
 from large_tables import TableRouter, add_small_customer, announcements, counts, wait_until_protected
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 HOSTS, SMALL = 10, 40
 
 
@@ -52,12 +54,14 @@ def play(world, routes, budget, absent_routers, watch_s):
 
 
 @pytest.mark.parametrize("absent_routers", [True, False], ids=["absent_routers", "control"])
+@pytest.mark.known_bug("LD1", r"play\(world, 900_000, None, absent_routers, 45\) == \[900_000,")
 def test_a_full_table_is_not_withdrawn_under_the_default_budget(world, absent_routers):
     """2 x 900,000 prefixes are 4.5 s of the budget."""
     assert play(world, 900_000, None, absent_routers, 45) == [900_000, 900_000]
 
 
 @pytest.mark.parametrize("absent_routers", [True, False], ids=["absent_routers", "control"])
+@pytest.mark.known_bug("LD1", r"max\(play\(world, 600_000, 100_000, absent_routers, 85\)\) ==")
 def test_the_reflector_keeps_the_table_by_one_border_at_least(world, absent_routers):
     """2 x 600,000 prefixes are 12 s of the budget."""
     assert max(play(world, 600_000, 100_000, absent_routers, 85)) == 600_000

@@ -12,6 +12,8 @@ from hosts import Host
 from routers import Bird
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 PER_SECOND, SECONDS = 3000, 10
 
 
@@ -62,6 +64,7 @@ def flood(world, switches, by_broadcast=False, port=67):
 
 
 @pytest.mark.parametrize("by_broadcast", [False, True], ids=["unicast", "broadcast"])
+@pytest.mark.known_bug("CT16", "silences of an I/O node")
 def test_dhcp_replies_cost_another_customer_nothing(world, by_broadcast):
     flood(world, 256, by_broadcast)
 

@@ -3,9 +3,12 @@
 import time
 from contextlib import ExitStack, closing
 
+import pytest
 import speaker as bgp
 from scripted_router import IPV6, plain_update
 from scripted_site import Network, seconds_until, vpn
+
+pytestmark = pytest.mark.long
 
 MEMORY_MB, GROUPS, ROUNDS = 16, 200, 200
 
@@ -44,6 +47,7 @@ def memory_mb_after_the_flaps(world, steady_of):
         return max(megabytes for _, megabytes in borders)
 
 
+@pytest.mark.known_bug("CR9", "memory_mb_after_the_flaps")
 def test_the_borders_do_not_fill(world):
     assert memory_mb_after_the_flaps(world, lambda group: [f"2001:db8:{group:x}::/64"]) < MEMORY_MB / 4
 

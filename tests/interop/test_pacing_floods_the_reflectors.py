@@ -6,9 +6,12 @@ import time
 from collections import Counter
 from contextlib import closing
 
+import pytest
 from borders import BORDERS, BehindBorders
 from large_tables import TableReflector, TableRouter, announcements, wait_until_protected
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 ROUTES = 900_000
 
@@ -50,6 +53,7 @@ def play(world, tables, budget, watch_s):
         return max((announced + withdrawn).values(), default=0)
 
 
+@pytest.mark.known_bug("LD5", r"play\(world, 1, 30_000, 40\) <= 1\.5 \* 30_000")
 def test_a_low_budget_holds(world):
     assert play(world, 1, 30_000, 40) <= 1.5 * 30_000
 
@@ -58,6 +62,7 @@ def test_control_of_a_low_budget(world):
     assert play(world, 1, 100_000_000, 40) == 0
 
 
+@pytest.mark.known_bug("LD5", r"play\(world, 8, None, 55\) <= 1\.5 \* 400_000")
 def test_the_default_budget_holds(world):
     assert play(world, 8, None, 55) <= 1.5 * 400_000
 

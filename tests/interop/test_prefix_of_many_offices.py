@@ -3,8 +3,11 @@
 import threading
 from contextlib import closing
 
+import pytest
 from scripted_router import vpn_update
 from scripted_site import Network, seconds_until
+
+pytestmark = pytest.mark.long
 
 OFFICES = 5000
 
@@ -24,6 +27,7 @@ def seconds_to_learn_all_offices(world, other_prefixes):
         return took
 
 
+@pytest.mark.known_bug("CR10", "seconds_to_learn_all_offices")
 def test_shared_prefixes_are_learned_as_fast_as_others(world):
     assert seconds_to_learn_all_offices(world, lambda own: ["0.0.0.0/0", "192.168.1.0/24"]) < 10
 

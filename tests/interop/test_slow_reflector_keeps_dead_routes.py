@@ -5,10 +5,13 @@ import re
 import time
 from contextlib import closing
 
+import pytest
 from border_network import Network, vpn
 from scripted_router import plain_update
 from routers import Bird
 from world import eventually
+
+pytestmark = pytest.mark.long
 
 ROUTES, FAR = 150_000, "100.64.0.9"
 
@@ -50,6 +53,7 @@ def dead_routes_after_120_s(world, through_borders):
         return count
 
 
+@pytest.mark.known_bug("BD6", "dead_routes_after_120_s")
 def test_the_reflector_has_no_dead_route_after_120_s(world):
     assert dead_routes_after_120_s(world, through_borders=True) == 0
 
