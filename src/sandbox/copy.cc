@@ -148,12 +148,12 @@ Result<std::unique_ptr<Sandbox>> CopyReceiver::add(Time now, Bytes chunk, Format
     state_->attachments.push_back({std::make_shared<Buffer>(copy_of(bytes))});
   if (!in.ok()) return fail("the copy's buffers are malformed");
   if (in.empty()) return std::unique_ptr<Sandbox>();
-  const Bytes config = state_->copy ? Bytes() : in.get<Bytes>();
-  const auto saved = in.get<Bytes>();
+  const Bytes saved_config = state_->copy ? Bytes() : in.get<Bytes>();
+  const auto snapshot = in.get<Bytes>();
   const bool is_last = in.empty() || !in.get<bool>();
   if (!in.ok() || !in.empty()) return fail("the copy's snapshot is malformed");
-  const Result<> added =
-      state_->copy ? state_->add_slice(saved, is_last) : state_->add_snapshot(now, config, saved, spoken);
+  const Result<> added = state_->copy ? state_->add_slice(snapshot, is_last)
+                                      : state_->add_snapshot(now, saved_config, snapshot, spoken);
   state_->attachments.clear();
   if (!added) return added.error();
   return std::unique_ptr<Sandbox>(is_last ? new Sandbox(std::move(state_->copy)) : nullptr);
