@@ -1,13 +1,18 @@
 #include "daemon/token_files.h"
 
+#include <thread>
+
 #include <spdlog/spdlog.h>
 
 #include "daemon/files.h"
+#include "daemon/pause.h"
 #include "security/context.h"
 #include "security/token.h"
 
 namespace perch::daemon {
 namespace {
+
+constexpr Duration kRetryInterval = 1s;
 
 // Not in data_dir: the revocation must last as long as the file that names the token.
 std::filesystem::path revoked_tokens_file(const NodeConfig& config) {
@@ -23,11 +28,18 @@ class LocalTokenFiles final : public controller::TokenFiles {
   void note_first_token_revoked() override {
     if (is_revoked_) return;
     is_revoked_ = true;
-    if (const auto noted = append_to_file(revoked_tokens_file(config_), config_.admin_token_sha256 + "\n");
-        !noted) {
-      spdlog::error("event=revocation_not_noted cause=\"{}; delete admin_token_sha256 from {}\"",
-                    noted.error().message, config_.file.string());
-    }
+    const auto note = [this] {
+      return append_to_file(revoked_tokens_file(config_), config_.admin_token_sha256 + "\n");
+    };
+    const Result<> noted = note();
+    if (noted) return;
+    spdlog::error("event=revocation_not_noted cause=\"{}; mend that, or delete admin_token_sha256 from {}\"",
+                  noted.error().message, config_.file.string());
+    retries_ = std::jthread([note](const std::stop_token& stop) {
+      while (pause(stop, kRetryInterval)) {
+        if (note()) return spdlog::info("event=revocation_noted");
+      }
+    });
   }
 
   Result<std::string> mint() override {
@@ -51,6 +63,7 @@ class LocalTokenFiles final : public controller::TokenFiles {
  private:
   const NodeConfig& config_;
   bool is_revoked_;
+  std::jthread retries_;
 };
 
 }  // namespace

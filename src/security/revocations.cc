@@ -23,35 +23,57 @@ int verify(X509_STORE_CTX* chain, void* revocations) {
   return 0;
 }
 
+std::string text_of_serial(const ASN1_INTEGER& serial) {
+  return std::string(text_of(Bytes(ASN1_STRING_get0_data(&serial), ASN1_STRING_length(&serial))));
+}
+
+std::set<std::string> serials_in(X509_CRL& list) {
+  const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(&list);
+  std::set<std::string> serials;
+  for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i)
+    serials.insert(text_of_serial(*X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i))));
+  return serials;
+}
+
+// Null for each that is malformed.
+std::vector<RevocationList> lists_in(std::string_view pem) {
+  constexpr std::string_view kBegin = "-----BEGIN X509 CRL-----";
+  std::vector<RevocationList> lists;
+  for (size_t at = pem.find(kBegin); at != std::string_view::npos; at = pem.find(kBegin, at + 1))
+    lists.push_back(read_revocation_list(pem.substr(at)));
+  return lists;
+}
+
 }  // namespace
 
 Result<> Revocations::add(std::string_view list_pem, X509& authority) {
-  const RevocationList list = read_revocation_list(list_pem);
-  if (!list || X509_CRL_verify(list.get(), X509_get0_pubkey(&authority)) != 1)
+  const std::vector<RevocationList> lists = lists_in(list_pem);
+  const auto is_signed = [&](const RevocationList& list) {
+    return list && X509_CRL_verify(list.get(), X509_get0_pubkey(&authority)) == 1;
+  };
+  if (lists.empty() || !std::ranges::all_of(lists, is_signed))
     return fail("is not a revocation list of this site's authority");
-  const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(list.get());
-  const int size = sk_X509_REVOKED_num(entries);
   const std::scoped_lock lock(mutex_);
-  for (int i = 0; i < size; ++i) {
-    if (!flag_of(*X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, i)))->exchange(true))
-      ++count_;
+  for (const RevocationList& list : lists) {
+    const std::set<std::string> serials = serials_in(*list);
+    const size_t before = count_;
+    for (const std::string& serial : serials) count_ += flag_of(serial)->exchange(true) ? 0 : 1;
+    if (count_ == before) continue;
+    std::erase_if(lists_, [&](const auto& kept) { return std::ranges::includes(serials, kept.second); });
+    lists_.emplace(to_pem(*list), serials);
   }
-  if (size <= longest_) return Ok{};
-  longest_ = size;
-  latest_pem_ = to_pem(*list);
   return Ok{};
 }
 
-std::shared_ptr<std::atomic<bool>> Revocations::flag_of(const ASN1_INTEGER& serial) {
-  auto& flag =
-      revoked_[std::string(text_of(Bytes(ASN1_STRING_get0_data(&serial), ASN1_STRING_length(&serial))))];
+std::shared_ptr<std::atomic<bool>> Revocations::flag_of(const std::string& serial) {
+  auto& flag = revoked_[serial];
   if (!flag) flag = std::make_shared<std::atomic<bool>>(false);
   return flag;
 }
 
 Standing Revocations::standing_of(const X509& certificate) {
   const std::scoped_lock lock(mutex_);
-  return {flag_of(*X509_get0_serialNumber(&certificate))};
+  return {flag_of(text_of_serial(*X509_get0_serialNumber(&certificate)))};
 }
 
 void Revocations::apply_to(SSL_CTX& context) {
@@ -66,7 +88,19 @@ size_t Revocations::count() const {
 
 std::string Revocations::latest_pem() const {
   const std::scoped_lock lock(mutex_);
-  return latest_pem_;
+  std::multimap<size_t, std::string_view, std::greater<>> by_length;
+  for (const auto& [pem, serials] : lists_) by_length.emplace(serials.size(), pem);
+  std::string all;
+  for (const auto& [length, pem] : by_length) all += pem;
+  return all;
+}
+
+bool Revocations::has_more_than(std::string_view added_pem) const {
+  std::set<std::string> serials;
+  for (const RevocationList& list : lists_in(added_pem)) {
+    if (list) serials.merge(serials_in(*list));
+  }
+  return count() > serials.size();
 }
 
 Standing standing_of_peer(const SSL& connection) {

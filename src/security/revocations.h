@@ -7,6 +7,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "security/openssl.h"
 
@@ -15,7 +16,8 @@ namespace perch::security {
 // For any number of threads.
 class Revocations : public std::enable_shared_from_this<Revocations> {
  public:
-  // Fails unless `authority` has signed it. Nothing is ever taken off, so an old list does no harm.
+  // Takes one list or several. Fails unless `authority` has signed them. Nothing is ever taken off, so an old
+  // list does no harm.
   Result<> add(std::string_view list_pem, X509& authority);
 
   // Only for a certificate that the authority has signed, since each is remembered.
@@ -25,16 +27,18 @@ class Revocations : public std::enable_shared_from_this<Revocations> {
   void apply_to(SSL_CTX& context);
 
   [[nodiscard]] size_t count() const;
-  [[nodiscard]] std::string latest_pem() const;  // the longest list so far, if any
+  // The lists that together name them all, the longest first. As a rule that is one, but each copy of the
+  // site's folder keeps a list of its own.
+  [[nodiscard]] std::string latest_pem() const;
+  [[nodiscard]] bool has_more_than(std::string_view added_pem) const;
 
  private:
-  std::shared_ptr<std::atomic<bool>> flag_of(const ASN1_INTEGER& serial);
+  std::shared_ptr<std::atomic<bool>> flag_of(const std::string& serial);
 
   mutable std::mutex mutex_;
   std::map<std::string, std::shared_ptr<std::atomic<bool>>> revoked_;  // by serial number
   size_t count_ = 0;
-  int longest_ = 0;
-  std::string latest_pem_;
+  std::map<std::string, std::set<std::string>> lists_;  // the serial numbers in each, by its PEM
 };
 
 // Of the peer's certificate, by the Revocations that were applied to the connection's context.

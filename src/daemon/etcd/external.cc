@@ -192,10 +192,6 @@ Result<ClusterIdentity> check_site(const Survey& survey, const NodeConfig& confi
   return fits ? identity : fits.error();
 }
 
-int entries_in(const std::string& good_list) {
-  return sk_X509_REVOKED_num(X509_CRL_get_REVOKED(security::read_revocation_list(good_list).get()));
-}
-
 // That etcd knows nothing of the site's authority, and lets a replaced controller in. So the controllers keep
 // the revocation list there, and one that finds itself on it stays out. The list is signed.
 Result<> share_revocations(Client& member, const NodeConfig& config) {
@@ -204,7 +200,7 @@ Result<> share_revocations(Client& member, const NodeConfig& config) {
   if (!stored) return stored.error();
   const bool is_good = static_cast<bool>(config.credentials->revoke(stored->value()));
   const std::string ours = config.credentials->revocations().latest_pem();
-  if (!ours.empty() && (!is_good || entries_in(ours) > entries_in(stored->value())))
+  if (!ours.empty() && (!is_good || config.credentials->revocations().has_more_than(stored->value())))
     (void)replace_key(member, *stored, ours);
   return Ok{};
 }
