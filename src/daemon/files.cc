@@ -63,7 +63,11 @@ Result<> replace_file(const std::filesystem::path& file, std::string_view text) 
 }
 
 Result<> create_file(const std::filesystem::path& file, std::string_view text) {
-  return write_in_place(file, O_EXCL, text);
+  if (!Descriptor(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
+    return system_failure("cannot write " + file.string());
+  auto written = write_in_place(file, O_NOFOLLOW, text);
+  if (!written) unlink(file.c_str());
+  return written;
 }
 
 Result<> append_to_file(const std::filesystem::path& file, std::string_view text) {

@@ -118,3 +118,12 @@ def test_a_resume_toward_another_build_repeats_the_nodes_that_were_done(site):
     site.patch("--to", "perchd b1 (formats 5-5)", first="test {node} = io-0", exits=1)
     site.patch("--to", "perchd b0 (formats 5-5)", "--resume", "--skip", "io-1")
     assert site.node("io-0")["build"] == "b0"
+
+
+def test_a_log_whose_last_line_was_cut_short_is_resumed(site):
+    site.patch(first="test {node} = io-0", exits=1)
+    with (site.folder / "log").open("a") as log:
+        log.write('{"node":"io')
+    site.patch("--resume", first="false", exits=1)
+    site.patch("--resume")
+    assert [site.restarts(node) for node in ("io-0", "io-1")] == [1, 1]

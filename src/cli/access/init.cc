@@ -66,6 +66,7 @@ void replace_private_file(const fs::path& file, std::string_view text) {
   fs::remove(draft);
   create_private_file(draft, text);
   rename(draft, file);
+  sync_folder_of(file);
 }
 
 std::vector<fs::path> node_folders(const fs::path& folder) {
@@ -125,14 +126,21 @@ void write_node(const fs::path& site_folder, const Authority& authority, const N
                 const std::string& more) {
   const security::Identity& identity = node.identity;
   const fs::path folder = site_folder / identity.name;
-  create_directory(folder);
-  create_private_file(folder / kKeyFile, authority.issue(identity));
-  create_private_file(folder / "ca.pem", authority.certificate_pem());
-  if (exists(site_folder / kRevokedFile))
-    create_private_file(folder / kRevokedFile, read_text(site_folder / kRevokedFile));
-  create_private_file(folder / "node.yaml",
-                      fmt::format("name: \"{}\"\nrack: \"{}\"\naddress: {}\n{}{}", identity.name, node.rack,
-                                  identity.address, read_text(site_folder / kControllersFile), more));
+  const bool is_new = create_directory(folder);
+  try {
+    create_private_file(folder / "ca.pem", authority.certificate_pem());
+    if (exists(site_folder / kRevokedFile))
+      create_private_file(folder / kRevokedFile, read_text(site_folder / kRevokedFile));
+    create_private_file(folder / "node.yaml",
+                        fmt::format("name: \"{}\"\nrack: \"{}\"\naddress: {}\n{}{}", identity.name, node.rack,
+                                    identity.address, read_text(site_folder / kControllersFile), more));
+    create_private_file(folder / kKeyFile,
+                        authority.issue(identity));  // last, as it makes the folder a node's
+    sync_folder_of(folder);
+  } catch (const Failure&) {
+    if (std::error_code ignored; is_new) remove_all(folder, ignored);
+    throw;
+  }
   fmt::print("{}: copy it to /etc/perch on {}, and run there: perchd {} --config /etc/perch/node.yaml\n",
              folder.string(), identity.address, name_of(identity.role));
 }
@@ -236,6 +244,7 @@ void init(const Arguments& arguments) {
     give_up(Cause::bad_input, "a site has up to {} controllers", kMaxControllers);
 
   if (create_directories(folder)) permissions(folder, fs::perms::owner_all);
+  sync_folder_of(canonical(folder));
   create_private_file(folder / kAuthorityFile, authority.secret_pem());
   create_private_file(folder / kAdminFile, security::print_context({admin}));
   create_private_file(folder / kControllersFile, controllers);

@@ -10,6 +10,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "cli/access/secret_file.h"
 #include "cli/failure.h"
 
 namespace perch::cli {
@@ -35,6 +36,10 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
 
   std::ifstream lines(file_);
   for (std::string line; std::getline(lines, line);) {
+    if (lines.eof() && line.starts_with('{')) {  // a write was cut short
+      std::filesystem::resize_file(file_, std::filesystem::file_size(file_) - line.size());
+      break;
+    }
     try {
       const auto json = nlohmann::json::parse(line);
       if (json.contains("nonce")) {
@@ -58,6 +63,7 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
   if (resume) return;
   nonce_ = fmt::format("-{:08x}", std::random_device()());
   append(nlohmann::json{{"nonce", nonce_}}.dump());
+  sync_folder_of(file_);
 }
 
 PatchLog::Entry PatchLog::find(const std::string& site, const std::string& node) const {
@@ -111,10 +117,11 @@ std::optional<std::string> PatchLog::unfinished_site_beside(const std::set<std::
 }
 
 void PatchLog::append(const std::string& line) {
-  fmt::print(stream_.get(), "{}\n", line);
-  if (std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0) {
-    give_up(Cause::failed, "cannot write {}: {}", file_, std::strerror(errno));
-  }
+  // Nothing may follow a line that was cut short.
+  if (write_error_ == 0 && (std::fputs((line + '\n').c_str(), stream_.get()) == EOF ||
+                            std::fflush(stream_.get()) != 0 || fsync(fileno(stream_.get())) != 0))
+    write_error_ = errno;
+  if (write_error_ != 0) give_up(Cause::failed, "cannot write {}: {}", file_, std::strerror(write_error_));
 }
 
 std::string PatchLog::id() const {

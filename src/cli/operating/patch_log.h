@@ -55,6 +55,7 @@ class PatchLog {
   std::string file_;
   std::string nonce_;  // a new file often gets the inode of one that was deleted
   std::unique_ptr<FILE, int (*)(FILE*)> stream_;
+  int write_error_ = 0;
   mutable std::mutex mutex_;
   std::map<std::pair<std::string, std::string>, Entry> entries_;
   std::map<std::string, PatchReport> reports_;
