@@ -23,18 +23,19 @@ Result<Disk> Disk::open(const NodeConfig& config) {
 
   const std::filesystem::path file = disk.folder_ / kRecordFile;
   std::error_code error;
-  if (!std::filesystem::exists(file, error) && !error) {
-    // Nothing tells how old a log without a record is.
-    disk.record_.outdated = disk.has_log();
-    if (const auto saved = replace_file(file, to_json(disk.record_)); !saved) return saved.error();
-    return disk;
+  if (std::filesystem::exists(file, error) || error) {
+    const auto text = read_file(file);
+    if (!text) return text.error();
+    if (const auto record = parse_record(*text)) {
+      disk.record_ = *record;
+      return disk;
+    }
+    spdlog::error("event=etcd_record_damaged file={}", file.string());
+    if (const auto kept = replace_file(file.string() + ".damaged", *text); !kept) return kept.error();
   }
-  const auto text = read_file(file);
-  if (!text) return text.error();
-  const auto record = parse_record(*text);
-  if (!record)
-    return fail("{} is damaged; if the other controllers are well, empty this folder", file.string());
-  disk.record_ = *record;
+  // Nothing tells how old a log without a record is.
+  disk.record_.outdated = disk.has_log();
+  if (const auto saved = replace_file(file, to_json(disk.record_)); !saved) return saved.error();
   return disk;
 }
 

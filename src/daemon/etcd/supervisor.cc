@@ -341,14 +341,27 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   if (!members) return Ok{};
   const Member* own = find_own(*members);
   if (own == nullptr) return fail("this member has been removed");
-  return own->is_learner && !own->name.empty() ? ask_for_promotion(member, *quorum) : Ok{};
+  return own->is_learner && !own->name.empty() ? ask_for_promotion(member, *quorum, others) : Ok{};
+}
+
+// One that differs may itself be the damaged one. Fails if that cannot be told yet.
+Result<bool> Supervisor::matches_a_voter(Client& learner, const std::vector<Standing>& others) const {
+  Result<bool> outcome = fail("no voter answers");
+  for (const Standing& other : others) {
+    std::optional<Client> voter = others_.find_quorum({other});
+    if (!voter) continue;
+    outcome = holds_same_data(learner, *voter);
+    if (!outcome || *outcome) break;
+    spdlog::error("event=etcd_voter_differs controller={}", other.name);
+  }
+  return outcome;
 }
 
 // Fails if the learner's data is not the voters'. It then joins afresh.
-Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum) {
+Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum, const std::vector<Standing>& others) {
   publish(State::learning);
   if (!has_same_data_) {
-    const Result<bool> same = holds_same_data(learner, quorum);
+    const Result<bool> same = matches_a_voter(learner, others);
     if (!same) return Ok{};
     if (!*same) {
       spdlog::error("event=etcd_data_differs");
