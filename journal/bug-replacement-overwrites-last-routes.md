@@ -23,4 +23,4 @@ Connected routes, and static ones that beat BGP, are written at once.
 `test_internet_overwrites_last_routes.py` and `test_two_offices_loop_their_lan.py`.
 
 **Cost.** A router that died with the hosts keeps its traffic until it is found dead, about 6 s after the replacement starts. One that answers ARP but neither forwards nor speaks BGP, or a dead multihop one, keeps it until 75 s after the fault.
-A deferred route takes as much of the gate's memory as any other. The table stream has two new fields and no new format. An I/O node of the last release skips them, so until it is upgraded it takes floating routes from a new host at once.
+A deferred route takes as much of the gate's memory as any other. The table stream has three new fields and no new format. The fix needs both ends upgraded; until then an overlay works as it did.

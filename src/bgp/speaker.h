@@ -90,8 +90,8 @@ class Speaker {
   }
 
   // After an outage, static routes are relearned by their next hops. Recovery waits while this is set.
-  void set_awaits_next_hops(bool awaits) { has_work_ |= std::exchange(awaits_static_bfd_, awaits) != awaits; }
-  [[nodiscard]] bool awaits_next_hops() const { return awaits_static_bfd_; }
+  void set_awaits_next_hops(bool awaits) { has_work_ |= std::exchange(awaits_next_hops_, awaits) != awaits; }
+  [[nodiscard]] bool awaits_next_hops() const { return awaits_next_hops_; }
 
   // Gives up on the last words of each session that has a successor. A session that comes up leaves work to
   // do, so call it before work().
@@ -159,7 +159,7 @@ class Speaker {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
-            awaits_static_bfd_);
+            awaits_next_hops_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -230,7 +230,7 @@ class Speaker {
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;
   bool running_ = false;
-  bool awaits_static_bfd_ = false;
+  bool awaits_next_hops_ = false;
   bool has_unowned_excess_ = false;  // perhaps: a limit was lowered, or memory has jumped past it
   std::optional<uint64_t> size_when_host_filled_;  // of the table
   std::unique_ptr<Monitor> monitor_;               // only while the site has a collector

@@ -147,9 +147,9 @@ void Speaker::flush_stale_reflectors(PeerContext& context) {
 }
 
 Recovery::Progress Speaker::recovery_progress() const {
-  Recovery::Progress progress{.feeding = table_.has_work() || awaits_static_bfd_,
-                              .customers = !awaits_static_bfd_,
-                              .told = !awaits_static_bfd_};
+  Recovery::Progress progress{.feeding = table_.has_work() || awaits_next_hops_,
+                              .customers = !awaits_next_hops_,
+                              .told = !awaits_next_hops_};
   for (const Peer& peer : peers_) peer.report_to(progress, table_);
   const auto has_sent_backbone = [](const Peer& peer) {
     return peer.is_reflector() && peer.has_sent_table();

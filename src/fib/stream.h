@@ -43,7 +43,8 @@ struct Version {
 struct Answer {
   Version version;
   bool is_in_use = false;
-  bool is_overlaid = false;  // it has entries that are from before a restart, and yet to be swept
+  bool is_overlaid = false;    // it has entries that are from before a restart, and yet to be swept
+  bool heeds_awaited = false;  // otherwise it applies every entry of an overlay at once; see Awaited
 };
 
 // What holds once a chunk has been applied.

@@ -78,7 +78,8 @@ class Publisher::Slice {
     update_.routes.reserve(std::min<size_t>(source_.table.prefixes(), room_ / kRouteBytes.ipv4));
     return routes_.visit(from, [this](const Prefix& prefix, const routing::FibEntry& entry) {
       if (!has_room()) return false;
-      add_route(prefix, entry);
+      if (!(entry.is_floating && publisher_.walk_skips_floating_ && publisher_.is_walking()))
+        add_route(prefix, entry);
       return true;
     });
   }
@@ -142,8 +143,11 @@ class Publisher::Slice {
   size_t used_ = 0;
 };
 
-Publisher::Publisher(const FibSource& source, bool is_overlay)
-    : cursor_(source.log.end()), is_overlay_(is_overlay), walk_(Prefix{}) {
+Publisher::Publisher(const FibSource& source, bool is_overlay, bool gate_heeds_awaited)
+    : cursor_(source.log.end()),
+      is_overlay_(is_overlay),
+      walk_skips_floating_(is_overlay && !gate_heeds_awaited),
+      walk_(Prefix{}) {
   source.table.known_pes().for_each([this](Ipv4Address pe) {
     unsent_.push_back({FibKey::Kind::pe, 0, IpAddress::from(pe)});
   });

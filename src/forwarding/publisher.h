@@ -23,7 +23,8 @@ class Publisher {
  public:
   // For an empty table, or an overlay. An overlay leaves out the prefixes that have a static route with BFD,
   // or by a next hop that has not answered, until the sandbox knows which of those work.
-  explicit Publisher(const FibSource& source, bool is_overlay = false);
+  // Its walk also leaves out floating routes, unless the gate can itself keep them off its last routes.
+  explicit Publisher(const FibSource& source, bool is_overlay = false, bool gate_heeds_awaited = false);
   // For a table that has all changes before `cursor`, and no group defined.
   explicit Publisher(uint64_t cursor, bool is_overlay = false) : cursor_(cursor), is_overlay_(is_overlay) {}
 
@@ -45,6 +46,7 @@ class Publisher {
 
   uint64_t cursor_;
   bool is_overlay_ = false;
+  bool walk_skips_floating_ = false;
   std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
   std::optional<Prefix> walk_;           // the next route
   Prefix resend_from_;                   // the next route, while the cursor is at kEveryRoute

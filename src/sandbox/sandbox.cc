@@ -44,9 +44,9 @@ bool awaits_static_bfd(const ControlPlane& control) {
 }
 
 // A forwarding::Publisher may have left them out of an overlay.
-void log_routes_with_next_hops(const config::Packed& config, routing::FibLog& log) {
+void log_static_routes(const config::Packed& config, routing::FibLog& log) {
   for (const config::StaticRoute& route : config.static_routes()) {
-    if (!route.via.empty()) log.add_route(route.prefix);
+    if (!route.via.empty() || route.distance > config::kEbgpDistance) log.add_route(route.prefix);
   }
 }
 
@@ -62,11 +62,14 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
     fib_log.add_route(forwarding::kEveryRoute);
   CountingSink frames(forwarder, out.frames);
   CountingSink segments(forwarder, out.segments);
-  const bool awaited_next_hops = awaits_next_hops(control);
-  const bool awaited_bfd = awaits_static_bfd(control);
+  // Each of these holds only while the one before it does, so the array falls whenever one of them ends.
+  const auto relearning = [this] {
+    return std::array{control.speaker().is_relearning(), awaits_next_hops(control),
+                      awaits_static_bfd(control)};
+  };
+  const auto was_relearning = relearning();
   const uint32_t backbone_prefixes = control.apply(time, input, {frames, segments}, validator);
-  if ((awaited_next_hops && !awaits_next_hops(control)) || (awaited_bfd && !awaits_static_bfd(control)))
-    log_routes_with_next_hops(*control.config(), fib_log);
+  if (relearning() < was_relearning) log_static_routes(*control.config(), fib_log);
   if (change != nullptr) forwarder.configure();
   if (const auto* passed = std::get_if<input::PassOn>(&input)) {
     forwarder.set_waiting(time, passed->packets);

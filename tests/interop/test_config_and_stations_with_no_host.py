@@ -62,7 +62,6 @@ def test_a_removed_static_route_stops_forwarding_with_no_host(offices):
     assert [offices.arrivals("10.9.0"), offices.arrivals("10.1.0")] == [0, FLOWS]
 
 
-@pytest.mark.known_bug("RV15", r"offices\.arrivals\(.10\.1\.5.\) == FLOWS")
 def test_a_removed_discard_route_stops_discarding_once_a_replacement_runs(offices):
     offices.site.kill(*offices.site.names("host"))
     offices.remove_static_route("10.1.5.0/24")

@@ -88,6 +88,24 @@ TEST(FloatingRoute, SettlesWhenTwoPesHaveOne) {
   EXPECT_THAT(next_hops(vpn, vpn.west, kOffice), ElementsAre(kEastPe));
 }
 
+TEST(FloatingRoute, DoesNotOverlayTheGatesLastRoutesAfterACrash) {
+  Vpn vpn;
+  set_routes(vpn, vpn.west, {{prefix(kOffice), {}, 250}});
+  vpn.run_for(10s);
+  vpn.west.start_replacement(vpn.now, 1s);
+  sandbox::Sandbox& west = vpn.west.owner();
+  west.fib_log().enable(true);
+  forwarding::Publisher publisher(west.fib_source(vpn.now), /*is_overlay=*/true);
+  const auto is_published = [&] {
+    const fib::Update update = publisher.take(west.fib_source(vpn.now), 1 << 20);
+    return std::ranges::any_of(update.routes,
+                               [](const auto& route) { return route.prefix == prefix(kOffice); });
+  };
+  EXPECT_FALSE(is_published());
+  ASSERT_TRUE(vpn.run_until([&] { return !west.summary().relearning; }));
+  EXPECT_TRUE(is_published());
+}
+
 // The first branch has no BGP, and runs BFD for a static route as the west does.
 void use_static_bfd(Vpn& vpn) {
   vpn.west.configure(vpn.now, [](config::Customer& customer) {

@@ -53,7 +53,8 @@ class Replacement : public testing::Test {
 
   void open_stream(bool is_overlay) {
     vpn.west.owner().fib_log().enable(true);
-    publisher_ = forwarding::Publisher(vpn.west.owner().fib_source(vpn.now), is_overlay);
+    publisher_ =
+        forwarding::Publisher(vpn.west.owner().fib_source(vpn.now), is_overlay, /*gate_heeds_awaited=*/true);
   }
 
   Vpn vpn;

@@ -91,7 +91,7 @@ void TableStream::open(const TableSource& source, const fib::Answer& gates_table
     const bool has_last_routes =
         gates_table.is_in_use && (is_to_gate_ || answer_.version.complete >= gates_table.version.newest);
     start_ = source.is_recovering && has_last_routes && !has_opened_ ? Start::overlay : Start::replace;
-    publisher_.emplace(source.entries, start_ == Start::overlay);
+    publisher_.emplace(source.entries, start_ == Start::overlay, answer_.heeds_awaited);
   }
   const bool is_overlaid = start_ == Start::overlay || (start_ == Start::resume && answer_.is_overlaid);
   wants_neighbours_after_ = is_to_gate_ && is_overlaid ? std::optional(fib::Neighbour{}) : std::nullopt;

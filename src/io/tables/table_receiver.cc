@@ -85,7 +85,7 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
     send(customer, fib::Reset{});
   } else if (offer != nullptr) {
     send(customer, fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable(),
-                               customer.table.is_overlaid});
+                               customer.table.is_overlaid, /*heeds_awaited=*/true});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
   }
