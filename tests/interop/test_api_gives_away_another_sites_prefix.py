@@ -1,0 +1,41 @@
+"""A bank in ams has a public prefix. A provisioner in fra stores a stranger through the API, which asks no other site.
+"""
+
+from contextlib import closing
+
+import pytest
+from api_requests import Api, new_token
+from test_borders import JoinedSites
+from test_internet_access import answers
+from test_internet_between_sites import add_bank, sell_internet
+from world import eventually
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.known_bug("KN37", "the bank's answers go to the florist")
+@pytest.mark.parametrize("prefix", ["203.0.113.0/25", "198.51.100.0/25"], ids=["half_of_the_banks", "control"])
+def test_a_stranger_in_another_site_draws_none_of_a_public_prefixs_packets(world, prefix):
+    with closing(JoinedSites(world)) as net:
+        for site in net.sites.values():
+            sell_internet(site)
+        _, upstream = net.add("ams", "north", "0.0.0.0/0", vpn={}, internet="gateway")
+        upstream.run("ip address add 8.8.8.8 dev lo")
+        bank = add_bank(net, "ams")
+        florist, shop = net.add("fra", "florist", prefix, vpn={})
+        shop.run("nft 'add table ip watch; add chain ip watch arrivals { type filter hook prerouting priority 0; };"
+                 "add rule ip watch arrivals ip daddr 203.0.113.1 counter drop'")
+        net.start(wait=False)
+        eventually(lambda: answers(bank, "203.0.113.1", "8.8.8.8"))
+
+        fra = net.sites["fra"]
+        portal = Api(fra, new_token(fra, "portal", "provisioner"))
+        florist |= {"internet": "default", "public_prefixes": [prefix]}
+        status, answer = portal.change("POST", "/v1/apply", {"customers": [florist]})
+        assert status in (200, 409), answer
+        if status == 200:
+            eventually(lambda: prefix in upstream.prefixes())
+
+        is_answered = answers(bank, "203.0.113.1", "8.8.8.8")
+        assert "packets 0 " in shop.run("nft list table ip watch"), "the bank's answers go to the florist"
+        assert is_answered
