@@ -1,0 +1,13 @@
+# A gate that falls silent can cost its customers over 100 ms of packets
+
+Bug KN126. Open. Effect: overload.
+
+**Found by** a reading of the project's own records, KN126.
+
+**How it showed.** [Its run](every-scenario.md#what-still-fails) with borders had a gap of 100.8 ms, on a shared machine. The late frames of the run with direct peering are [LD9](bug-lab-convicts-the-allowed-late-batch.md).
+
+**Cause.** Not traced. The lease takes 77 ms of the 100.
+
+**Until it is fixed.** Give I/O nodes cores of their own.
+
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k gate-silent`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.

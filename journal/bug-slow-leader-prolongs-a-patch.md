@@ -1,0 +1,13 @@
+# With borders and a slow leader, a patch takes over twice as long, and loses packets
+
+Bug KN127. Open. Effect: overload.
+
+**Found by** a reading of the project's own records, KN127.
+
+**How it showed.** [Its run](every-scenario.md#what-still-fails) had made 1,750 of 2,500 moves after 200 s, and may take 150. It was stopped. With direct peering it took under 80 s.
+
+**Cause.** Not traced. It had another lab beside it when it lost packets.
+
+**Until it is fixed.** Give controllers CPU to spare, and allow a patch more time.
+
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k slow-leader`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.

@@ -1,0 +1,57 @@
+"""The files of scenarios/ whose latest run failed, unchanged, with that run's backbone and, if it was recorded, seed.
+
+Each needs the whole machine: /usr/bin/python3 -m pytest tests/scenarios/test_failing_scenarios.py -k NAME
+"""
+
+import os
+import re
+
+import pytest
+from lab_program import ROOT, Lab
+
+pytestmark = pytest.mark.long
+known_bug = pytest.mark.known_bug
+
+LOSS = r"(forwarding|moves): lost \d+ packets"
+SHORT_LOAD = "load: the lab offered only"
+NO_START = "run: time 0 was never reached"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="XDP needs root")
+
+
+def run(name, backbone, seed, *marks):
+    return pytest.param(ROOT / f"scenarios/{name}.yaml", backbone, seed, marks=marks, id=f"{name}-{backbone}")
+
+
+RUNS = [
+    run("reflector-reboot", "borders", 53910, known_bug("KN119", f"expect: delay_p99_us|{SHORT_LOAD}")),
+    run("crash-80-no-copy", "direct", 29505, known_bug("KN120", "expect: backbone_withdrawals")),
+    run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)")),
+    run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
+    run("machines-fail-on-one-machine", "borders", 99703, known_bug("KN123", "expect: customer_updates")),
+    run("busy-gates-patched", "borders", 83413,
+        known_bug("KN124", f"{LOSS}|expect: (steps.1.packets_lost|worst_loss_window_ms)")),
+    run("overloaded-gates", "borders", 98211, known_bug("KN125", "expect: groups.light.(loss_percent|delay_p99_us)")),
+    run("overloaded-gates", "direct", 99318, known_bug("KN125", "expect: groups.light.delay_p99_us")),
+    run("gate-silent", "borders", 57229, known_bug("KN126", "expect: worst_gap_ms")),
+    run("slow-leader", "borders", 82630, known_bug("KN127", f"{LOSS}|expect: (patch_all_s|packets_lost|moves) ")),
+    run("large-site", "borders", 5002, known_bug("KN128", NO_START), needs_root),
+    run("full-site-plain", "direct", 90412,
+        known_bug("KN129", f"{LOSS}|{SHORT_LOAD}|expect: (packets_lost|pps_delivered|route_delay_max_ms)"), needs_root),
+    run("ten-million", "direct", 1, known_bug("KN129", f"{LOSS}|{SHORT_LOAD}|expect: packets_lost"), needs_root),
+    run("fleet-on-one-machine", "direct", 1, known_bug("KN130", NO_START)),
+]
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < os.cpu_count(), reason="needs every core of the machine")
+@pytest.mark.parametrize("file, backbone, seed", RUNS)
+def test_the_scenario_passes(request, tmp_path, file, backbone, seed):
+    with Lab(tmp_path, "run", file, "--backbone", backbone, "--seed", seed, "--report", "report.json") as lab:
+        violations = [f"{each['promise']}: {each['evidence']}" for each in lab.report()["violations"]]
+    # A run that did not start misses its expectations too.
+    violations = [each for each in violations if each.startswith(NO_START)] or violations
+
+    # The symptom must not hide a violation of another kind, and no mark excuses pytest.fail().
+    symptoms = [mark.args[1] for mark in request.node.iter_markers("known_bug")]
+    if others := [each for each in violations if not any(re.search(symptom, each) for symptom in symptoms)]:
+        pytest.fail("\n".join(others))
+    assert not violations, "\n".join(violations)
