@@ -1,0 +1,13 @@
+# On the page, a drain that lost sessions is as green as one that is safe
+
+Bug WB2. Open. Effect: status.
+
+**Found by** an independent test of the web page, WB2.
+
+**How it showed.** A session was broken while an I/O node drained. The node's tile had a green "drained", and the drain a green "done". Only the text beside the drain tells of the loss.
+
+**Cause.** The badges in `web/drain.js` and `web/views/site.js` go by the drain's state, and not by `lost_sessions`.
+
+**Until it is fixed.** Look for the words "Safe to switch off", or use `perch drain`, which exits 1.
+
+**Test.** `tests/web/test_page_after_faults.py`. No fix has been tried.

@@ -1,0 +1,13 @@
+# The page says "no controller answers" while some do, and "Outcome unknown" of a dry run
+
+Bug WB8. Open. Effect: status.
+
+**Found by** an independent test of the web page, WB8.
+
+**How it showed.** With a customer's token, the controller that served the page died, and two were left. A token with `€` in it gets the same words from a healthy site. Drain, on a site with no controller, said "Outcome unknown" though it had sent only a dry run.
+
+**Cause.** In `web/fleet.js`, a customer's token learns of no other controller, any failure of `fetch` is taken for silence, and `post` takes every request for a change.
+
+**Until it is fixed.** Open the page at another controller, and check the token. A drain is not asked for until you have agreed to it in the dialog.
+
+**Test.** `tests/web/test_page_after_faults.py` and `tests/web/test_page_misleads.py`. No fix has been tried.
