@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -138,6 +139,17 @@ TEST_P(VpnRoute, WinsOnlyIfItIsUsableAndCanBeWithdrawn) {
 
 INSTANTIATE_TEST_SUITE_P(With, VpnRoute, ::testing::ValuesIn(offers()),
                          [](const auto& each) { return each.param.name; });
+
+TEST(VpnRouteWithoutTheBottomBit, IsUsedThoughItsRdLooksLikeALabel) {
+  const KnownBug bug("KN23", "lost with the RD 0001 0b000001 0005");
+  for (const char* rd : {"0001 0a000001 0005", "0001 0b000001 0005"}) {
+    Sim sim;
+    sim.start();
+    sim.reflector(0).send(announcement({.labels = "000640", .rd = rd}, prefix("20.0.2.0/24")));
+    sim.settle();
+    EXPECT_TRUE(sim.ce(0).routes.contains(prefix("20.0.2.0/24"))) << "lost with the RD " << rd;
+  }
+}
 
 TEST(VpnRouteBeyondTheCoreSubnet, IsUsedOnlyWhileTheSiteHasAGateway) {
   Sim sim;

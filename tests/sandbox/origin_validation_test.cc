@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "net/vpn.h"
 #include "rpki/source.h"
 
@@ -110,6 +111,16 @@ TEST_F(Origins, KeepTheirVerdictsOnAHostWithNoData) {
   EXPECT_EQ(passed_on(), 2);
   set_data(roa_for(kStranger));
   EXPECT_EQ(passed_on(), 0);
+}
+
+TEST_F(Origins, ThatTheLastDataForbadeAreNotAcceptedAfreshOnAHostWithNoData) {
+  const KnownBug bug("KN40", "an invalid route is passed on");
+  start(roa_for(kStranger));
+  move_to_host_with({});
+  ASSERT_EQ(passed_on(), 0);
+  configure(vpn().branch(1),
+            [](config::Customer& customer) { customer.static_routes.push_back({Vpn::route(1, kRoutes)}); });
+  EXPECT_EQ(passed_on(), 0) << "an invalid route is passed on";
 }
 
 TEST_F(Origins, WaitForTheFirstDataOfAHostThatHasJustStarted) {

@@ -1,0 +1,49 @@
+// A switch has a static entry that names the gate, and sends nothing while that gate is drained.
+
+#include "../known_bug.h"
+#include "lab/model/addresses.h"
+#include "seats_fixture.h"
+#include "wire/ip_frame.h"
+#include "wire/vxlan.h"
+
+namespace perch::sim {
+namespace {
+
+class QuietSwitch : public SeatsTest {
+ protected:
+  QuietSwitch() : SeatsTest({.name = "c", .hold_s = 180}) {}
+
+  void pin_to(const Machine& gate) {
+    underlay.set_filter([this, &gate](Ipv4Address from, const Datagram& datagram) {
+      if (from != switch_address(lab::SwitchRole::customers)) return false;
+      bool is_for_the_sandbox = false;
+      std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
+        is_for_the_sandbox =
+            wire::parse_ethernet(frame).value().destination == lab::sandbox_mac(plan.customer(0));
+      });
+      if (!is_for_the_sandbox || is_quiet) return is_for_the_sandbox;
+      if (datagram.peer.address == gate.address()) return false;
+      timeline.after(1us, [this, &gate, from, bytes = copy_of(datagram.bytes)] {
+        underlay.send({from, kOutsidePort}, {{gate.address(), kOutsidePort}, bytes});
+      });
+      return true;
+    });
+  }
+
+  bool is_quiet = true;
+};
+
+TEST_F(QuietSwitch, ThatHasNotFollowedKeepsTheOldGatesDrainUnfinished) {
+  const KnownBug bug("KN16", "called safe to switch off");
+  start_customers();
+  const Machine& gate = holder_of("gate");
+  pin_to(gate);
+  call("POST", "drain", {{"nodes", {gate.name()}}});
+  timeline.run_for(15s);
+  EXPECT_NE(get("nodes/" + gate.name())["drain"]["state"], "done") << "it is called safe to switch off";
+  is_quiet = false;
+  EXPECT_TRUE(becomes("nodes/" + gate.name(), "/drain/state", "blocked"));
+}
+
+}  // namespace
+}  // namespace perch::sim
