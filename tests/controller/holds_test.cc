@@ -108,6 +108,18 @@ TEST_F(Holds, ARestoreThatPassesAPublicPrefixOnMakesTheHeirWait) {
   EXPECT_NE(customer("bank")["owner"], nullptr);
 }
 
+TEST_F(Holds, ARollbackOfItsTenantDoesNotMakeACustomerTheHeirOfItsOwnPrefix) {
+  const Json revision = accept(apply({online("bank")}));
+  accept(apply({of_tenant("group", online("bank")), of_tenant("group", online("branch"))}));
+  const Json id = customer("bank")["id"];
+  accept(call("POST", "/v1/rollback", {{"to", revision}}));
+  EXPECT_EQ(customer("bank")["id"], id);
+}
+
+TEST_F(Holds, NoTrialPassesAnInternetTargetOnThoughNoCustomerHadIt) {
+  expect_held(apply_with_site("1:4", {in_vpn("florist", "1:3")}), "in an apply of its own");
+}
+
 TEST_F(Holds, ABackupKeepsThem) {
   accept(apply({online("bank")}));
   accept(apply({plain("bank")}));

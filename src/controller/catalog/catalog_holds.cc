@@ -26,6 +26,7 @@ InternetHolds Catalog::internet_given_up_in(const Plan& plan) const {
   for (const auto& [customer, next] : givers_in(plan))
     holds.add(customer->name(),
               internet_given_up({&customer->config(), next}, cell_.site.get(), plan.site.get()));
+  holds.add_targets_that_leave(cell_.site.get(), plan.site.get());
   return holds;
 }
 
@@ -34,27 +35,29 @@ std::set<std::string> Catalog::find_heirs(const Plan& plan) const {
   std::set<std::string> heirs = target_users_.find_heirs(edits);
   const InternetHolds leaving = internet_given_up_in(plan);
   for (const CustomerEdit& edit : edits) {
-    if (edit.before != nullptr && edit.after != nullptr && leaving.check(edit))
+    if (edit.before != nullptr && edit.after != nullptr && leaving.check(edit, /*returns=*/true))
       heirs.insert(edit.after->name);
   }
   return heirs;
 }
 
 std::optional<Rejection> Catalog::check_internet_is_free(const Edit& edit, const Plan& plan) const {
+  const bool returns = edit.document->backup.has_value();
   const InternetHolds held = vacated_.internet_holds();
   const InternetHolds leaving = internet_given_up_in(plan);
   for (const Change& change : plan.changes) {
     const CustomerEdit taker{change.before != nullptr ? &change.before->config() : nullptr,
                              &change.record->config};
-    if (const auto problem = held.check(taker))
+    if (const auto problem = held.check(taker, returns))
       return Rejection{change.locate(*problem), Rejection::Kind::not_free_yet};
     if (edit.replaces && change.before == nullptr) continue;  // it is held back instead
-    if (auto problem = leaving.check(taker)) {
+    if (auto problem = leaving.check(taker, returns)) {
       problem->message += "; give it up in an apply of its own first";
       return Rejection{change.locate(*problem), Rejection::Kind::conflict};
     }
   }
-  return check_new_internet_targets(plan);
+  // The latest revision can always be undone.
+  return edit.is_rollback && edit.replaces ? std::nullopt : check_new_internet_targets(plan);
 }
 
 // A gateway would announce to the Internet the private routes that still carry such a target.

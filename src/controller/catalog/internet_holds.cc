@@ -4,6 +4,16 @@
 #include "config/text.h"
 
 namespace perch::controller {
+namespace {
+
+std::vector<config::ExtendedCommunity> targets_that_leave(const config::Site* site,
+                                                          const config::Site* next_site) {
+  std::vector<config::ExtendedCommunity> targets = internet_targets_of(site);
+  for (const config::ExtendedCommunity kept : internet_targets_of(next_site)) std::erase(targets, kept);
+  return targets;
+}
+
+}  // namespace
 
 std::vector<config::ExtendedCommunity> internet_targets_of(const config::Site* site) {
   if (site == nullptr || !site->borders || !site->borders->internet_targets) return {};
@@ -20,10 +30,7 @@ config::Tenure internet_given_up(const CustomerEdit& edit, const config::Site* s
   }
   if (before->internet == config::Internet::none) return tenure;
   const bool stays = after != nullptr && after->internet != config::Internet::none;
-  const std::vector<config::ExtendedCommunity> kept = internet_targets_of(stays ? next_site : nullptr);
-  for (const config::ExtendedCommunity target : internet_targets_of(site)) {
-    if (std::ranges::count(kept, target) == 0) tenure.internet_targets.push_back(target);
-  }
+  tenure.internet_targets = targets_that_leave(site, stays ? next_site : nullptr);
   return tenure;
 }
 
@@ -36,15 +43,21 @@ config::Problem while_routes_may_live(config::Problem problem) {
 
 void InternetHolds::add(const std::string& customer, const config::Tenure& tenure) {
   for (const Prefix& prefix : tenure.public_prefixes) prefixes_.push_back({prefix, customer, tenure.tenant});
-  for (const config::ExtendedCommunity target : tenure.internet_targets) targets_.emplace(target, customer);
+  for (const config::ExtendedCommunity target : tenure.internet_targets)
+    targets_.emplace(target, "customer " + customer);
 }
 
-std::optional<config::Problem> InternetHolds::check(const CustomerEdit& edit) const {
+void InternetHolds::add_targets_that_leave(const config::Site* site, const config::Site* next_site) {
+  for (const config::ExtendedCommunity target : targets_that_leave(site, next_site))
+    targets_.emplace(target, "the backbone");
+}
+
+std::optional<config::Problem> InternetHolds::check(const CustomerEdit& edit, bool returns) const {
   const auto& [before, after] = edit;
-  const bool keeps_tenant = before != nullptr && before->tenant_or_name() == after->tenant_or_name();
+  const bool may_keep = before != nullptr && (returns || before->tenant_or_name() == after->tenant_or_name());
   for (size_t index = 0; index < after->public_prefixes.size(); ++index) {
     const Prefix& prefix = after->public_prefixes[index];
-    if (keeps_tenant && config::is_public(*before, prefix)) continue;
+    if (may_keep && config::is_public(*before, prefix)) continue;
     for (const HeldPrefix& held : prefixes_) {
       if ((held.prefix.contains(prefix) || prefix.contains(held.prefix)) &&
           held.tenant != after->tenant_or_name()) {
@@ -57,7 +70,7 @@ std::optional<config::Problem> InternetHolds::check(const CustomerEdit& edit) co
   for (const config::SharedTarget& use : config::targets_used_by(*after)) {
     if (const auto held = targets_.find(use.target); held != targets_.end()) {
       return while_routes_may_live(
-          {"vpn", fmt::format("{} was one of the site's internet_targets, and customer {} may still use it",
+          {"vpn", fmt::format("{} was one of the site's internet_targets, and {} may still use it",
                               config::to_string(use.target), held->second)});
     }
   }

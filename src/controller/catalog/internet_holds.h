@@ -25,8 +25,12 @@ class InternetHolds {
  public:
   void add(const std::string& customer, const config::Tenure& tenure);
 
-  // Fails if the edit takes anything that is held against it.
-  [[nodiscard]] std::optional<config::Problem> check(const CustomerEdit& edit) const;
+  // Other sites and PEs use them too, so they count though no customer here has Internet access.
+  void add_targets_that_leave(const config::Site* site, const config::Site* next_site);
+
+  // Fails if the edit takes anything that is held against it. A new tenant takes the customer's prefixes
+  // anew, unless it `returns` by a restore or a rollback.
+  [[nodiscard]] std::optional<config::Problem> check(const CustomerEdit& edit, bool returns) const;
 
  private:
   struct HeldPrefix {
@@ -36,7 +40,7 @@ class InternetHolds {
   };
 
   std::vector<HeldPrefix> prefixes_;
-  std::map<config::ExtendedCommunity, std::string> targets_;  // with one of the customers that used each
+  std::map<config::ExtendedCommunity, std::string> targets_;  // with one who used each
 };
 
 }  // namespace perch::controller

@@ -220,7 +220,7 @@ void Vacated::review_heirs() {
     if (const auto problem = check_label(heir.config(), /*returns=*/true)) return problem->message;
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
-    if (const auto problem = internet.check(edits.front())) return problem->message;
+    if (const auto problem = internet.check(edits.front(), /*returns=*/true)) return problem->message;
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
     if (conflict && heir.id > cell_.era.last_earlier_id &&
