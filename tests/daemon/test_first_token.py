@@ -75,6 +75,18 @@ def test_where_only_the_backup_remembers_the_restore_ends_it_and_what_it_has_mad
     assert run_as(site.folder / "successor.yaml", "whoami").returncode == 0
 
 
+@pytest.mark.known_bug("KN41", "the revoked token is an admin's again")
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_it_stays_revoked_on_new_controllers_beside_nodes_that_have_restarted(site):
+    site.serve_customer()
+    revoke_first_token(site)
+    kill(*site, *site.nodes)
+    (site[0].keys / "revoked-tokens").unlink(missing_ok=True)
+    start(*site.nodes)
+    site.start_on_empty_disks()
+    minted_context(site)
+
+
 def test_a_site_whose_files_name_no_token_mints_one_and_admits_no_other(tmp_path):
     with Site(1, tmp_path) as site:
         site[0].file.write_text(re.sub("admin_token_sha256: .*\n", "", site[0].file.read_text()))
