@@ -321,7 +321,8 @@ paths:
         it cannot come up, or else why it last left; `why_down` gives the likeliest cause, from ARP upward, and `held_down`
         whether a limit keeps it down. `unexplained_reset_s` is the age of the last reset that no operator ordered, and that the
         peer did not choose or earn. `counters` and `resets` may fall when `discontinuity_id` changes, at a failover or a
-        replacement. `stale_timer_s` runs until stale routes are tagged or removed, and `retry_in_s` until a session that broke a
+        replacement, or when the peer comes back after it was removed or its circuit was disabled.
+        `stale_timer_s` runs until stale routes are tagged or removed, and `retry_in_s` until a session that broke a
         limit is tried again.
       x-role: customer
       parameters:

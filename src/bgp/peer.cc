@@ -94,7 +94,7 @@ void Peer::enrol(PeerContext& context, const PeerConfig& config) {
   config_ = config;
   id_ = context.table.add_peer(address, is_reflector() ? routing::Protocol::ibgp : routing::Protocol::ebgp,
                                import_rules(context));
-  session_ = Session(config.session_settings(address));
+  session_ = Session(config.session_settings(address), context.now);
   session_.start(context.now);
   counters_ = {};
   has_sent_table_ = true;  // it had none before the restart

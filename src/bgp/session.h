@@ -100,7 +100,10 @@ class Session {
   enum class Reception : uint8_t { taken, unwanted, bad_signature };
 
   Session() = default;
-  explicit Session(SessionSettings settings) : settings_(std::move(settings)) {}
+  explicit Session(SessionSettings settings, Time made_at = {})
+      : settings_(std::move(settings)),
+        discontinuity_id_(
+            static_cast<uint32_t>(mix(static_cast<uint64_t>(made_at.time_since_epoch().count())))) {}
 
   // Drops every connection without a word, even to the listener, and opens one as soon as it is polled.
   void start(Time now, SessionHistory* history = nullptr);
@@ -159,11 +162,14 @@ class Session {
   // Of the latest reset that was not the peer's own doing; kNever if there was none.
   [[nodiscard]] Time unexplained_reset_at() const { return unexplained_reset_at_; }
   [[nodiscard]] uint32_t resets() const { return resets_; }
+  // Tells its counters from those of an earlier session with the same peer.
+  [[nodiscard]] uint32_t discontinuity_id() const { return discontinuity_id_; }
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(settings_, channels_, last_ending_.pointer(), last_failure_.pointer(), idle_until_, connect_at_,
             changed_at_, unexplained_reset_at_, resets_, failures_, awaits_bfd_);
+    archive.advisory(discontinuity_id_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
   }
@@ -202,6 +208,7 @@ class Session {
   Time changed_at_{};  // into or out of Established
   Time unexplained_reset_at_ = kNever;
   uint32_t resets_ = 0;
+  uint32_t discontinuity_id_ = 0;
   uint8_t failures_ = 0;  // in a row
   bool awaits_bfd_ = false;
 };

@@ -61,6 +61,7 @@ json describe_session(Time now, const Session& session, const PeerCounters& coun
            {"state", name_of(session.state(now))},
            {"since_s", to_seconds(now - session.changed_at())},
            {"resets", session.resets()},
+           {"discontinuity_id", session.discontinuity_id()},
            {"last_error", ending != nullptr ? to_string(*ending) : ""},
            {"counters", describe_counters(counters)}};
   if (ending != nullptr) row["last_error_age_s"] = to_seconds(now - ending->at);

@@ -11,7 +11,7 @@ inline constexpr size_t kMaxAttributeBytes = kMaxMessageBytes - kHeaderBytes - 4
 // Appends UPDATEs of one kind for one peer, as many as the prefixes need.
 class UpdateWriter {
  public:
-  // `next_hop` is IPv4 for both kinds of VPN route; `tag` matters only to them.
+  // A VPN route's `next_hop` may be of either family; `tag` matters only to such routes.
   UpdateWriter(Buffer& out, AfiSafi kind, const IpAddress& next_hop, VpnTag tag = {})
       : out_(out), kind_(kind), next_hop_(next_hop), tag_(tag) {}
 

@@ -64,7 +64,7 @@ Buffer Peer::Listener::missing_capability(const bgp::Open& received) const {
 }
 
 Peer::Peer(PeerContext& context, Ipv4Address address, const config::BorderPeer* config)
-    : session_(settings_for(context.config, address, config)) {
+    : session_(settings_for(context.config, address, config), context.now) {
   context.rib.add_peer(address, config == nullptr);
   session_.start(context.now);
   configure(context, config);

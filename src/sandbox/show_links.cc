@@ -104,7 +104,7 @@ Result<json> show_peers(Time now, const ControlPlane& control, const Question& q
     return bgp.describe_peers(now, {*first, std::min(question.limit, kSlicePeers), question.peer});
   });
   for (json& row : page["peers"]) {
-    row["discontinuity_id"] = control.discontinuity_id();
+    row["discontinuity_id"] = row.value("discontinuity_id", 0U) ^ control.discontinuity_id();
     const IpAddress peer = IpAddress::parse(row["peer"].get<std::string>()).value();
     const Vni circuit =
         circuit_of_peer(*control.links().interfaces(), peer, row.value("/options/circuit"_json_pointer, ""));

@@ -105,6 +105,23 @@ TEST(Configure, SignsACeaseWithThePasswordOfItsSession) {
   EXPECT_EQ(sim.ce(0).last_notification(), "other configuration change");
 }
 
+TEST(Configure, MarksTheCountersOfANeighbourThatComesBack) {
+  Sim sim;
+  sim.start();
+  const auto id_of = [&](size_t n) { return sim.peer(sim.ce(n)).at("discontinuity_id").get<uint32_t>(); };
+  const uint32_t staying = id_of(0);
+  const uint32_t leaving = id_of(2);
+  const auto neighbours = sim.config.customer.neighbours;
+  sim.config.customer.neighbours.pop_back();
+  sim.reconfigure();
+  sim.run_for(1s);
+  sim.config.customer.neighbours = neighbours;
+  sim.reconfigure();
+  sim.move();
+  EXPECT_EQ(id_of(0), staying);
+  EXPECT_NE(id_of(2), leaving);
+}
+
 TEST(Configure, RemovesShutsDownAndBringsBackNeighbours) {
   Sim sim;
   sim.start();

@@ -14,8 +14,8 @@ namespace perch::io {
 
 class CircuitCounters {
  public:
-  // A circuit keeps its counts for as long as it keeps its VNI. One that is new, or has a new name, has a
-  // discontinuity at `unix_ms`.
+  // A circuit keeps its counts for as long as it keeps its VNI and its name. Any other starts from zero at
+  // `unix_ms`.
   void configure(const config::Router& config, uint64_t unix_ms);
 
   // `circuit` is a Circuit::index.
