@@ -244,8 +244,11 @@ std::optional<IpAddress> Peer::usable_next_hop(const Announcement& routes) const
 void Peer::renumber(PeerContext& context) {
   context.table.renumber(id_, config_.addresses());
   const Channel* channel = session_.established();
-  if (channel != nullptr && (channel->received().route_refresh || refused_next_hop_))
+  if (channel != nullptr && (channel->received().route_refresh || refused_next_hop_)) {
     ask_for_routes_again(context);
+  } else if (context.monitor != nullptr) {
+    context.monitor->start_afresh(*this);  // no UPDATE will tell the collector which routes have gone
+  }
 }
 
 void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {

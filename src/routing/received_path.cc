@@ -25,6 +25,11 @@ std::optional<PathPosition> Table::visit_received(const PathPosition& from, Cost
       if (source.peer == kNoPeer ||
           source.generation < state_->peer(source.peer).in[prefix.family()].generation)
         continue;
+      // Upkeep is on its way to drop such a path.
+      const std::vector<Prefix>& addresses = state_->peer(source.peer).addresses;
+      if (!addresses.empty() && !source.via.indirect &&
+          !is_on_circuit(addresses, source.via.next_hop.address))
+        continue;
       spent += 2 * Policy().route_cost(paths[paths[path].received].bytes().size()) + 2 * state_->peers.size();
       Via as_received = source.via;
       as_received.next_hop.address = source.via.indirect.value_or(source.via.next_hop.address);

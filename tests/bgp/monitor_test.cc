@@ -277,6 +277,26 @@ TEST(Monitor, IsNotToldOfAnotherVpnsRoutes) {
   EXPECT_EQ(scene.collector.routes, Routes());
 }
 
+TEST(Monitor, ForgetsTheRoutesOfASubnetThatHasLeftTheCircuit) {
+  Scene scene;
+  std::vector<Prefix>& addresses = scene.sim.config.customer.circuits[0].addresses;
+  addresses.push_back(prefix("192.0.2.1/24"));
+  FakeRouter& router = scene.sim.ce(0);
+  router.open.route_refresh = false;
+  scene.sim.start();
+  scene.announce(router, many_prefixes(5), 7);
+  router.next_hops.ipv4 = ip("192.0.2.7");
+  router.announce(many_prefixes(20'000, 100), via_ases({65001}));
+  scene.sim.run_for(10s);
+  ASSERT_EQ(scene.collector.routes.size(), 20'005);
+  addresses.pop_back();
+  scene.sim.reconfigure();
+  scene.sim.run_for(10s);
+  ASSERT_EQ(scene.collector.routes.size(), 5);
+  EXPECT_EQ(scene.collector.routes, scene.sent);
+  EXPECT_EQ(router.sessions, 1);
+}
+
 TEST(Monitor, ForgetsTheRoutesOfATargetThatIsNoLongerImported) {
   Scene scene;
   auto& targets = scene.sim.config.customer.vpn.import_targets;
