@@ -9,7 +9,7 @@ from scripted_router import vpn_update
 from scripted_site import Network, seconds_until
 from world import eventually
 
-pytestmark = pytest.mark.long
+pytestmark = pytest.mark.alone
 
 ROUTES, PE = 20_000, "100.64.0.9"
 
@@ -39,7 +39,6 @@ def delay_of_another_vpns_route(world, target_of):
         return delay
 
 
-@pytest.mark.known_bug("CR2", "delay_of_another_vpns_route")
 def test_a_target_for_each_spoke_holds_up_no_other_vpn(world):
     assert delay_of_another_vpns_route(world, lambda n: 1000 + n) < 10
 
