@@ -28,11 +28,11 @@ def patch_hosts(site, _reflector):
         time.sleep(4)
 
 
-@pytest.mark.parametrize("is_upgrade", [True, False], ids=["upgrade", "control"])
+@pytest.mark.parametrize("is_upgrade", [pytest.param(True, marks=pytest.mark.known_bug("LD6", "harm == ")), False],
+                         ids=["upgrade", "control"])
 def test_an_upgrade_resets_nobody(world, is_upgrade):
     first = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd" if is_upgrade else "perchd"
     harm = harm_beside_a_large_backbone(world, RDS, RDS, True, patch_hosts, perchd=first)
-    harm.pop("failovers", None)  # each copy of such a border sets some off, which is LD2
     assert harm == {}
 
 
@@ -56,8 +56,11 @@ run_s: 50
 
 
 @pytest.mark.alone
-@pytest.mark.parametrize("is_upgrade, backbone", [(True, "borders"), (False, "borders"), (True, "direct")],
-                         ids=["upgrade", "control_with_one_build", "control_without_borders"])
+@pytest.mark.parametrize("is_upgrade, backbone", [
+    pytest.param(True, "borders", marks=pytest.mark.known_bug("LD6", "moves_failed"), id="upgrade"),
+    pytest.param(False, "borders", id="control_with_one_build"),
+    pytest.param(True, "direct", id="control_without_borders"),
+])
 def test_an_upgrade_resets_nobody_in_a_site_of_2500_customers(tmp_path, is_upgrade, backbone):
     """One host is upgraded, and the next is drained. The backbone has no VPN but those of the site."""
     first = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd" if is_upgrade else None
