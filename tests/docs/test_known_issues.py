@@ -44,9 +44,9 @@ def test_a_bug_is_a_known_issue_until_it_is_fixed(tmp_path):
     page = tmp_path / "docs/known-issues.md"
     index_one_entry(tmp_path, "bug-hangs.md", entry)
     assert "/bug-hangs.md).**\n  See [this](cli.md).\n" in page.read_text()
-    readme = tmp_path / "README.md"
+    readme, name = tmp_path / "README.md", "bug-hangs.md"
     assert readme.read_text().startswith("# Perch\n\n## Known issues\n")
-    assert readme.read_text().endswith("\n- [It hangs](journal/bug-hangs.md).\n")
+    assert readme.read_text().endswith(f"\n- [It hangs](journal/{name}).\n")
 
     (tmp_path / "journal" / "bug-hangs.md").write_text(entry.replace("Open", "Fixed"))
     assert "out of date" in index("--root", tmp_path, "--check").stderr
