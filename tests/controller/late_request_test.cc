@@ -147,6 +147,16 @@ TEST(Ticket, IsNotOvertakenByAnApplyThatChangesNothingAndThatItLeavesTrue) {
   }
 }
 
+TEST(Ticket, LeavesInItsReceiptWhatALeaderOfTheLastReleaseLooksFor) {
+  TestSite site;
+  for (const Change& change : {prune(acme(2)), prune(acme(2)), apply(acme(2))}) {
+    ASSERT_EQ(change.send(site).status, 200);
+    const Stored stored = *decode_state(site.etcd.list(keys::kState));
+    EXPECT_THAT(std::ranges::max(stored.receipts, {}, &ReceiptRecord::ticket).subjects,
+                testing::IsSupersetOf({"the config", "customer acme"}));
+  }
+}
+
 TEST(Ticket, OfAnUnlistedKindOfRequestIsAboutEverything) {
   for (const char* path : {"/v1/novelty", "/v1/customers/acme/novelty"})
     EXPECT_EQ(scope_of({.method = "POST", .path = path}).named, Subjects{kEverything});

@@ -110,8 +110,10 @@ void Receipts::add(Ticket ticket, const Request& request, const Response& respon
 }
 
 void Receipts::remember(ReceiptRecord receipt) {
-  for (const std::string& subject : receipt.subjects)
-    latest_[subject] = std::max(latest_[subject], receipt.ticket);
+  for (const std::string& subject : receipt.subjects) {
+    if (overtakes_by(receipt.subjects, subject))
+      latest_[subject] = std::max(latest_[subject], receipt.ticket);
+  }
   bytes_ += size_of(receipt);
   std::pair key{receipt.ticket, receipt.by};
   kept_.emplace(std::move(key), std::move(receipt));

@@ -12,6 +12,7 @@ constexpr char kSomeConfig[] = "the config";
 constexpr char kSite[] = "the site";
 constexpr char kEveryCustomer[] = "every customer";
 constexpr char kConfirmation[] = "a confirmation";
+constexpr char kNoChange[] = "no change";  // comes last
 
 std::string customer(const std::string& name) { return "customer " + name; }
 
@@ -23,13 +24,14 @@ Scope of_apply(const Request& request) {
   const config::Document& document = *request.parsed->document;
   if (document.customers.empty()) return document.site ? of_site() : Scope{};
   Scope scope = of_customers(document.site ? Subjects{kSite} : Subjects{});
-  if (const auto prune = request.query.find("prune");
-      prune != request.query.end() && prune->second == "true") {
+  const auto prune = request.query.find("prune");
+  const bool prunes = prune != request.query.end() && prune->second == "true";
+  for (const config::Customer& each : document.customers)
+    (prunes ? scope.noted : scope.named).push_back(customer(each.name));
+  if (prunes) {
     scope.named.emplace_back(kEveryCustomer);
     scope.crossed_by.emplace_back(kSomeConfig);
-    return scope;
   }
-  for (const config::Customer& each : document.customers) scope.named.push_back(customer(each.name));
   return scope;
 }
 
@@ -47,11 +49,17 @@ Scope only(std::string subject) { return {.named = {std::move(subject)}}; }
 
 }  // namespace
 
+// The next leader may be of the last release, which looks only for the names and for kSomeConfig.
 Subjects Scope::in_receipt(bool changed_config) const {
   Subjects subjects = changed_config ? if_changed : Subjects{};
   subjects.insert(subjects.end(), named.begin(), named.end());
   subjects.insert(subjects.end(), noted.begin(), noted.end());
+  if (!changed_config && !if_changed.empty()) subjects.insert(subjects.end(), {kSomeConfig, kNoChange});
   return subjects;
+}
+
+bool overtakes_by(const Subjects& of_receipt, const std::string& subject) {
+  return subject != kNoChange && (subject != kSomeConfig || of_receipt.back() != kNoChange);
 }
 
 Scope scope_of(const Request& request) {

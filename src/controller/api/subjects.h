@@ -16,8 +16,8 @@ using Subjects = std::vector<std::string>;
 struct Scope {
   // Its receipt has these, and a later ticket's receipt with one of them overtakes it.
   Subjects named;
-  // Its receipt has these too, but only if it did change the config. Or a flood of requests that change
-  // nothing would keep out every rollback, restore, prune and confirmation.
+  // Its receipt overtakes by these too, but only if it did change the config. Or a flood of requests that
+  // change nothing would keep out every rollback, restore, prune and confirmation.
   Subjects if_changed;
   // These overtake it too.
   Subjects crossed_by;
@@ -26,6 +26,9 @@ struct Scope {
 
   [[nodiscard]] Subjects in_receipt(bool changed_config) const;
 };
+
+// Whether a receipt makes earlier tickets too late for this one of its subjects.
+bool overtakes_by(const Subjects& of_receipt, const std::string& subject);
 
 // A request that this does not know is about everything.
 Scope scope_of(const Request& request);
