@@ -540,6 +540,7 @@ void IoNode::attend(Time now, Customer& customer) {
   watch_peers(now, customer);
   const Time table_at = tables_.follow_gate(now, customer);
   follow_steering(now, customer);
+  const Time data_at = customer.awaits_announcements ? customer.opened_at + Merge::kAnnouncedWithin : kNever;
   const Time evpn_at = evpn_routes_.follow(now, customer);
   dispatcher_.review(customer);
   const Time bypass_at = customer.bypass ? customer.bypass->poll(now) : kNever;
@@ -548,7 +549,7 @@ void IoNode::attend(Time now, Customer& customer) {
                                         customer.steering == Kind::hold && customer.state == State::assigned,
                                         clock_.unix_ms(now));
 
-  agenda_.set(customer.id, std::min({gate_at, table_at, evpn_at, forget_at, retire_at, crashes_at,
+  agenda_.set(customer.id, std::min({gate_at, table_at, data_at, evpn_at, forget_at, retire_at, crashes_at,
                                      starvation_at, bypass_at}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
@@ -589,6 +590,8 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   if (customer.steering != Kind::closed && steering.kind == Kind::closed) ++customer.turns;
   if (steering.kind == Kind::open) customer.left_at = {};
   if (customer.merge) customer.merge->await_announcements(customer.gate.awaits_owner());
+  customer.awaits_announcements =
+      customer.merge && customer.gate.awaits_owner() && now < customer.opened_at + Merge::kAnnouncedWithin;
   if (steering.kind == Kind::relay && customer.left_at == Time{}) customer.left_at = now;
   const bool was_gate = customer.is_gate();
   customer.steering = customer.state == State::dropped ? Kind::closed : steering.kind;

@@ -71,7 +71,8 @@ bool awaits_lease(const Customer& customer) {
 
 // An owner that is recovering would drop packets for which the table still has the old route.
 bool must_go_by_table(const Customer& customer) {
-  return customer.has_recovering_owner && customer.vrf && customer.vrf->is_usable();
+  return (customer.has_recovering_owner || customer.awaits_announcements) && customer.vrf &&
+         customer.vrf->is_usable();
 }
 
 bool will_owner_answer(const node::Fabric& fabric, const Customer& customer) {
@@ -162,7 +163,7 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
   if (customer.vrf && customer.vrf->is_usable()) review(customer);
-  if (customer.goes_by_table == customer.has_table_in_force(now)) return;
+  if (customer.goes_by_table == (customer.has_table_in_force(now) && !customer.awaits_announcements)) return;
   if (!customer.goes_by_table) reclaim(now, customer);
   customer.goes_by_table = !customer.goes_by_table;
   customer.set_kernel_forwarding(false);

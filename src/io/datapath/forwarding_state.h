@@ -79,6 +79,7 @@ struct ForwardingState {
   bool awaits_review = false;         // likewise
   std::unique_ptr<fib::Vrf> vrf;      // null if the site forwards on hosts
   bool has_recovering_owner = false;  // and grants of a lease, so a lapse is brief
+  bool awaits_announcements = false;  // its data is held; see Merge::kAnnouncedWithin
   Target data;
   Target control;
   Backlog backlog;

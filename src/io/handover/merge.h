@@ -12,6 +12,11 @@ namespace perch::io {
 
 class Merge {
  public:
+  // A new gate holds its data for the owner's announcements, but no longer than this. Data would teach a
+  // switch one circuit at a time, and the relayed frames of the other circuits would pass those that wait
+  // here.
+  static constexpr Duration kAnnouncedWithin = 10ms;
+
   Merge(Time now, node::Watch old_gate) : old_gate_(std::move(old_gate)), ends_at_(now + kSwitchesLearnIn) {}
 
   void hold(Time now, const wire::Frame& frame) {

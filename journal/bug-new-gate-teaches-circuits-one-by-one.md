@@ -1,0 +1,20 @@
+# In a gate's move, the packets of one circuit passed those of another
+
+Bug KN29a. Fixed. Effect: routing.
+
+**Found by** the simulator, after other changes had shifted its timing. It may be a part of KN29, the packets that the lab finds reordered in plain drains; those runs were not repeated.
+
+**How it showed.** Two packets between one pair of switches were reordered in a planned move of the gate. In the trace, no two packets of one circuit and switch changed places.
+
+**Cause.** A gate that forwards by its table sends data a round trip before the owner's announcements. A switch so learned the new gate for one circuit at a time.
+That circuit's frames waited in the new gate's `Merge`, while later frames of the others were relayed by the old gate and left at once.
+
+**Tried.** The new gate sent a gratuitous ARP on each circuit as it opened. That kept the order, but broke the simulator's rule that a gate lets out no such frame unless a host has sent it, and the circuits' counters.
+Having the lab compare the order only within a circuit was rejected, as that is a weaker check.
+
+**Fix.** In a planned move the new gate holds the data until the owner has answered, which comes with its announcements, or for 10 ms.
+
+**Test.** `ParkedOrPunted.ARecallWhileTheGateChangesLosesNothing` in `tests/sim/parking_test.cc`, unchanged.
+
+**Cost.** A gate's planned move delays packets by one more round trip to the owner. A switch still learns circuits apart if the owner takes over 10 ms,
+if the announcements are paced because there are many, or if it is an EVPN leaf, which goes by routes.
