@@ -1,0 +1,122 @@
+# The failures that the journal admitted
+
+Topic: runs. At 9a66ff08 the project's own records admitted 83 ways in which Perch fails, most of them in the costs of fixed bugs or in accounts of runs. This says which bug has each, what did not repeat, and what was not tried.
+
+A linked entry says whether its bug is open, fixed or a limit. "Not tried" means that no attempt was made to repeat it, and not that it is gone. What did not repeat had one attempt, with one seed.
+
+The scenarios that fail are KN117 to KN130, and are in `tests/scenarios/test_failing_scenarios.py`, but for KN122, [the audit's half hour](audit-of-the-second-release.md), which was not played again.
+KN131, one failure of long-lived restart with FRR during moves, did not repeat in three runs.
+KN132 is the scenarios that [passed only on a later try](every-scenario.md); they were not played again, and have no mark.
+
+## Lost data
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN1 | A damaged key hides a record from an export | [OS6](bug-damaged-key-hides-a-record.md) |
+| KN2 | A slightly old disk loses a write | [KN2](bug-unexposed-old-disk.md) |
+| KN3 | A change is acknowledged on one disk | [OS7](bug-acknowledged-on-one-disk.md) |
+| KN4 | A disk from before a sole survivor | [OS8](bug-lineage-dropped.md) |
+| KN5 | A gate's crash zeroes billing counters | [KN5](bug-gates-crash-loses-billed-bytes.md). Disable and enable: not tried. |
+| KN6 | A recovery ends a trial, drains, fences and quarantines | [KN6](bug-restore-forgets-trials-and-drains.md), for the first two |
+| KN7 | A leader's crash loses events | [KN7](bug-event-numbers-are-given-out-again.md). The sessions' history: not tried. |
+
+## Wrong answers
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN8 | Packets leave by withdrawn routes in `reflector-reboot` | Put down to [LD7](bug-route-goes-back-in-time.md); the scenario is [KN119](bug-reflector-reboot-delays-packets.md) |
+| KN9 | A route goes back to its old state | [LD7](bug-route-goes-back-in-time.md); the scenario is [KN123](bug-machines-fail-sends-unexplained-updates.md) |
+| KN10 | Live routes are withdrawn in `crash-80-no-copy` | [KN10](bug-crash-80-withdraws-live-routes.md) |
+| KN11 | On starved hosts, packets take routes withdrawn 17 to 46 s before | Not tried |
+| KN12 | A crash restarts the sessions of a `protected` customer | Not tried. Probably the lab's old reading. |
+| KN13 | A restarted border's routes go at once | [RV14](bug-restarted-borders-routes-go-at-once.md) |
+| KN14 | Late frames from a replaced gate | [LD9](bug-lab-convicts-the-allowed-late-batch.md) |
+| KN15 | After a restore, a customer with sessions is shown `down` | Did not repeat in the simulator, 30 s after a cut between owner and gate. That had no restore. |
+| KN16 | A drain is `done` while a quiet switch points at the node | [KN16](bug-drained-while-a-quiet-switch-points-there.md). Missed sessions: not tried. |
+| KN17 | A cut-off leader tells of a repair | [RC10](bug-uncommitted-events.md). The deleted customer's return: not tried. |
+| KN18 | A starved FRR drops routes | [G490](bug-slow-frr-drops-a-restarted-sandbox.md) |
+| KN19 | GoBGP floods withdrawals | [R31](bug-gobgp-floods-withdrawals.md) |
+| KN20 | Config and stations with no host | [RV15](bug-config-and-stations-with-no-host.md), [RC9](bug-former-partner-in-a-recovery.md) |
+| KN21 | A border discards routes | A full one: [LD4](bug-one-vpn-fills-the-borders.md). A new customer's minute: not tried. |
+| KN22 | Another vendor's PE has the same RD | [KN22](bug-other-pe-with-the-same-rd.md). The forgotten replacement: not tried. |
+| KN23 | An RD looks like a label | [KN23](bug-rd-is-read-as-a-label.md) |
+| KN24 | EVPN: a reused MAC address, a loop, forgotten moves | [KN24](bug-evpn-reused-mac-after-a-crash.md), [CT5](bug-evpn-conflict-outlasts-the-move.md). The count of moves: not tried. |
+| KN25 | `protected` outlasts a fault | In the simulator, for 0.59 s after a cut between owner and shadow, and 0.27 s after the standby lost its switches. The manual allows 0.7 s. Lossy switches and links: not tried. |
+| KN26 | Faults that the status misses | [KN26](bug-empty-flood-list-is-healthy.md), for an empty flood list. The others: not tried. |
+| KN27 | Live routes go after a reflector's outage | [KN27](bug-late-reflector-waits-for-an-absent-sandbox.md). The short offer: not tried. |
+| KN28 | A removed circuit's last words are sent once | [KN28](bug-lost-cease-is-not-repeated.md), for the Cease |
+| KN29 | A drain reorders packets | Did not repeat in the simulator: none of 12,480 in a host's drain, nor of 57,480 in a gate's. The real kernel: not tried. |
+| KN30 | A renewed session is blamed on the path | [G550](bug-renewed-session-is-blamed-on-the-path.md) |
+| KN31 | A clear is done twice, or audited wrongly | [KN31](bug-audit-log-has-a-clear-that-never-was.md), for the audit log |
+| KN32 | Counters miss packets with no mark | Not tried |
+| KN33 | A new leader forgets the peak | [KN33](bug-new-leader-forgets-the-peak.md). Memory shares and racks: not tried. |
+
+## Security
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN34 | `core.remote_subnets` is empty by default | No entry yet |
+| KN35 | Two owners after a restore | [KN35](bug-restore-misses-a-new-gate.md) |
+| KN36 | Strangers still exchange routes | [KN36](bug-ninth-partner-admits-strangers.md), beyond eight partners. The other ways: not tried. |
+| KN37 | The API does not check between sites | [KN37](bug-api-gives-away-another-sites-prefix.md) |
+| KN38 | A flood fills a receive queue | Not tried. The lab's card cannot show it. |
+| KN39 | Forwarded packets pass no firewall | Not tried. [The manual](../docs/perchd.md) says so. |
+| KN40 | RPKI fails open | [KN40](bug-rpki-fails-open-after-a-move.md). Held withdrawals: [CR3](bug-first-rpki-cache-stops-routing.md) is a relative. |
+| KN41 | A revoked first token works again | [KN41](bug-first-token-on-new-machines.md) |
+| KN42 | The revocation list is copied by hand | Not tried. [The manual](../docs/security.md) says so. |
+| KN43 | A partner can announce another's prefix | No entry yet |
+| KN44 | A stored empty condition matches all | Not tried. By reading, no release could store one. |
+| KN45 | What a stolen key can do | Not tried |
+| KN46 | Exports exceed a gateway's limits | [KN46](bug-exports-beyond-a-gateways-limit.md) |
+| KN47 | False tokens are not rate-limited | Not settled. One client's 3,000 false tokens got no 429, but it reached only 29 requests a second, and one token repeated got none either. |
+| KN48 | BMP's withdrawals, EF, and secrets in the clear | Not tried |
+
+## Crashes and hangs
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN49 | A host aborted in a move | [G591](bug-copy-meets-an-announcement.md). The fleet, and 10,000 customers: not tried. |
+| KN50 | A running majority refuses changes | Not tried |
+| KN51 | No leader for 105 s | [KN51](bug-slow-etcd-is-taken-for-none.md) |
+| KN52 | A hang ends a third host | Not tried |
+| KN53 | A border's round takes 238 ms | Probably [LD2](bug-border-works-in-one-step.md). Its own run: not tried. |
+| KN54 | A full host exceeds its memory limit | Not tried |
+| KN55 | After a recovery, a silent I/O node stops all repair | On purpose, against two owners: [N19](bug-era-waits-for-ever.md). `tests/controller/era_wait_test.cc` asks for that wait. |
+| KN56 | An empty controller is slow to vote | Not tried |
+
+## One ordinary fault, or plain load
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN57 | A gate is too slow for its BGP | [G503](bug-gate-too-slow-for-bgp.md) |
+| KN58 | The fleet on 1,000 machines | [KN58](bug-fleet-loses-packets-and-sessions.md) |
+| KN59 | `full-site` loses packets | [KN59](bug-full-site-fails-a-drain.md) |
+| KN60 | Losses with no fault | Not tried |
+| KN61 | A patch overloads the other gates | [KN61](bug-patch-overloads-the-other-gates.md) |
+| KN62 | A border's shadow is behind | [RV16](bug-borders-shadow-is-behind.md) |
+| KN63 | Fast BFD behind EVPN, in a large site or with far routers | Not tried |
+| KN64 | Announcements come late | [B55](bug-paced-announcements-come-late.md) |
+| KN65 | Gate and shadow are parted from the rest | [KN65](bug-parted-gate-and-shadow-reset-bfd.md) |
+| KN66 | Packets take one thread in a capture, or with no lease | Not tried |
+| KN67 | An overloaded gate sheds no light customer | Not tried |
+| KN68 | No room is kept for a border to grow | Not tried |
+| KN69 | Taking BFD off resets a session | [KN69](bug-taking-bfd-off-resets-the-session.md) |
+| KN70 | The upgrade from 0.1.0 restarts sessions | Not tried. [An accepted cost](upgrade-from-the-first-release.md). |
+| KN71 | A lossy or narrow link | Did not repeat in the simulator: an owner's link that lost 10, 30 or 50% for 4 s cost none of 4,049 packets. The rest: not tried. |
+| KN72 | A lone customer blocks a drain | [U10](bug-lone-customer-blocks-drain.md) |
+| KN73 | Shared loss moves a gate; a drain takes a last standby | The second did not repeat in the simulator: a customer that ignored the third node's probes got it as its standby. The first: not tried. |
+
+## Two faults, or starved CPUs
+
+| id | what was admitted | where it stands |
+| --- | --- | --- |
+| KN74 | No I/O node reaches the owner | [P12](bug-last-io-node-cut-from-owner.md) |
+| KN75 | A busy site does not settle | [L8](bug-busy-site-does-not-settle.md) |
+| KN76 | A slow border leaves clients silent | Not tried |
+| KN77 | A standby has missed a change | [KN77](bug-stale-standby-resets-bfd.md). The slow shadow: not tried. |
+| KN78 | A static route waits for BFD after both hosts are lost | Not tried. It takes a gate with no table, as [G310](bug-hosts-lost-without-a-table.md) does. |
+| KN79 | Resets on starved machines | Not tried |
+| KN80 | All I/O nodes stall | Not tried |
+| KN81 | Loss as a flood begins | [Z22b](bug-light-loss-as-flood-begins.md) |
+| KN82 | A faltering switch moves gates | [L14](bug-faltering-switch-moves-busy-gates.md) |
+| KN83 | Waiting packets are lost | [G301](bug-new-gate-lacks-waiting-packets.md) |

@@ -1,0 +1,13 @@
+# Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger
+
+Bug KN24. Open. Effect: outage.
+
+**Found by** a reading of the project's own records, KN24.
+
+**How it showed.** With FRR as the leaf. A gate hung, its customer failed over and was deleted, and a new one got the same MAC address. It was `serving`, but answered no ping for the 15 s of the test.
+
+**Cause.** [The mobility sequence](../docs/evpn.md) is the customer's epoch, which starts again, so the lost gate's routes win.
+
+**Until it is fixed.** After a gate is lost, wait `hold_s` and 30 s before you use a deleted customer's MAC address again.
+
+**Test.** `tests/interop/test_evpn_reused_mac_after_a_crash.py`. No fix has been tried.

@@ -1,0 +1,13 @@
+# A stranger at another vendor's PE hides a customer's routes, if it has the same RD
+
+Bug KN22. Open. Effect: routing.
+
+**Found by** a reading of the project's own records, KN22.
+
+**How it showed.** With direct peering, and GoBGP on the printed config. Another PE announced a bank's prefix with its RD and another target, and the bank's branch lost the route.
+
+**Cause.** The sandbox [takes another RD](colliding-rds.md) only if it is sent the stranger's route. FRR and GoBGP send it by a community that only Perch adds. Behind borders, see [BD16](bug-shared-rd-behind-borders.md).
+
+**Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
+
+**Test.** `tests/interop/test_other_pe_with_the_same_rd.py`. No fix has been tried.
