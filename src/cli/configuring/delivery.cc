@@ -63,6 +63,22 @@ void hold_for_trial(Json& proposed, const Json& present) {
   }
 }
 
+// As the site will itself, until the customers' nodes have let them go.
+void hold_public_prefixes(Json& proposed, const Json& present) {
+  const auto prefixes_of = [](const Json& customer) {
+    return customer.value("public_prefixes", std::set<std::string>());
+  };
+  const Json& former = present.at("customers");
+  for (size_t i = 0; i < former.size(); ++i) {
+    std::set<std::string> given_up = prefixes_of(former[i]);
+    for (const std::string& kept : prefixes_of(proposed.at("customers").at(i))) given_up.erase(kept);
+    if (given_up.empty()) continue;
+    const std::string name = former[i].at("name");
+    proposed["held"].push_back(
+        {{"name", name}, {"tenant", former[i].value("tenant", name)}, {"public_prefixes", given_up}});
+  }
+}
+
 using Uses = std::set<std::pair<std::string, std::string>>;  // site and target
 
 Uses uses_in(const Identities& fleet) {
@@ -132,8 +148,9 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
   Identities before;
   Identities after = proposals(deliveries, before);
   if (after.empty() && !arguments.share_targets) return {};
-  if (arguments.confirm_within_s != 0) {
-    for (auto& [site, identities] : after) hold_for_trial(identities, before.at(site));
+  for (auto& [site, identities] : after) {
+    hold_public_prefixes(identities, before.at(site));
+    if (arguments.confirm_within_s != 0) hold_for_trial(identities, before.at(site));
   }
 
   Answers answers = get_each(*fleet, "/v1/identities");
