@@ -14,4 +14,4 @@ Bug ST8. Fixed. Effect: config.
 **Tests.** `tests/sim/lost_writes_test.cc`; `tests/interop/test_fleet_with_a_site_that_lost_its_config.py`.
 
 **Cost.** With a fleet file, a restore needs `--unchecked` if a second site has lost its config too, or if `perch` is of an earlier release.
-A site none of whose I/O nodes is heard cannot be told from a new one.
+A site none of whose nodes has called since the loss cannot be told from a new one.

@@ -190,6 +190,27 @@ TEST(Prune, IsRefusedWhileItsDeletionIsOnlyOnTrial) {
   EXPECT_THAT(answer.message(), HasSubstr("only on that trial"));
 }
 
+TEST(AwaitedRestore, IsKnownToANewLeaderThatHearsNoIoNode) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.set_etcd_back_to({});
+  site.run_for(5s);
+  site.isolate(site.names("io"));
+  site.replace_leader();
+  EXPECT_EQ(site.call("GET", "/v1/identities").status, 409);
+  EXPECT_EQ(site.call("DELETE", "/v1/customers/acme-0").status, 409);
+}
+
+TEST(AwaitedRestore, IsNotDeniedBeforeTheNodesHaveHadTimeToCall) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.isolate(site.names("controller"));
+  site.set_etcd_back_to({});
+  site.replace_leader();  // so that one has only just begun
+  site.timeline.after(500ms, [&] { site.heal(); });
+  EXPECT_EQ(site.call("GET", "/v1/customers").status, 409);
+}
+
 TEST(RefusedRestore, BeginsNoEra) {
   TestSite site;
   site.call("POST", "/v1/apply", only("acme"));

@@ -249,9 +249,10 @@ bool FrontDesk::serve(Visit& visit, SharedAnswers* shared) {
     return true;
   }
   if (shared != nullptr && route->reports == Reports::of_site && request.method == "GET") {
-    const auto [answer, is_first] = shared->try_emplace({request.path, request.query});
-    if (is_first) answer->second = route->handler(call).value();
-    answer_and_audit(call, route->needs, answer->second, std::move(visit.reply));
+    Answer& answer = (*shared)[{request.path, request.query}];
+    if (!answer) answer = route->handler(call);
+    if (!answer) return false;
+    answer_and_audit(call, route->needs, *answer, std::move(visit.reply));
     return true;
   }
   if (!route->relay) return attend(*route, call, visit.reply);

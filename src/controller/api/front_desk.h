@@ -28,7 +28,7 @@ class FrontDesk {
   };
 
   // Readers that are released together and ask the same share one answer. By path and query.
-  using SharedAnswers = std::map<std::pair<std::string, decltype(Request::query)>, Response>;
+  using SharedAnswers = std::map<std::pair<std::string, decltype(Request::query)>, Answer>;
 
   void admit(Request request, Reply reply);
   [[nodiscard]] bool serve(Visit& visit, SharedAnswers* shared = nullptr);

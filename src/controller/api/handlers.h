@@ -84,6 +84,11 @@ Answer reinstate_token(const Call& call);
 Answer list_audit(const Call& call);
 Response who_am_i(Cell& cell, const Principal& caller);
 
+// A blank site whose nodes have known another. The era is stored, so each new leader knows that at once.
+inline bool awaits_restore(const Cell& cell) {
+  return cell.has_lost_config() || (cell.is_blank() && cell.era.is_gathering);
+}
+
 inline Response config_is_lost() {
   return conflict("etcd has no config, but the nodes still serve customers; run `perch restore` first");
 }

@@ -89,7 +89,7 @@ Answer submit(const Call& call, Edit edit, const char* action) {
 }
 
 Answer submit_deletion(const Call& call, Edit edit) {
-  if (call.cell().has_lost_config()) return config_is_lost();
+  if (awaits_restore(call.cell())) return config_is_lost();
   const auto applied = store_edit(call, std::move(edit), "delete");
   if (!applied) return conflict(to_string(applied.error().problem));
   return ok({{"deleted", !applied->record.deleted.empty() || applied->record.site == "deleted"}});

@@ -8,7 +8,10 @@ namespace {
 // A site that awaits its restore must not pass for one without customers.
 template <Answer (*handler)(const Call&)>
 Answer of_config(const Call& call) {
-  if (call.cell().has_lost_config()) return config_is_lost();
+  if (awaits_restore(call.cell())) return config_is_lost();
+  // Only its nodes can tell a leader on empty disks that its site is not new.
+  if (call.cell().is_blank() && call.cell().now() < call.cell().leads_since + kNodesCallWithin)
+    return std::nullopt;
   return handler(call);
 }
 

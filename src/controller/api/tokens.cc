@@ -22,7 +22,6 @@ constexpr char kNoAdmin[] =
 
 constexpr size_t kMostTold = 32;  // in each Lead: so many of the latest, and as many of the others in turn
 constexpr size_t kFingerprintDigits = 16;
-constexpr Duration kNodesCallWithin = 3s;
 
 uint64_t fingerprint_of(std::string_view hash) {
   uint64_t fingerprint = 0;

@@ -19,6 +19,8 @@
 
 namespace perch::controller {
 
+inline constexpr Duration kNodesCallWithin = 3s;  // of a leader's start
+
 std::string_view name_of(Access access);
 std::optional<Access> parse_access(std::string_view name);
 
