@@ -58,6 +58,7 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   routing::ImportRules rules = config_.import_rules(context.table);
   rules.bfd_down = bfd_down_in_restart_;
   if (!is_reflector()) return rules;
+  rules.shed_next_hops = context.shed_pes.addresses;
   rules.preferred_gateways.assign(context.preferred_gateways.begin(), context.preferred_gateways.end());
   const Channel* channel = session_.established();
   const bool is_in_step =

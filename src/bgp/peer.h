@@ -11,6 +11,7 @@
 #include "bgp/recovery.h"
 #include "bgp/refused_routes.h"
 #include "bgp/session_report.h"
+#include "bgp/shed_pes.h"
 #include "bgp/stale_routes.h"
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
@@ -33,11 +34,13 @@ struct PeerContext {
   Budget budget;
   const std::vector<SilentPe>& silent_pes;
   const std::vector<RestartedPe>& restarted_pes;
+  ShedPes& shed_pes;
   SessionHistory& history;
   Monitor* monitor = nullptr;                       // if there is a collector
   std::span<const Ipv4Address> preferred_gateways;  // see routing::ImportRules
   bool eventful = false;            // set by a peer when something has happened that may concern the others
   bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
+  bool has_shed = false;            // a PE has joined `shed_pes`, and nobody may read until the table knows
 
   [[nodiscard]] Usage usage() const { return {table, budget}; }
 };
@@ -89,6 +92,8 @@ class Peer {
   // Whether an UPDATE of its took the customer over a limit, since this was last asked.
   bool take_overstep() { return std::exchange(overstepped_, false); }
   void stop_for_limit(PeerContext& context);
+  void answer_for_excess(PeerContext& context);     // stops, unless a PE is shed in its place
+  void ask_for_routes_again(PeerContext& context);  // if it is established
   [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
 
   // peer_output.cc
@@ -175,7 +180,6 @@ class Peer {
   // peer_output.cc
   [[nodiscard]] Time end_of_rib_deadline(const Recovery& recovery) const;
   [[nodiscard]] Time delivery_deadline(const Recovery& recovery) const;
-  void ask_for_routes_again(PeerContext& context);
   void start_refreshes(routing::Table& table);
   void update_export(PeerContext& context, const PeerConfig& before);
   void send_memberships(Time now);

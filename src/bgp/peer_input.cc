@@ -18,8 +18,6 @@ constexpr size_t kBytesForAPrefix = 64;  // to parse this much costs as much as 
 // A peer that does not do graceful restart owes us no End-of-RIB. This much silence stands for one.
 constexpr Duration kQuiet = 5s;
 
-constexpr Duration kRetryAfterLimit = 60s;
-
 size_t unread_bytes(const Session& session) {
   const Channel* channel = session.established();
   return channel != nullptr ? channel->tcp().readable().size() : 0;
@@ -75,7 +73,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
   const size_t unread_before = unread_bytes(session_);
   const bool was_sending = context.now - last_update_ < kPauseInATable;
   for (size_t messages = 1; effort.cost < budget; ++messages) {
-    if (context.table.spent() >= until || context.table.is_congested()) break;
+    if (context.table.spent() >= until || context.table.is_congested() || context.has_shed) break;
     // Routes that are on their way out may be all that is over the limit.
     const bool settling = context.table.has_work();
     if (usage.is_over_by_queues() || (settling && usage.is_over())) break;
@@ -96,10 +94,20 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
     if (settling) {
       overstepped_ = true;  // Speaker::enforce_limits() will judge
     } else {
-      stop_for_limit(context);
+      answer_for_excess(context);
     }
   }
   return effort;
+}
+
+void Peer::answer_for_excess(PeerContext& context) {
+  const config::Vpn& vpn = config_.router().customer.vpn;
+  const bool may_shed =
+      (!vpn.shared_targets.empty() || vpn.extranet_targets) && !context.usage().is_over_by_host();
+  const uint32_t own_routes = is_reflector() ? 0 : received_routes(context.table);
+  if (!may_shed || !context.shed_pes.add_largest(context.now, context.table.remote_pes(), own_routes))
+    return stop_for_limit(context);
+  context.has_shed = true;
 }
 
 void Peer::stop_for_limit(PeerContext& context) {

@@ -19,7 +19,8 @@ struct SessionStates {
   uint32_t shortest_hold_s = 0;  // that a session which is up has negotiated; zero if none is
   // In a recovery in which some peer has been told, those that have not; see told_peers.h.
   std::optional<std::vector<uint32_t>> untold;
-  std::optional<RefusedRoute> refused;  // one of them, if any route is refused for its tenant
+  // One of them, if any route is refused for its tenant. With only a next hop, that is a PE in shed_pes.h.
+  std::optional<RefusedRoute> refused;
 };
 
 // What a scrape reads of one peer.

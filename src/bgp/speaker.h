@@ -159,24 +159,15 @@ class Speaker {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
-            awaits_next_hops_);
+            awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
   bool finish_loading(bool is_sound);
 
   PeerContext context_at(Time now) {
-    return {now,
-            table_,
-            recovery_,
-            random_,
-            beat_offset_,
-            budget(),
-            silent_pes_,
-            restarted_pes_,
-            history_,
-            monitor_.get(),
-            internet_gateways_.preferred()};
+    return {now,         table_,         recovery_, random_,  beat_offset_,   budget(),
+            silent_pes_, restarted_pes_, shed_pes_, history_, monitor_.get(), internet_gateways_.preferred()};
   }
   [[nodiscard]] std::optional<size_t> find(const PeerKey& key) const;
   void refuse(const Envelope& envelope, const tcp::Segment& segment, std::string_view md5_key);
@@ -199,6 +190,7 @@ class Speaker {
   void work_on_table();
   bool shed_slow_readers(PeerContext& context);
   void enforce_limits(PeerContext& context);
+  void review_shed_pes(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
 
   // speaker_work.cc
@@ -219,6 +211,7 @@ class Speaker {
   Recovery recovery_;
   std::vector<SilentPe> silent_pes_;
   std::vector<RestartedPe> restarted_pes_;
+  ShedPes shed_pes_;
   InternetGateways internet_gateways_;
   Random random_;
   Duration beat_offset_{};

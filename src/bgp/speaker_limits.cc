@@ -81,9 +81,9 @@ bool Speaker::shed_slow_readers(PeerContext& context) {
 // limit.
 void Speaker::enforce_limits(PeerContext& context) {
   const Usage usage = context.usage();
-  if (usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
+  if (context.has_shed || usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
   for (Peer& peer : peers_) {
-    if (peer.take_overstep() && usage.is_over()) return peer.stop_for_limit(context);
+    if (peer.take_overstep() && usage.is_over()) return peer.answer_for_excess(context);
   }
   if (!has_unowned_excess_ || peers_.empty()) return;
   const auto share_of = [&](const Peer& peer) -> uint64_t {
@@ -92,7 +92,19 @@ void Speaker::enforce_limits(PeerContext& context) {
   };
   Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
   has_unowned_excess_ = usage.is_over() && share_of(largest) != 0;
-  if (has_unowned_excess_) largest.stop_for_limit(context);
+  if (has_unowned_excess_) largest.answer_for_excess(context);
+}
+
+void Speaker::review_shed_pes(PeerContext& context) {
+  const bool retries = context.now >= shed_pes_.retry_at;
+  if (!std::exchange(context.has_shed, false) && !retries) return;
+  if (retries) shed_pes_ = {};
+  review_backbone_imports(context.now);
+  for (Peer& peer : peers_) {
+    if (!peer.is_reflector() || peer.session().established() == nullptr) continue;
+    if (retries) peer.ask_for_routes_again(context);
+    if (!retries && monitor_) monitor_->start_afresh(peer);  // no UPDATE tells the collector which have gone
+  }
 }
 
 }  // namespace perch::bgp

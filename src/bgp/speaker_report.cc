@@ -37,6 +37,8 @@ SessionStates Speaker::session_states() const {
       states.neighbours_fallen += has_fallen ? 1 : 0;
     }
   }
+  if (!shed_pes_.addresses.empty())
+    states.refused = RefusedRoute{.next_hop = IpAddress::from(shed_pes_.addresses.front())};
   return states;
 }
 

@@ -110,7 +110,8 @@ void Speaker::review(PeerContext& context) {
     recovery_.advance(now, recovery_progress());
     for (Peer& peer : peers_) peer.start_export_if_allowed(context);
   }
-  review_at_ = recovery_.next_deadline(now);
+  review_shed_pes(context);
+  review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
   if (!recovery_.deferring()) flush_stale_reflectors(context);
   if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)

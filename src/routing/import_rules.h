@@ -25,14 +25,18 @@ struct ImportRules {
   std::optional<Prefix> reachable_pes;  // with no gateway, routes by PEs outside it are filtered
   std::optional<Asn> first_as;          // that every AS path must begin with (RFC 4271, 6.3)
   config::OriginValidation origin_validation{};
-  std::vector<Prefix> validated_prefixes;  // if there are any, routes outside them are not validated
-  std::optional<Asn> public_origin;        // what the Internet sees in place of a path of private AS numbers
+  std::vector<Prefix> validated_prefixes;   // if there are any, routes outside them are not validated
+  std::optional<Asn> public_origin;         // what the Internet sees in place of a path of private AS numbers
+  std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {
     const auto imports_by = [&](ExtendedCommunity target) {
       return attributes.has(target) && tenancy->admits(*via.tenant_mark, target);
     };
+    if (!shed_next_hops.empty() && via.next_hop.address.family == Family::ipv4 &&
+        std::ranges::binary_search(shed_next_hops, via.next_hop.address.v4()))
+      return true;
     return targets && std::ranges::none_of(*targets, imports_by);
   }
   bool operator==(const ImportRules&) const = default;

@@ -73,8 +73,14 @@ void add_refused_routes(const Cell& cell, const WellCustomers& well, std::vector
     const Sessions* sessions = sessions_of(customer, cell);
     if (!sessions || !sessions->has_refused()) continue;
     fault.customers.push_back(name);
-    if (!fault.message.empty()) continue;
     const proto::ReplicaReport::RefusedRoute& route = sessions->refused();
+    if (route.tenant().empty()) {
+      fault.message = fmt::format(
+          "{} went over its limits, and discards the routes of {}, which had most; have that PE send fewer, "
+          "or raise limits.routes or limits.memory_mb",
+          name, route.next_hop());
+    }
+    if (!fault.message.empty()) continue;
     fault.message = fmt::format(
         "{0} refuses routes of tenant {1} that carry its {2}, such as {3} from {4}. If they are meant to be "
         "one VPN, "

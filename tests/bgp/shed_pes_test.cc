@@ -1,0 +1,73 @@
+// One partner's routes take a shared service over its limit.
+
+#include "sim.h"
+
+namespace perch::bgp::testing {
+namespace {
+
+constexpr auto kBank = "100.64.9.1";
+constexpr auto kFlorist = "100.64.9.2";
+constexpr auto kBanksPrefix = "198.51.100.0/24";
+
+class SharedService : public ::testing::Test, protected Sim {
+ protected:
+  SharedService() {
+    config.customer.limits.routes = 100;
+    config.customer.vpn.shared_targets = {{target(), {"*"}}};
+    start();
+    announce_from(kBank, {prefix(kBanksPrefix)});
+  }
+
+  config::ExtendedCommunity target() { return config.customer.vpn.import_targets.front(); }
+
+  void announce_from(const char* pe, const std::vector<Prefix>& prefixes) {
+    routing::Attributes attributes = via_ases({65100});
+    attributes.add(target());
+    for (const int index : {0, 1}) {
+      reflector(index).next_hops.ipv4 = *IpAddress::parse(pe);
+      reflector(index).announce(prefixes, attributes);
+    }
+    run_for(1s);
+  }
+
+  void expect_only_the_florist_to_pay() {
+    EXPECT_EQ(speaker().resets(), 0U);
+    EXPECT_TRUE(ce(0).has(kBanksPrefix));
+    EXPECT_EQ(table().remote_pes().size(), 1U);
+    EXPECT_EQ(speaker().session_states().refused.value_or(RefusedRoute{}).next_hop,
+              IpAddress::parse(kFlorist));
+  }
+};
+
+TEST_F(SharedService, DiscardsTheRoutesOfThePartnerThatHasMost) {
+  announce_from(kFlorist, many_prefixes(98));
+  expect_only_the_florist_to_pay();
+}
+
+TEST_F(SharedService, DoesSoThoughItsOwnRouterSendsTheRouteTooMany) {
+  announce_from(kFlorist, many_prefixes(49));
+  ce(1).announce("203.0.113.0/24");
+  run_for(1s);
+  expect_only_the_florist_to_pay();
+}
+
+TEST_F(SharedService, StillClosesItsOwnRouterIfThatHasMost) {
+  ce(1).announce(many_prefixes(200), via_ases({ce(1).open.asn}));
+  run_for(1s);
+  EXPECT_EQ(peer(ce(1))["resets"], 1);
+  EXPECT_TRUE(ce(0).has(kBanksPrefix));
+}
+
+TEST_F(SharedService, AsksForThemAgainAfterAMinute) {
+  announce_from(kFlorist, many_prefixes(98));
+  run_for(55s);
+  EXPECT_TRUE(reflector(0).refreshes.empty());
+  run_for(5s);
+  ASSERT_FALSE(reflector(0).refreshes.empty());
+  announce_from(kFlorist, many_prefixes(10));
+  EXPECT_EQ(table().routes(), 22U);
+  EXPECT_FALSE(speaker().session_states().refused);
+}
+
+}  // namespace
+}  // namespace perch::bgp::testing
