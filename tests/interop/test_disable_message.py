@@ -44,7 +44,7 @@ def test_the_customer_stays_protected_and_its_host_can_be_drained(tmp_path, mess
         site.apply({"site": site.config(), "customers": [site.customer("acme", 7)]}, "--wait")
         site.await_protected()
         disable_as_operator(site, message)
-        eventually(lambda: (seen := acme())["revision_in_effect"] == seen["revision"] and seen["protected"])
+        eventually(lambda: (seen := acme())["revision_in_effect"] == seen["revision"] and seen["protected"], 18)
         drain = site.run("drain", acme()["owner"], "--timeout", 20)
         assert drain.returncode == 0, drain.stderr + site.run("status").stdout
 

@@ -75,7 +75,7 @@ constexpr std::array kRoutes{
 
 // A handler reads the leader's picture, which may be ahead of etcd. Only a ticket shows nothing of it.
 static_assert(std::ranges::all_of(kRoutes, [](const Route& route) {
-  return route.needs != Needs::leadership || route.handler == nullptr || route.pattern == "/v1/ticket";
+  return route.needs != Needs::leadership || route.pattern == "/v1/ticket" || route.handler == nullptr;
 }));
 
 // What stands in `path` for each * of `pattern`, if it matches.
