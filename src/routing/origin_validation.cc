@@ -80,7 +80,11 @@ void import_again(TableState& table, const std::vector<Outdated>& outdated) {
 }  // namespace
 
 OriginCheck::OriginCheck(TableState& table, PeerId peer, const Attributes& attributes)
-    : table_(table), peer_(peer), rules_(*table.peer(peer).rules), is_on_(rules_.validates_origins()) {
+    : table_(table),
+      peer_(peer),
+      attributes_(attributes),
+      rules_(*table.peer(peer).rules),
+      is_on_(rules_.validates_origins()) {
   if (is_on_) query_ = query_for(rules_, attributes);
 }
 
@@ -90,8 +94,20 @@ Validity OriginCheck::validate(const Prefix& prefix) {
     return Validity::unverified;
   table_.spent += kLookupCost;
   if (table_.validator == nullptr) return last_validity_of(prefix);
-  query_.prefix = prefix;
-  return table_.validator->validate(query_);
+  OriginQuery query = query_;
+  query.prefix = prefix;
+  query.ignores_max_length = query_.ignores_max_length && is_blackholed(prefix);
+  return table_.validator->validate(query);
+}
+
+// Whether a route that asks to be a blackhole would become one if it were valid. The policy may remove the
+// community, and the route would then draw packets.
+bool OriginCheck::is_blackholed(const Prefix& prefix) const {
+  const Policy& policy = rules_.policy;
+  table_.spent += policy.route_cost(PackedAttributes(attributes_).bytes().size()) + policy.prefix_cost();
+  const Policy::Terms matched =
+      policy.decide(policy.narrow(prefix.family(), attributes_, Validity::valid), prefix);
+  return policy.accepts(matched) && carries(attributes_, policy.edit(matched), kBlackhole);
 }
 
 Validity OriginCheck::last_validity_of(const Prefix& prefix) const {
@@ -100,9 +116,13 @@ Validity OriginCheck::last_validity_of(const Prefix& prefix) const {
     if (paths.source_of(path).peer != peer_) continue;
     table_.spent += unpack_cost(paths, path);
     const OriginQuery last = query_for(rules_, paths.received(path));
+    const Verdict& verdict = paths[path].verdict;
+    // It may have been valid only as a blackhole.
+    if (verdict.kind == Verdict::Kind::blackholed && query_.ignores_max_length && !is_blackholed(prefix))
+      continue;
     if (last.origin == query_.origin && last.public_origin == query_.public_origin &&
         last.ignores_max_length == query_.ignores_max_length)
-      return paths[path].verdict.validity;
+      return verdict.validity;
   }
   return Validity::unverified;
 }

@@ -19,10 +19,12 @@ class OriginCheck {
 
  private:
   config::Validity validate(const Prefix& prefix);
+  [[nodiscard]] bool is_blackholed(const Prefix& prefix) const;
   [[nodiscard]] config::Validity last_validity_of(const Prefix& prefix) const;
 
   TableState& table_;
   PeerId peer_;
+  const Attributes& attributes_;
   const ImportRules& rules_;
   bool is_on_;
   OriginQuery query_;
