@@ -11,8 +11,9 @@ constexpr Cost kMatchCost = 80;  // in a part of the trie that the caller is abo
 
 bool is_inside_vpn(TableState& table, const Prefix& prefix) {
   table.spent += kMatchCost;
-  bool is_inside =
-      std::ranges::any_of(config::private_space(), [&](const Prefix& each) { return each.contains(prefix); });
+  bool is_inside = std::ranges::any_of(config::private_space(), [&](const Prefix& each) {
+    return each.contains(prefix) || (prefix.length != 0 && prefix.contains(each));
+  });
   table.entries.visit_matches(prefix.address, [&](uint8_t length, uint64_t value) {
     is_inside |= length != 0 && length < prefix.length && is_vpn_route(table.paths, Entry(value));
     return !is_inside;

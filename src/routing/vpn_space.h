@@ -14,7 +14,8 @@ inline bool is_vpn_route(const Paths& paths, Entry entry) {
   return !entry.hops().empty() && !paths.hops(entry.hops()).front().is_internet;
 }
 
-// Whether the prefix is private (RFC 6890), or is more specific than a VPN route other than the default.
+// Whether the prefix overlaps private addresses (RFC 6890), or is more specific than a VPN route. Default
+// routes count on neither side.
 bool is_inside_vpn(TableState& table, const Prefix& prefix);
 
 // The prefix has gained or lost its VPN route.
