@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "config/remote_pes.h"
 #include "fib/policer.h"
 
 namespace perch::fib {
@@ -89,7 +90,7 @@ bool Circuits::configure(const config::Router& config) {
   core_vni_ = core.vni;
   core_subnet_ = core.subnet;
   gateways_ = core.gateways;
-  reflectors_ = config.site.reflectors_and_borders();
+  reflectors_ = config.site.reflectors;  // not the borders, which no packet crosses
   publish(vrf.mac, mac);
   publish(vrf.core_address, customer.identity.address.value_or(Ipv4Address{}).value);
   publish(vrf.label, raw(customer.identity.label.value_or(config::Label{})));
@@ -145,6 +146,7 @@ bool Circuits::set_addresses(const config::Router& config) {
   for (const Prefix& sources : config.customer.vpn.tunnel_sources) pes.push_back(KeyPrefix::of(sources));
   std::vector<KeyPrefix> subnets{KeyPrefix::of(config.site.core.subnet)};
   for (const Prefix& subnet : config.site.core.remote_subnets) subnets.push_back(KeyPrefix::of(subnet));
+  if (config::may_have_pes_anywhere(config.site)) subnets.push_back(KeyPrefix::of(Prefix{}));
   VrfRecord& vrf = account_.at<VrfRecord>(vrf_);
   return set_prefixes(vrf.local_addresses[0], local[0]) && set_prefixes(vrf.local_addresses[1], local[1]) &&
          set_prefixes(vrf.configured_pes, pes) && set_prefixes(vrf.pe_subnets, subnets) &&

@@ -3,6 +3,7 @@
 
 #include "forwarding/flow.h"
 #include "forwarding/passage.h"
+#include "routing/fib_reader.h"
 #include "wire/dhcp.h"
 
 namespace perch::forwarding {
@@ -36,7 +37,7 @@ Passage::Outcome Passage::relay_dhcp(const wire::IpPacket& packet) {
   enter(Stage::dhcp_relay);
   const wire::UdpDatagram udp = wire::parse_udp(packet.payload).value();
   if (!wire::udp_checksum_ok(packet, udp)) return Drop::bad_checksum;
-  return wire::is_dhcp_reply(packet.family(), udp.payload) ? relay_to_client(packet.source, udp.payload)
+  return wire::is_dhcp_reply(packet.family(), udp.payload) ? relay_to_client(packet, udp.payload)
                                                            : relay_to_servers(packet.source, udp.payload);
 }
 
@@ -70,14 +71,34 @@ Passage::Outcome Passage::relay_to_servers(const IpAddress& client, Bytes reques
   return outcome && unresolved && mode_ != Mode::second_try ? wait_for(*unresolved) : outcome;
 }
 
+// Whether the packet in hand has come by a way that leads to `server`, whose address anybody can forge.
+bool Passage::may_come_from(const IpAddress& server) const {
+  const routing::Table& table = forwarder_.table_;
+  const auto way_back = table.lookup(server);
+  if (is_from_internet_) return std::ranges::any_of(way_back, &routing::NextHop::is_internet);
+  if (tunnelled_) {
+    // An aggregate is not enough, or a partner with a default route could speak for every server.
+    const routing::FibReader routes(table, interfaces_.config().route_targets());
+    const auto at_sender = routes.lookup_at_pe(server, tunnel_source_).prefix;
+    return (at_sender && at_sender == table.longest_match(server)) ||
+           (lead_to_backbone(way_back) && std::ranges::equal(next_hops_back(server), way_back));
+  }
+  if (const Interface* attached = interfaces_.facing(server)) return attached == in_;
+  return in_->urpf == config::Urpf::off || passes_urpf(*in_, way_back);
+}
+
 // Only the circuit's own servers are heard, or anybody in the VPN could hand out addresses on it.
-Passage::Outcome Passage::relay_to_client(const IpAddress& server, Bytes reply) {
+Passage::Outcome Passage::relay_to_client(const wire::IpHeader& header, Bytes reply) {
+  const IpAddress& server = header.source;
   const auto own = wire::relay_address_in(server.family, reply);
   if (!own) return Drop::malformed;
+  // Or whoever can reach one of our addresses, such as a public one, would reach every circuit.
+  if (header.destination != *own) return Drop::not_for_us;
   const Interface* on = interfaces_.facing(*own);
   if (on == nullptr || relay_address_on(*on, server.family) != own) return Drop::not_for_us;
   const config::Circuit circuit = on->circuit->unpack();
   if (std::ranges::count(circuit.dhcp_relay, server) == 0) return Drop::closed_port;
+  if (!may_come_from(server)) return Drop::urpf;
   const auto relayed = wire::relay_dhcp_reply(server.family, reply, circuit.name);
   if (!relayed || (!relayed->mac && !on->on_link(relayed->to))) return Drop::malformed;
 

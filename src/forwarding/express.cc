@@ -2,6 +2,7 @@
 
 #include "forwarding/express.h"
 
+#include "forwarding/between_pes.h"
 #include "forwarding/flow.h"
 #include "forwarding/forwarder.h"
 #include "forwarding/tunnel_filter.h"
@@ -73,8 +74,7 @@ Ipv4Address tunnel_source(const Shortcut& shortcut) {
 [[gnu::noinline]] std::span<const routing::NextHop> route_from_backbone(const Interfaces& interfaces,
                                                                         const routing::Lookup& route,
                                                                         const Shortcut& shortcut) {
-  return route.table
-      ->lookup_from_backbone(route.destination, tunnel_source(shortcut), interfaces.config().route_targets())
+  return lookup_from_backbone(*route.table, interfaces.config(), route.destination, tunnel_source(shortcut))
       .next_hops;
 }
 

@@ -14,7 +14,7 @@
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from a known
 // PE and under our label, and never by a route of another VPN than its sender's; see
-// Table::lookup_from_backbone().
+// between_pes.h.
 
 #include "forwarding/forwarder.h"
 #include "tcp/segment.h"
@@ -70,6 +70,7 @@ class Passage {
   Policer::Verdict police(const Interface& circuit, Direction direction, size_t frame_bytes);
   Outcome send(const Exit& exit, const wire::Hop& hop, wire::IpPacket packet);
   [[nodiscard]] Outcome route(const wire::IpPacket& packet, Exit& exit) const;
+  [[nodiscard]] std::span<const routing::NextHop> next_hops_back(const IpAddress& source) const;
   [[nodiscard]] Outcome route_back(const wire::IpHeader& header, const wire::IcmpMessage& message,
                                    Exit& exit) const;
   [[nodiscard]] Outcome route_onward(const wire::IpPacket& packet, Exit& exit) const;
@@ -80,7 +81,8 @@ class Passage {
   [[nodiscard]] bool is_for_dhcp_relay(const wire::IpPacket& packet) const;
   Outcome relay_dhcp(const wire::IpPacket& packet);
   Outcome relay_to_servers(const IpAddress& client, Bytes request);
-  Outcome relay_to_client(const IpAddress& server, Bytes reply);
+  Outcome relay_to_client(const wire::IpHeader& header, Bytes reply);
+  [[nodiscard]] bool may_come_from(const IpAddress& server) const;
   Outcome send_dhcp(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, uint16_t port,
                     Bytes message);
 

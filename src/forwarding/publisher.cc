@@ -1,6 +1,7 @@
 #include "forwarding/publisher.h"
 
 #include "fib/stream.h"
+#include "forwarding/between_pes.h"
 
 namespace perch::forwarding {
 namespace {
@@ -160,7 +161,8 @@ Publisher::Publisher(const FibSource& source, bool is_overlay, bool gate_heeds_a
 }
 
 bool Publisher::has_updates(const FibSource& source) const {
-  return walk_ || cursor_ < source.log.end() || allows_transit_ != source.table.allows_transit() ||
+  return walk_ || cursor_ < source.log.end() ||
+         allows_transit_ != forwarding::allows_transit(source.table, source.links.interfaces()->config()) ||
          owes_awaited(source);
 }
 
@@ -182,7 +184,7 @@ fib::Update Publisher::take(const FibSource& source, size_t bytes) {
 
   // Transit is allowed again only behind the last of the revised routes.
   const bool is_caught_up = !walk_ && cursor_ == source.log.end();
-  const bool allows_transit = source.table.allows_transit();
+  const bool allows_transit = forwarding::allows_transit(source.table, source.links.interfaces()->config());
   if (allows_transit_ != allows_transit && (is_caught_up || !allows_transit))
     update.allows_transit = allows_transit_ = allows_transit;
   // Likewise, a peer ceases to be awaited only behind the last of its routes.

@@ -1,6 +1,8 @@
+#include "forwarding/between_pes.h"
 #include "forwarding/flow.h"
 #include "forwarding/passage.h"
 #include "forwarding/tunnel_filter.h"
+#include "routing/fib_reader.h"
 
 namespace perch::forwarding {
 namespace {
@@ -147,14 +149,30 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
   return no_way || exit.takes_packets_from(packet.source, interfaces_) ? no_way : Drop::not_public;
 }
 
+// The source of a packet from the backbone may be forged, so its answer goes to no PE that the packet itself
+// could not have reached.
+std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& source) const {
+  const routing::Table& table = forwarder_.table_;
+  const auto best = table.lookup(source);
+  if (!lead_to_backbone(best)) return best;
+  const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
+  if (sender != best.end()) return {sender, 1};
+  // answer() keeps these to the Internet, where any gateway will do.
+  if (is_from_internet_) return best;
+  // In a one-way VPN no route leads to the sender, and the config vouches for it.
+  if (interfaces_.is_configured_pe(tunnel_source_) && !table.known_pes().contains(now_, tunnel_source_))
+    return best;
+  const config::Packed& config = interfaces_.config();
+  const auto onward = lookup_from_backbone(table, config, source, tunnel_source_).next_hops;
+  if (lead_to_backbone(onward)) return onward;
+  return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, tunnel_source_).next_hops;
+}
+
 // For our answer to a packet from the backbone. Of equal-cost paths it takes the one to the PE that sent the
 // packet, or else that of the packet's replies, so that it reaches the same machine of an anycast address.
 Passage::Outcome Passage::route_back(const wire::IpHeader& header, const wire::IcmpMessage& message,
                                      Exit& exit) const {
-  auto next_hops = forwarder_.table_.lookup(header.destination);
-  const auto sender =
-      std::ranges::find(next_hops, IpAddress::from(tunnel_source_), &routing::NextHop::address);
-  if (lead_to_backbone(next_hops) && sender != next_hops.end()) next_hops = {sender, 1};
+  const auto next_hops = next_hops_back(header.destination);
   const uint64_t salt = interfaces_.flow_salt();
   const bool is_error = wire::is_icmp_error(header.family(), message.kind.type);
   const auto quoted = is_error ? quoted_flow_hash(header.family(), message.body, salt) : std::nullopt;
@@ -168,8 +186,7 @@ Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit)
   auto next_hops = table.lookup(packet.destination);
   if (tunnelled_ && lead_to_backbone(next_hops)) {
     next_hops =
-        table.lookup_from_backbone(packet.destination, tunnel_source_, interfaces_.config().route_targets())
-            .next_hops;
+        lookup_from_backbone(table, interfaces_.config(), packet.destination, tunnel_source_).next_hops;
   }
   const uint64_t hash = flow_hash(packet, interfaces_.flow_salt());
   return choose_exit(interfaces_, forwarder_.links_.neighbours(),

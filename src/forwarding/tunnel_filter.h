@@ -4,6 +4,7 @@
 // customers are kept from forging one. Both the fast path and the slow path go by this.
 
 #include "config/internet.h"
+#include "config/remote_pes.h"
 #include "forwarding/interfaces.h"
 #include "routing/table.h"
 #include "wire/mpls.h"
@@ -28,7 +29,9 @@ inline bool is_for_tunnel_port(const wire::IpPacket& packet, const Interfaces& i
     return false;
   if (static_cast<uint16_t>(Reader(packet.payload).u32()) != wire::kMplsInUdpPort) [[likely]]
     return false;
-  const config::Core& core = interfaces.config().outline().site.core;
+  const config::Site& site = interfaces.config().outline().site;
+  if (packet.family() == Family::ipv4 && config::may_have_pes_anywhere(site)) return true;
+  const config::Core& core = site.core;
   const auto holds_it = [to = packet.destination](const Prefix& subnet) { return subnet.contains(to); };
   return holds_it(core.subnet) || std::ranges::any_of(core.remote_subnets, holds_it);
 }

@@ -19,6 +19,20 @@ bool FibReader::is_settled(const Table& table) {
   return table.state_->unwritten_routes.empty() && !table.state_->rechecks.has_work();
 }
 
+Match FibReader::lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const {
+  const Paths& paths = table_.paths;
+  Match match;
+  table_.entries.visit_matches(destination, [&](uint8_t length, uint64_t value) {
+    paths.for_each_path(Entry(value), [&](PathId path) {
+      const Entry alone = paths.entry_of(path);
+      if (paths.leads_to_backbone(alone) && paths.hops(alone.hops()).front().address == IpAddress::from(pe))
+        match = {Prefix{destination, length}.network(), paths.hops(alone.hops())};
+    });
+    return !match.prefix;
+  });
+  return match;
+}
+
 void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(prefix); }
 
 FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }

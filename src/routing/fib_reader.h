@@ -28,6 +28,9 @@ class FibReader {
   // Whether each route that the table was given has had its effects, such as filtering the Internet's.
   [[nodiscard]] static bool is_settled(const Table& table);
 
+  // The longest match among the accepted paths that lead to `pe`, best or not.
+  [[nodiscard]] Match lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const;
+
   void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;
   [[nodiscard]] bool has_route_with_bfd(const Prefix& prefix) const;  // in use or not

@@ -3,6 +3,7 @@
 #include "config/circuit_key_text.h"
 #include "config/forms.h"
 #include "config/text.h"
+#include "forwarding/between_pes.h"
 #include "forwarding/exit.h"
 #include "forwarding/flow.h"
 #include "sandbox/arguments.h"
@@ -112,6 +113,13 @@ Ipv4Address sending_pe(const routing::Table& table, const IpAddress& source) {
   return forwarding::lead_to_backbone(back) ? back[0].address.v4() : Ipv4Address{};
 }
 
+// And under the label that we have given that PE.
+config::Label arriving_label(const routing::Table& table, const Interfaces& interfaces,
+                             const IpAddress& source) {
+  const auto back = table.lookup(source);
+  return !back.empty() && back[0].is_internet ? config::public_label(interfaces.label()) : interfaces.label();
+}
+
 Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, const Specimen& specimen) {
   const bool labelled = specimen.in->core;
   const Family family = specimen.header.family();
@@ -126,7 +134,7 @@ Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, con
     wire::write_mpls_in_udp(out,
                             {.source = sending_pe(table, specimen.header.source),
                              .destination = interfaces.core_address(),
-                             .entry = {raw(interfaces.label())}},
+                             .entry = {raw(arriving_label(table, interfaces, specimen.header.source))}},
                             specimen.size);
   }
   const size_t payload_bytes = specimen.size - wire::ip_header_bytes(family);
@@ -180,7 +188,8 @@ class Narrator {
       case Stage::receive:
         return fmt::format("{} bytes on {}, {}", packet_.bytes.size(), in_.name(), config::describe(in_.vni));
       case Stage::label:
-        return fmt::format("under the sandbox's label, {}{}", raw(interfaces_.label()),
+        return fmt::format("under the sandbox's label, {}{}",
+                           raw(arriving_label(table_, interfaces_, packet_.source)),
                            sending_pe(table_, packet_.source) == Ipv4Address{}
                                ? ", if a known PE sends it: no route leads back to one"
                                : "");
@@ -209,7 +218,7 @@ class Narrator {
         return describe_match(packet_.destination, route().prefix) + describe_best_path() +
                describe_next_hop();
       case Stage::tunnel_port:
-        return fmt::format("{} is on the backbone, where UDP port {} ends tunnels", packet_.destination,
+        return fmt::format("{} may be on the backbone, where UDP port {} ends tunnels", packet_.destination,
                            wire::kMplsInUdpPort);
       case Stage::acl_out:
         return describe_acl(*out_->acl_out, packet_);
@@ -249,8 +258,8 @@ class Narrator {
   [[nodiscard]] routing::Match route() const {
     const IpAddress& to = packet_.destination;
     if (!in_.core) return {table_.longest_match(to), table_.lookup(to)};
-    return table_.lookup_from_backbone(to, sending_pe(table_, packet_.source),
-                                       interfaces_.config().route_targets());
+    return forwarding::lookup_from_backbone(table_, interfaces_.config(), to,
+                                            sending_pe(table_, packet_.source));
   }
 
   static std::string describe_match(const IpAddress& address, const std::optional<Prefix>& match) {

@@ -97,12 +97,14 @@ inline config::Router choose_config(Choices& any) {
     core.gateways.push_back({0x64400000 + gateways});
   if (any.one_in(2)) core.remote_subnets = {test::prefix("203.0.113.0/31")};
   router.site.reflectors = {{0x64400003}};
+  router.site.borders.emplace().addresses = {{0x64400004}, {0x64400005}};
   config::Customer& customer = router.customer;
   customer.vpn.import_targets = {kTarget};
   for (int count = any.byte() % 4; count > 0; --count)
     customer.public_prefixes.push_back(any.prefix(any.family()));
   if (any.one_in(3)) customer.vpn.tunnel_sources = {test::prefix("203.0.113.2/31")};
   customer.max_paths = any.among<uint8_t>({4, 2, 1});
+  if (customer.max_paths == 2) customer.vpn.shared_targets = {{kTarget, {"partner"}}};
   customer.limits.data_pps = any.one_in(6) ? 50 : 0;
   customer.acls = {choose_acl(any, "a"), choose_acl(any, "b")};
   for (size_t prefixes = any.below(3); prefixes > 0; --prefixes)

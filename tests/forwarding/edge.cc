@@ -47,7 +47,8 @@ config::Router edge_config() {
                       .switches = {{kSwitch, 4789}},
                       .subnet = prefix("100.64.0.0/16"),
                       .gateways = {ip("100.64.0.1").v4(), ip("100.64.0.2").v4()},
-                      .mtu = 1500};
+                      .mtu = 1500,
+                      .remote_subnets = {prefix("203.0.113.0/24")}};
   router.site.reflectors = {ip("100.64.0.3").v4()};
   router.customer.identity = {ip("100.64.0.10").v4(), kOurMac, config::RouteDistinguisher{1},
                               config::Label{100}};

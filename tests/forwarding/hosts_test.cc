@@ -73,6 +73,29 @@ TEST(DhcpRelay, AsksEveryServerAndNamesTheCircuit) {
   EXPECT_EQ(edge.drops(), "closed_port 1");
 }
 
+TEST(DhcpRelay, TakesAReplyOnlyAtItsRelayAddressAndFromWhereTheServerIs) {
+  config::Router config = relaying_to({ip("198.51.100.2"), ip("10.9.0.5")});
+  config.customer.public_prefixes = {prefix("192.0.2.0/24")};
+  config.customer.circuits[1].urpf = config::Urpf::strict;
+  Edge edge(config);
+  Buffer reply = discover();
+  reply[0] = 2;
+  std::ranges::copy(ip("192.0.2.1").bytes(), &reply[24]);
+  const Buffer near = datagram("198.51.100.2", "192.0.2.1", reply);
+  const Buffer far = datagram("10.9.0.5", "192.0.2.1", reply);
+  const auto tunnelled = [&](const char* pe, uint32_t label, const Buffer& packet) {
+    return edge.send(kCore, labelled(pe, "100.64.0.10", label, packet)).size();
+  };
+  EXPECT_EQ(edge.send(kEast, near).size(), 1);
+  EXPECT_EQ(tunnelled("203.0.113.9", 100, far), 1);
+
+  EXPECT_THAT(edge.send(kEast, datagram("198.51.100.2", "198.51.100.1", reply)), IsEmpty());
+  EXPECT_THAT(edge.send(kWest, near), IsEmpty());
+  EXPECT_THAT(edge.send(kEast, far), IsEmpty());
+  EXPECT_EQ(tunnelled("203.0.113.9", 100, near), 0);
+  EXPECT_EQ(tunnelled("203.0.113.9", 101, far), 0);
+}
+
 TEST(DhcpRelay, IgnoresOtherCircuitsLoopsAndFloods) {
   Edge edge(relaying_to({ip("10.2.0.5")}));
   const auto relayed = [&](Vni circuit, const Buffer& message) {

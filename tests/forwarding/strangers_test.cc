@@ -131,5 +131,38 @@ TEST_F(Strangers, AreKeptApartWhileAFormerPartnerStillHasTheLabel) {
   EXPECT_EQ(from_acme("10.22.0.1"), "");
 }
 
+TEST_F(Strangers, GetNoAnswersToEachOthersPackets) {
+  const Buffer ping = icmp("10.22.0.1", "192.0.2.1", wire::kEchoRequest);
+  EXPECT_THAT(send(kCore, labelled(kBank, "100.64.0.10", 100, ping)),
+              MatchesRegex(".* at 203.0.113.22, icmp .*"));
+  EXPECT_EQ(send(kCore, labelled(kAcme, "100.64.0.10", 100, ping)), "");
+  EXPECT_EQ(from_acme("10.77.0.1", "10.22.0.1"), "");
+
+  announce(kAcme, "10.16.0.0/12", {kAcmes});
+  EXPECT_THAT(from_acme("10.77.0.1", "10.22.0.1"), MatchesRegex(".* at 203.0.113.11, icmp .*"));
+}
+
+TEST_F(Strangers, OnTheInternetTakeNoPrivatePacketsByAShortPrefix) {
+  announce(kSecondSite, "0.0.0.0/0", {kAcmes, kBanks});
+  announce(kSecondSite, "::/0", {kAcmes, kBanks});
+  const routing::Via gateway{
+      .next_hop = {routing::NextHop::Kind::backbone, ip("203.0.113.44"), kCore, config::Label{400}, true}};
+  for (const char* leaked : {"192.0.0.0/8", "128.0.0.0/1", "8000::/1", "193.0.0.0/8"})
+    edge.table.announce(reflector, gateway, {}, std::array{prefix(leaked)});
+  for (const char* inside : {"192.168.1.1", "172.16.0.1", "fd00::1"})
+    EXPECT_EQ(edge.table.lookup(ip(inside)).front().address, ip(kSecondSite)) << inside;
+  EXPECT_TRUE(edge.table.lookup(ip("193.0.0.1")).front().is_internet);
+}
+
+TEST_F(Strangers, AreKeptApartIfEachSharesTheSameTargetWithTheService) {
+  config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kBanks};
+  edge.configure(config);
+  announce(kAcme, "10.11.0.0/16", {kBanks});
+  EXPECT_THAT(from_acme("10.22.0.1"), MatchesRegex(".* at 203.0.113.22, udp .*"));
+  config.customer.vpn.shared_targets = {{kBanks, {"acme", "bank"}}};
+  edge.configure(config);
+  EXPECT_THAT(from_acme("10.22.0.1"), is_refused());
+}
+
 }  // namespace
 }  // namespace perch::test

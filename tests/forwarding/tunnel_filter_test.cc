@@ -126,5 +126,18 @@ TEST(TunnelPort, IsOutOfReachOfCustomersWhateverTheirRoutesSay) {
   EXPECT_THAT(edge.send(kWest, udp({"10.1.0.1", "10.9.6.1", wire::kMplsInUdpPort})), testing::SizeIs(1));
 }
 
+TEST(TunnelPort, IsClosedEverywhereIfTheSiteDoesNotSayWhereThePesAre) {
+  config::Router config = edge_config();
+  config.site.core.remote_subnets.clear();
+  Edge edge(config);
+  const Buffer tunnel = udp({"10.1.0.1", "10.2.0.1", wire::kMplsInUdpPort});
+  EXPECT_THAT(edge.send(kWest, tunnel), testing::IsEmpty());
+
+  config.site.core.remote_subnets = {config.site.core.subnet};
+  edge.configure(config);
+  EXPECT_THAT(edge.send(kWest, tunnel), testing::SizeIs(1));
+  EXPECT_EQ(edge.drops(), "tunnel_port 1");
+}
+
 }  // namespace
 }  // namespace perch::test

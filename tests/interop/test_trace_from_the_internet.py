@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from partitions import TARGETS, drain, send, start_routers, udp_at, with_borders
 from routers import Route
 from world import eventually
@@ -30,7 +29,6 @@ def compare(world, address):
         assert (verdict, arrivals(address)) in [("forwarded", 10), ("dropped", 0)]
 
 
-@pytest.mark.known_bug("GD20", r"\(verdict, arrivals\(address\)\) in \[\(.forwarded., 10\),")
 def test_trace_says_that_the_internet_does_not_reach_a_private_address(world):
     compare(world, "10.9.0.1")
 

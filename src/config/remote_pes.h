@@ -1,0 +1,13 @@
+#pragma once
+
+#include "config/site.h"
+
+namespace perch::config {
+
+// The site has a way to a backbone, and does not say where the other PEs are. Any IPv4 address may then be
+// one that ends tunnels.
+inline bool may_have_pes_anywhere(const Site& site) {
+  return !site.core.gateways.empty() && site.core.remote_subnets.empty();
+}
+
+}  // namespace perch::config
