@@ -5,6 +5,7 @@
 #include "bgp/reflector_notes.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
+#include "config/remote_pes.h"
 
 namespace perch::bgp {
 namespace {
@@ -101,9 +102,8 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
 }
 
 void Peer::answer_for_excess(PeerContext& context) {
-  const config::Vpn& vpn = config_.router().customer.vpn;
   const bool may_shed =
-      (!vpn.shared_targets.empty() || vpn.extranet_targets) && !context.usage().is_over_by_host();
+      config::has_partners(config_.router().customer.vpn) && !context.usage().is_over_by_host();
   const uint32_t own_routes = is_reflector() ? 0 : received_routes(context.table);
   if (!may_shed || !context.shed_pes.add_largest(context.now, context.table.remote_pes(), own_routes))
     return stop_for_limit(context);

@@ -10,4 +10,9 @@ inline bool may_have_pes_anywhere(const Site& site) {
   return !site.core.gateways.empty() && site.core.remote_subnets.empty();
 }
 
+// Whether it admits other tenants' PEs.
+inline bool has_partners(const Vpn& vpn) {
+  return !vpn.shared_targets.empty() || (vpn.extranet_targets && !vpn.extranet_targets->empty());
+}
+
 }  // namespace perch::config
