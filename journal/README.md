@@ -186,6 +186,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [admitted-failures](admitted-failures.md) | At 9a66ff08 the project's own records admitted 83 ways in which Perch fails, most of them in the costs of fixed bugs or in accounts of runs. This says which bug has each, what did not repeat, and what was not tried. |
 | [audit-of-the-second-release](audit-of-the-second-release.md) | What the audit was taught for gates' tables, borders, EVPN, two builds and racks, and every run of it. |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
 | [benchmarks-of-release-0-2](benchmarks-of-release-0-2.md) | A drain takes 0.58 of release 0.1.0's time and 0.42 of the baseline's. Passing a table, a cold start and an idle sandbox all cost more than before. |
@@ -221,7 +222,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A56 | [A customer that was held back from a stranger's route target got it by a change and its rollback](bug-held-back-customer-takes-a-target-back.md) | fixed |
 | A64 | [A firewall that rejects ended the hold on a running customer's route target](bug-firewall-ends-a-hold.md) | fixed |
 | A65 | [After a restore, a customer went back at once to the route target of a stranger that had named it](bug-one-sided-consent-after-a-restore.md) | fixed |
+| BD1, DR10 | [The next customer at a deleted customer's address got its Internet packets](bug-heir-gets-the-public-label.md) | fixed |
+| BD2, DR6 | [A public prefix went to another tenant while its last holder still announced it](bug-public-prefix-is-not-held.md) | fixed |
+| BD14 | [An upstream's short prefix took a VPN's packets for private addresses](bug-internet-route-around-private-space.md) | fixed |
 | C3 | [An owner's stolen key could send packets under another customer's label](bug-owner-sends-any-label.md) | fixed |
+| CR8 | [A held route target passed to its customer's next tenant](bug-held-target-passes-to-the-new-tenant.md) | fixed |
+| CT6 | [A packet from the Internet put a DHCP offer on a private LAN](bug-dhcp-reply-from-the-internet.md) | fixed |
 | F15 | [Whoever reached a sandbox's core address could send into its VPN](bug-tunnels-from-anybody.md) | fixed |
 | G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
 | G348 | [Private addresses and the core subnet were accepted as public prefixes](bug-private-prefix-accepted-as-public.md) | fixed |
@@ -231,17 +237,29 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G393 | [A customer that fills the borders keeps the others' public prefixes off the Internet](bug-public-prefixes-share-a-borders-memory.md) | fixed |
 | G396 | [A customer in another site can be given a stranger's public prefix, and `perch check` finds nothing](bug-internet-collisions-between-sites.md) | fixed |
 | G461 | [An upstream's more specific route drew packets out of a customer's VPN](bug-internet-route-inside-a-vpn.md) | fixed |
+| GD1 | [Two strangers exchanged packets through the sandbox of a common partner](bug-strangers-meet-in-a-partners-sandbox.md) | fixed |
+| GD3 | [The gate accepted tunnels from a border's address](bug-borders-are-known-pes.md) | fixed |
+| GD6, CR4, RV11, RC9 | [In a recovery a removed partner kept its routes, and a disabled router ended everybody's](bug-former-partner-in-a-recovery.md) | fixed |
+| GD7 | [A service's sandbox carried one partner's bytes to another, as ICMP](bug-answers-reach-a-stranger.md) | fixed |
+| GD13, DR7 | [A stranger imported public routes by a former Internet target](bug-internet-targets-are-not-held.md) | fixed |
+| GT4 | [A killed gate went on forwarding, if its process had run in a time namespace](bug-lease-in-a-time-namespace.md) | fixed |
+| GT8 | [A gate that had missed the hosts' last word forwarded a deleted customer's packets](bug-deleted-customer-forwards.md) | fixed |
 | H1 | [An era could give away a VNI that a gate still held by the lost config](bug-vnis-of-lost-config.md) | fixed |
 | H2 | [The label and route targets of a customer that only etcd's lost writes knew were not held](bug-holds-of-lost-customers.md) | fixed |
 | H3 | [A lost customer's label and route targets were not held if its I/O nodes had restarted too](bug-holds-lost-with-io-nodes.md) | fixed |
 | K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
 | K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
+| KN34 | [By default, a customer could send tunnels to another site's sandboxes](bug-tunnels-to-another-site.md) | fixed |
+| KN35 | [A restore gives a customer two owners, if its gate is newer than the backup and cut off](bug-restore-misses-a-new-gate.md) | open |
+| KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | open |
+| KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | open |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
+| XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
 
@@ -265,10 +283,19 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F38e, F37e | [etcd was not compacted while its members kept restarting, and an external one was not checked](bug-etcd-never-compacted.md) | fixed |
 | G7 | [A second site with the same etcd prefix took the first one over](bug-shared-etcd-prefix.md) | fixed |
 | G9 | [A stale file revived a deleted customer once 100 changes had passed](bug-stale-file.md) | fixed |
+| GD4 | [Another document with an earlier `request_id` was answered 200 and not stored](bug-request-id-reused.md) | fixed |
+| GD5 | [An empty value removed a password, an ACL or a policy](bug-empty-value-removes-a-guard.md) | fixed |
 | K3, Q6 | [A request without a ticket, long given up, undid a later acknowledged change](bug-change-without-a-ticket.md) | fixed |
+| KN2 | [An old disk that no witness exposes can outvote an acknowledged write](bug-unexposed-old-disk.md) | limit |
+| KN51 | [A leader stepped down if etcd was merely slow](bug-slow-etcd-is-taken-for-none.md) | fixed |
 | N1 | [`perch refill` of a host that could not reach the others crashed one leader after another](bug-refill-crashes-leaders.md) | fixed |
 | N3 | [A customer that went on crashing took down its I/O nodes in the end](bug-crash-loop-grows-its-term.md) | fixed |
 | N8 | [`perch patch --resume` rebooted two controllers at once](bug-resumed-patch.md) | fixed |
+| OS2 | [Behind the firewall of the installation guide, the controllers formed no cluster](bug-documented-firewall.md) | fixed |
+| OS5 | [Controllers moved to an endpoint that had come back as an empty etcd](bug-endpoint-of-another-cluster.md) | fixed |
+| OS6 | [A damaged key hid a customer from the export and from the next leader](bug-damaged-key-hides-a-record.md) | fixed |
+| OS7 | [Just after members were removed by hand, a change was acknowledged on one disk](bug-acknowledged-on-one-disk.md) | fixed |
+| OS9 | [With the first name server down, a controller never reached an etcd that is given by name](bug-etcd-behind-a-dead-name-server.md) | fixed |
 | S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
 | S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
 | S3 | [A large site's backup could never be restored](bug-large-backup.md) | fixed |
@@ -279,7 +306,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | S10 | [After etcd was set back twice, nodes ran config that was not stored](bug-era-begun-twice.md) | fixed |
 | S14 | [A restore that was never stored deleted running customers](bug-unstored-restore-deletes-customers.md) | fixed |
 | S15 | [At etcd's quota the site had no leader, and nothing said why](bug-etcd-quota.md) | fixed |
+| ST1 | [Applying the printed site stored `<redacted>` as its EVPN passwords](bug-evpn-password-redacted.md) | fixed |
+| ST2 | [A pasted character in `perch disable -m` made backups unrestorable and took away the shadow](bug-disable-message.md) | fixed |
+| ST3 | [A late prune deleted a customer that was created after it](bug-late-prune.md) | fixed |
+| ST4 | [A prune was acknowledged during a trial, and its customer came back](bug-prune-during-a-trial.md) | fixed |
+| ST8 | [A site that awaited its restore passed for one without customers](bug-lost-config-passes-for-empty.md) | fixed |
+| TL1 | [One flipped bit on one disk of three ended a running customer](bug-leader-on-a-damaged-disk.md) | fixed |
 | U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
+| XA4 | [A leader of the last release let a late apply undo a newer leader's prune](bug-receipts-under-the-last-release.md) | fixed |
+| XA5 | [Under a new leader, a site that awaited its restore passed for empty again](bug-lost-config-under-a-new-leader.md) | fixed |
 | Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
 | Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
@@ -308,7 +343,17 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G2, M1 | [The key of any host could fetch any customer's sandbox, with its BGP passwords](bug-bystander-copies-a-sandbox.md) | fixed |
 | G3, M4 | [A restore or a sole survivor revived revoked tokens](bug-revoked-token-after-lost-writes.md) | fixed |
 | G12 | [A copy with a prefix longer than 128 wrote past an array on the receiving host's stack](bug-copy-with-long-prefix.md) | fixed |
+| GD8 | [The shipped audit log had a revocation that was never stored](bug-audit-line-before-commit.md) | fixed |
+| GD9 | [One client with a stale token hides a revoked token's attempts from the audit log, and a revoked token is never named](bug-denials-are-hidden.md) | open |
+| GD10 | [Refused requests pushed every change out of `perch audit`](bug-refusals-empty-the-audit-log.md) | fixed |
+| GD11 | [A patch's note could forge an audit record in the leader's log](bug-note-forges-an-audit-line.md) | fixed |
+| GD12 | [A provisioner could test guesses of the site's passwords unseen](bug-provisioner-guesses-passwords.md) | fixed |
+| GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](bug-one-token-takes-all-scrapes.md) | open |
+| KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](bug-first-token-on-new-machines.md) | open |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
+| TL3 | [A workstation's loss of power took back a key or a revocation](bug-power-loss-takes-back-a-key.md) | fixed |
+| TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](bug-etcd-misses-a-revocation.md) | fixed |
+| TL7 | [The first token's revocation was never noted if the disk was full at that moment](bug-revocation-not-noted-again.md) | fixed |
 | V2 | [The web page sent one site's token to another, and left that site out](bug-fleet-file-misread.md) | fixed |
 | X1 | [With no key, ten datagrams a second stopped all forwarding, and two handshakes shut the API](bug-costly-certificate.md) | fixed |
 | X2 | [A revoked controller still read and wrote etcd, and could lead](bug-revoked-controller.md) | fixed |
@@ -340,10 +385,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C4 | [A partition that forms in steps can lose a promotion vote, and then neither side serves](bug-partition-swallows-a-pledge.md) | limit |
 | C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
+| CN1 | [With a BMP collector, a VPN route with an IPv6 next hop crashed hosts](bug-bmp-and-an-ipv6-next-hop.md) | fixed |
+| CR1 | [A peer's memberships took a border far past its memory](bug-memberships-have-no-bound.md) | fixed |
 | F21 | [Probes made a booting router give up its address](bug-probes-look-like-a-conflict.md) | fixed |
 | G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
 | G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
 | G530 | [An I/O node can abort just as its last customer leaves](bug-io-node-aborts-after-its-last-customer.md) | fixed |
+| GD2 | [One partner's routes cut a shared service off from all other tenants](bug-partners-routes-cut-a-shared-service.md) | fixed |
+| GT1 | [After a power cut from which one host did not return, its customers stayed down](bug-restarted-gate-waits-for-itself.md) | fixed |
+| GT6 | [A customer that was configured while its gate was full stays on its host after the room is freed, and the status still says "no room"](bug-no-table-after-room-is-freed.md) | open |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
@@ -353,6 +403,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
 | K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
 | K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
+| KN24 | [Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger](bug-evpn-reused-mac-after-a-crash.md) | open |
 | L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
 | M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | limit |
 | M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
@@ -373,7 +424,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | limit |
 | Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
+| RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](bug-owner-standby-and-leader.md) | open |
+| RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | open |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
+| TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
@@ -409,7 +463,46 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B52 | [If a gate's new customers needed some 400,000 copies to announce each circuit once, the last circuits could miss every announcement](bug-announcements-run-out.md) | fixed |
 | B55 | [After a gate's crash, the last of its customers' circuits stays dark 5 ms longer for each 1,000 switch ports that moved](bug-paced-announcements-come-late.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD reset that circuit's sessions](bug-flood-from-a-neighbours-address.md) | fixed |
+| BD3 | [When a gateway PE with BFD is shut down or rebooted, half of the Internet traffic is lost for 115 s](bug-border-ignores-bfd-in-a-restart.md) | open |
+| BD4 | [120 s after a gateway is drained, all that the Internet sends through it to `internet: default` customers is dropped](bug-drained-gateway-is-an-unknown-pe.md) | open |
+| BD5 | [Joining two sites border to border cuts the VPNs that already span them, until the second site is changed too](bug-joining-sites-withdraws-routes.md) | open |
+| BD6 | [Behind borders, a reflector on a slow link keeps a crashed customer's routes far beyond 120 s](bug-slow-reflector-keeps-dead-routes.md) | open |
+| BD7 | [A border that was out of reach brings withdrawn routes back, and one that lacks a session outvotes a withdrawal for a minute](bug-border-brings-back-withdrawn-routes.md) | open |
+| BD8 | [A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn](bug-dual-stack-gateway-is-left-late.md) | open |
+| BD9 | [After the hosts restart, live routes whose target a policy adds are withdrawn from the VPN's other offices](bug-target-added-by-policy.md) | open |
+| BD10 | [A reflector that is back after 80 s gets a border's End-of-RIB before its routes, so other PEs drop them](bug-border-ends-rib-before-its-routes.md) | open |
+| BD11 | [When a reflector with RT constraint restarts gracefully, the borders withdraw all of the site's routes from it](bug-reflector-with-rt-constraint-restarts.md) | open |
+| BD12 | [With `bfd` between sites, a site whose hosts restart is withdrawn everywhere after 0.9 s, though its gates still forward](bug-bfd-between-sites-ends-the-offer.md) | open |
+| BD13 | [A backup office cannot send to the Internet from its public prefix](bug-backup-office-cannot-send.md) | open |
+| BD15 | [The Internet's route beats a customer's own backup route](bug-internet-beats-a-backup-route.md) | open |
+| BD16 | [Behind borders, a stranger with the same RD hides a route even between offices of one site](bug-shared-rd-behind-borders.md) | open |
+| BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | open |
+| BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | open |
+| BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | open |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
+| CN2 | [A policy that scrubbed communities let a dead router's route beat its backup](bug-policy-strips-llgr-stale.md) | fixed |
+| CN3 | [A router missed the Cease if the same apply changed its password](bug-cease-signed-with-the-new-password.md) | fixed |
+| CR2 | [A hub with a target for each spoke stalled both borders for minutes](bug-hub-with-many-targets-stalls-borders.md) | fixed |
+| CR3 | [Giving a running site its first RPKI caches stops its Internet customers' routing while those are silent](bug-first-rpki-cache-stops-routing.md) | open |
+| CR5 | [Adding slow BFD withdraws a static route that works](bug-slow-bfd-withdraws-a-working-route.md) | open |
+| CR6 | [A static route with BFD at 3 x 100 ms outlives its router for 4 s, if another user of the session has `multiplier: 1`](bug-shared-bfd-takes-the-slower-timers.md) | open |
+| CR9 | [While a reflector does not read, one customer's flaps fill both borders' memory](bug-flaps-fill-a-border-for-a-stuck-peer.md) | open |
+| CR10 | [A VPN whose 5,000 offices share two prefixes takes 35 to 78 s to learn, not half a second](bug-prefix-of-many-offices.md) | open |
+| CT1 | [An invalid route passed origin validation by a BLACKHOLE that the policy removed](bug-blackhole-community-passes-rpki.md) | fixed |
+| CT2 | [After the loss of both hosts, a dead static next hop took the traffic from its backup](bug-dead-next-hop-returns.md) | fixed |
+| CT3 | [With two DHCP servers, one whose next hop is not yet resolved is never sent a request](bug-dhcp-server-is-never-asked.md) | open |
+| CT4 | [Full-size packets to a tagged or jumbo circuit vanish in a narrow underlay, with no ICMP, while the status says `healthy`](bug-narrow-path-goes-unmeasured.md) | open |
+| CT5 | [After a customer's loop of 2 s between two EVPN leaves, the documented remedy leaves the circuit dark, and the status turns `healthy`](bug-evpn-conflict-outlasts-the-move.md) | open |
+| CT7 | [A multihop session across a link with a smaller MTU delivers no route, and is reset every 9 s](bug-multihop-session-stalls-at-a-narrow-link.md) | open |
+| CT8 | [Adding a multihop neighbour withdraws a working static route that has BFD with the same router](bug-multihop-neighbour-breaks-static-bfd.md) | open |
+| CT9 | [A router that says AdminDown loses its static routes, unless this sandbox has seen the session up](bug-admin-down-loses-its-routes.md) | open |
+| CT10 | [A multihop neighbour's BGP crosses the underlay as best effort](bug-multihop-bgp-is-best-effort.md) | open |
+| CT12 | [Rejecting `unverified`, as the guide advises, filters every private route of a customer with Internet access](bug-private-routes-are-unverified.md) | open |
+| CT13 | [A circuit gets twice its share of voice if some of its packets go through the sandbox](bug-voice-share-is-given-twice.md) | open |
+| CT17 | [An I/O node reset its EVPN sessions when the fabric sent over 100 messages a second](bug-evpn-updates-count-as-handshakes.md) | fixed |
+| CT18 | [One customer's router lowers the MTU of another customer's circuit, on an underlay that is wide enough](bug-one-router-narrows-another-customer.md) | open |
+| CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | open |
+| DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | open |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
 | F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
@@ -450,7 +543,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G462 | [A customer's router with BFD kept its routes after its neighbour was removed](bug-router-with-bfd-keeps-routes-after-removal.md) | fixed |
 | G463 | [A border's session flapped after a long partition had healed](bug-border-session-flaps-after-a-long-cut.md) | fixed |
 | G490 | [A reflector running FRR that is short of CPU can drop a restarted sandbox's routes for a few seconds](bug-slow-frr-drops-a-restarted-sandbox.md) | open |
+| G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
 | G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
+| GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
+| GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | open |
+| GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | open |
+| GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | open |
+| GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | open |
+| GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
+| GT5 | [Hosts that were heard again for a few seconds started the gate's 108 s afresh](bug-brief-return-prolongs-last-routes.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
 | H9 | [BFD can fall before a lossy path to a switch is given up](bug-lossy-uplink-outruns-bfd.md) | limit |
 | H20 | [A copy that was out of date announced routes that had been withdrawn](bug-old-copy-announces-withdrawn-routes.md) | fixed |
@@ -461,8 +562,39 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
+| KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
+| KN23 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | open |
+| KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
+| KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | open |
+| KN29a | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
+| KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | open |
+| KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | open |
+| KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | open |
+| KN69 | [Taking `bfd` off a neighbour resets its session with BIRD or FRR](bug-taking-bfd-off-resets-the-session.md) | open |
+| KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | open |
+| KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
+| KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
+| LD1 | [Live routes are withdrawn from the backbone while seven eighths of the recovery budget lie unused, if other customers have a router switched off](bug-budget-goes-to-idle-hosts.md) | open |
+| LD2, LD3 | [Beside a large backbone, a border's copy or a reflector's restart stalled and crashed hosts](bug-border-works-in-one-step.md) | fixed |
+| LD4 | [One VPN with many members fills both borders, and another VPN loses a route that it had](bug-one-vpn-fills-the-borders.md) | open |
+| LD5 | [With borders, `recovery_updates_per_s` causes the flood that it is meant to prevent, and does not bound it](bug-pacing-floods-the-reflectors.md) | open |
+| LD7, RC8 | [The slower border brought back routes that had been replaced or withdrawn](bug-route-goes-back-in-time.md) | fixed |
+| LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | open |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
+| OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | open |
+| OS1 | [A gate whose kernel has no route to a switch hands over too late or not at all, and a protected customer's sessions reset](bug-gate-without-a-route.md) | open |
+| OS3 | [After a narrow detour of two seconds in the underlay, full-size packets vanish and BGP resets again and again, for up to ten minutes](bug-kernel-remembers-a-narrow-path.md) | open |
+| OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](bug-damaged-datagrams-hide-a-bad-link.md) | open |
+| OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](bug-kernel-path-has-another-next-hop.md) | open |
+| PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](bug-evpn-router-moves-to-another-leaf.md) | open |
+| PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](bug-evpn-old-route-draws-packets-back.md) | open |
+| PB3 | [One dead link of four or more resets a protected customer's sessions, though the standby's path is clean](bug-one-dead-link-of-many.md) | open |
+| PB4 | [When an EVPN session comes up, a dead IPv6 next hop takes its traffic back from the working backup for 16 s](bug-evpn-route-revives-a-dead-next-hop.md) | open |
+| PB5 | [Behind a switch that snoops MLD, IPv6 hosts get no router and no lease, and cannot resolve their gateway](bug-snooping-switch.md) | open |
+| PB8 | [A multicast stream of 100 Mbit/s on a customer's LAN makes up to half of its ARP and DHCP requests fail](bug-multicast-stream-starves-arp-and-dhcp.md) | open |
+| PB9 | [Behind EVPN, a standby router that takes over on a quiet leaf gets no packets for 20 s, though its leaf announces it](bug-evpn-route-from-a-quiet-leaf-is-ignored.md) | open |
+| PC4 | [A stall of 3 s of a border's two hosts reset a session of every customer](bug-stall-resets-every-session-to-a-border.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -486,6 +618,22 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
 | R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | limit |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](bug-short-offer-outlasts-its-recovery.md) | fixed |
+| RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
+| RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | open |
+| RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | open |
+| RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | open |
+| RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | open |
+| RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | open |
+| RV7 | [During a recovery, packets over a circuit's MTU get "net unreachable", and `perch trace` denies routes that forward](bug-large-packets-have-no-last-routes.md) | open |
+| RV8 | [A router keeps a dead route for 142 s, if its own sandbox is replaced just before the withdrawal](bug-second-office-prolongs-a-dead-route.md) | open |
+| RV9 | [When a site with an Internet gateway loses power, other sites send part of their Internet traffic to it for 85 s](bug-dead-gateway-keeps-its-specifics.md) | open |
+| RV10 | [A dead reflector's routes stay for 165 s if the borders restart meanwhile](bug-lost-peers-routes-get-a-second-115-s.md) | open |
+| RV12 | [A dead reflector outvotes the withdrawals of a living one for 112 s, if that one has no graceful restart](bug-reflector-without-graceful-restart.md) | open |
+| RV13 | [As a long cut from the reflector heals, the first site that is back withdraws the live routes of the others](bug-border-waits-for-no-late-site.md) | open |
+| RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | open |
+| RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | open |
+| RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
+| ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | open |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -521,7 +669,17 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
 | B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
+| BD18 | [`perch explain` and `show routes --advertised` give the wrong targets for a gateway, and leave out a public prefix's export](bug-internet-routes-are-shown-wrongly.md) | open |
+| BD19 | [Behind borders, another PE's route with two labels or an IPv6 next hop is listed nowhere](bug-unusable-routes-vanish-at-a-border.md) | open |
+| BD20 | [An almost empty border that has every route is said to have dropped some, with advice to raise its memory](bug-border-is-said-to-lack-routes.md) | open |
+| CN4 | [`perch diff` showed BFD going off as it showed a return to its defaults](bug-diff-hides-bfd-going-off.md) | fixed |
+| CN5 | [A peer's counters fell under one `discontinuity_id`](bug-peer-counters-fall-unmarked.md) | fixed |
+| CN6 | [A circuit that took over another's name was billed twice](bug-renamed-circuit-is-billed-twice.md) | fixed |
+| CN7 | [A BMP collector kept the routes of a subnet that was removed](bug-collector-keeps-dropped-routes.md) | fixed |
+| CT11 | [For a narrow path, `perch trace` shows the configured MTU, and the status advises a tagged circuit the `mtu` that it already has](bug-narrow-path-is-told-wrongly.md) | open |
+| CT14 | [`perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16](bug-ping-from-a-link-local-address.md) | open |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
+| DR3 | [Disabled circuits are still probed, and the status calls them faults](bug-disabled-circuits-at-the-leader.md) | open |
 | F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | fixed |
 | F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
 | F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
@@ -534,6 +692,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | open |
+| GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
+| GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
+| GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | open |
+| GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | open |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
@@ -544,6 +706,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | fixed |
 | K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | fixed |
 | K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
+| KN5 | [A gate's crash loses the bytes that were counted since the last scrape](bug-gates-crash-loses-billed-bytes.md) | open |
+| KN7 | [After a leader's crash, events that a client has read are gone, and their numbers are used again](bug-event-numbers-are-given-out-again.md) | open |
+| KN26 | [A site is `healthy` while a switch floods to no I/O node at all](bug-empty-flood-list-is-healthy.md) | open |
+| KN31 | [The audit log records a clear as done, though it never happened](bug-audit-log-has-a-clear-that-never-was.md) | open |
 | L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
 | N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
 | N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
@@ -553,6 +719,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | fixed |
 | O7 | [A cut between a gate and its standby was invisible, and a lost uplink was then an outage](bug-gate-cut-from-standby.md) | fixed |
 | O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
+| OP5 | [`perch incidents` says that no customer has felt a fault, while customers are down and wait for a fence](bug-incidents-lack-waiting-customers.md) | open |
+| OP6 | [No alert fires when both borders have lost all their sessions to the backbone](bug-no-alert-for-border-peers.md) | open |
+| OP8 | [A patch's report left resets out, or blamed the wrong party](bug-closing-report.md) | fixed |
+| OP9 | [`perch trace` says "policer: pass" and "forwarded" while the policer drops over 99% of such packets](bug-trace-and-policer.md) | open |
+| OP10, RC3 | [An incident in which a customer lost every session later reads "failed_over, 0 sessions lost"](bug-incidents-forget.md) | open |
+| OP11 | [`perch incidents` calls ten seconds with no gate a failover, and dates a long outage by its end](bug-incidents-misstate-outages.md) | open |
+| OP12, RC4 | [`perch events --follow` drops events without a word if its reader pauses during a drain](bug-follow-drops-events.md) | open |
+| OP13 | [A node that was "safe to switch off" has a `blocked` drain once it is off, and the status advises `perch undrain`](bug-drained-and-switched-off.md) | open |
+| OP15 | [`perch incidents` fails during an election, and calls the site unreachable](bug-incidents-in-an-election.md) | open |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
 | P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
@@ -560,9 +735,19 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | P6 | [An election made a site "healthy" whose routers had not returned after a start from config](bug-election-forgets-fallen-routers.md) | fixed |
 | P9 | [A drain that BFD allowed no handover did not say so within two minutes](bug-bfd-blocks-a-drain-unsaid.md) | fixed |
 | P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
+| PC2 | [Lowering `core.mtu` left the BMP collector without routes for seconds](bug-lower-core-mtu-empties-the-collector.md) | fixed |
+| PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | open |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
+| RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](bug-incidents.md) | open |
+| RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](bug-cause-of-a-failover.md) | open |
+| RC10 | [A cut-off leader told of revisions and repairs that were never stored](bug-uncommitted-events.md) | fixed |
+| ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](bug-diff-of-bfd-false.md) | fixed |
+| ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](bug-provisioner-reads-old-reports.md) | open |
+| ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
+| ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
+| ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | open |
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
@@ -576,6 +761,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
+| WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | open |
+| WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | open |
+| WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | open |
+| WB4 | [The page says "No route matches" when the matches are on the next page](bug-no-route-matches-on-an-empty-page.md) | open |
+| WB5 | [Incidents leave out customers that lost their shadow](bug-incidents-lack-lost-shadows.md) | open |
+| WB6 | [A clear's message loses its accents, and the page does not say why a circuit was disabled](bug-users-text-is-damaged-or-hidden.md) | open |
+| WB7 | [A malformed address freezes the page as "healthy, live"](bug-malformed-address-freezes-the-page.md) | open |
+| WB8 | [The page says "no controller answers" while some do, and "Outcome unknown" of a dry run](bug-page-blames-the-controllers.md) | open |
+| WB9 | [The page's searches miss what is there, and its routes' selector can name the wrong view](bug-page-searches-mislead.md) | open |
 | Z27 | [A customer was shown as protected for up to 0.9 s after its owner had gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
 | Z34 | [An I/O node that is missing from a switch's flood list passed the test of paths](bug-node-missing-from-a-flood-list.md) | fixed |
@@ -615,7 +809,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
 | K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
+| KN16 | [An I/O node is "safe to switch off" while a quiet switch still points at it](bug-drained-while-a-quiet-switch-points-there.md) | open |
+| KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](bug-new-leader-forgets-the-peak.md) | open |
 | L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
+| LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | open |
 | M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
 | M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
 | M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
@@ -627,6 +824,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | O14 | [A partition inside a handover stops a customer whose old nodes and peers are together](bug-partition-inside-handover.md) | limit |
 | O15 | [An owner's crash just after a gate's move reset every session](bug-crash-after-gate-move.md) | fixed |
 | O17 | [An old gate duplicated a second of traffic behind a switch that floods](bug-old-gate-duplicates.md) | fixed |
+| OP1 | [A patch by rack went on while the nodes that it had patched crashed](bug-patch-by-rack-tolerates-its-own-crashes.md) | fixed |
+| OP3 | [A patch overlooked session resets](bug-patch-misses-resets.md) | fixed |
+| OP4 | [A patch took a hub's silent router for one that chose its reset](bug-patch-reads-one-page-of-peers.md) | fixed |
+| OP7 | [A resumed patch left nodes on another build than it named](bug-going-back-with-resume.md) | fixed |
+| OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | open |
+| PC1 | [A drain could cut the borders off from their reflector, and say "safe to switch off"](bug-path-to-a-borders-reflector-is-not-watched.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
@@ -654,17 +857,27 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A71 | [Three of five controllers took no change after a sole survivor](bug-three-of-five-after-a-survivor.md) | fixed |
 | A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | fixed |
 | A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
+| CR7 | [A restore that was refused suspended the site's tokens](bug-refused-restore-begins-an-era.md) | fixed |
 | G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
 | G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
 | G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
 | G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
+| GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
+| KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
+| OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](bug-lineage-dropped.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
 | S12 | [A large apply that was not confirmed was never rolled back](bug-large-trial.md) | fixed |
 | S16 | [`perch replace-controller` left a `replaces` that kept a controller out](bug-replaces-key.md) | fixed |
 | S17 | [`perch restore --replace` was refused by a site that had moved on](bug-restore-with-replace.md) | fixed |
 | S18 | [After a restore, a host with a leftover copy could never be drained](bug-leftover-copy-after-a-restore.md) | fixed |
+| ST9 | [With one I/O node silent, an unconfirmed prune was not rolled back](bug-rollback-waits-for-a-dead-io-node.md) | fixed |
+| TL2 | [A voter with a damaged record kept a sound new controller out](bug-damaged-voter-keeps-a-learner-out.md) | fixed |
+| TL4 | [A controller whose record.json was damaged did not rejoin](bug-damaged-record-file.md) | fixed |
+| TL5 | [A workstation's full disk left files that blocked later commands](bug-full-disk-leaves-half-a-file.md) | fixed |
+| XA1 | [Rolling back a change of tenant made a running customer anew](bug-rollback-remakes-a-customer.md) | fixed |
+| XA2 | [A trial that gave an Internet target to a VPN was never rolled back](bug-trial-with-an-internet-target-never-lapses.md) | fixed |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
 | Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
@@ -684,6 +897,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
 | B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
+| CT16 | [One host's 3,000 DHCP replies a second stall the I/O node for 750 ms at a time, and other customers fail over](bug-dhcp-replies-swamp-the-gate.md) | open |
 | F37c | [Each host on a machine claimed all of its memory, whatever its cgroup allowed](bug-each-host-claims-the-machines-memory.md) | fixed |
 | F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |
 | F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
@@ -699,6 +913,16 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
+| KN103 | [A change was refused because the only controller was slow to shake hands](bug-slow-handshake-refuses-a-change.md) | fixed |
+| KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
+| KN121, KN59 | [A plain drain of a full site can lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
+| KN124, KN61 | [A patch overloads the gates that remain, and light customers lose packets too](bug-patch-overloads-the-other-gates.md) | open |
+| KN125 | [At an overloaded gate, light customers lose packets and wait 0.75 s](bug-light-customers-wait-at-overloaded-gates.md) | open |
+| KN126 | [A gate that falls silent can cost its customers over 100 ms of packets](bug-silent-gate-costs-over-100-ms.md) | open |
+| KN127 | [With borders and a slow leader, a patch takes over twice as long, and loses packets](bug-slow-leader-prolongs-a-patch.md) | open |
+| KN128 | [A site of 40,000 sessions with BFD never settles on 32 cores](bug-large-site-does-not-start.md) | open |
+| KN129 | [On 32 cores, a full site loses half of its 2 million packets a second in standard VXLAN](bug-standard-vxlan-loses-packets-at-full-rate.md) | open |
+| KN130, KN117, KN118, KN58 | [The whole fleet loses packets and sessions on 1,000 small machines, and does not start on one](bug-fleet-loses-packets-and-sessions.md) | open |
 | L1, Q11, M21 | [Overloaded I/O nodes reset sessions, dropped light customers' packets and failed over, and the status could say "healthy"](bug-overloaded-io-nodes.md) | fixed |
 | L2 | [A slow leader fell behind without limit](bug-slow-leader-falls-behind.md) | fixed |
 | L7 | [The lab took a slow host's unread route changes for a second owner](bug-slow-hosts.md) | fixed |
@@ -736,12 +960,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G412 | [On a saturated machine the lab reported packets that followed withdrawn routes](bug-lab-convicts-unread-changes.md) | fixed |
 | G501 | [The lab called packets misdelivered whose router's session had rightly expired](bug-lab-convicts-an-expired-session.md) | fixed |
 | G510 | [Behind borders, the lab could excuse a withdrawn route for ever](bug-lab-excuses-undelivered-changes.md) | fixed |
-| G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
 | G512 | [With borders, `nearly-full` never reached time 0](bug-lab-ignores-memory-for-borders.md) | fixed |
 | G514 | [The lab seldom looked at a slow border's window, and convicted its clients](bug-lab-misses-a-borders-window.md) | fixed |
 | G515 | [Behind borders, the lab took a slow sandbox's closed window for a reset](bug-lab-takes-a-closed-window-for-a-reset.md) | fixed |
 | G570 | [A simulated run with borders could not be replayed from its seed](bug-simulation-with-borders-does-not-repeat.md) | fixed |
 | G592 | [On many machines the lab reported config as lost that had taken effect](bug-lab-changes-config-unannounced.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
+| LD9 | [The lab calls a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | open |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

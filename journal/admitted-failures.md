@@ -55,7 +55,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 
 | id | what was admitted | where it stands |
 | --- | --- | --- |
-| KN34 | `core.remote_subnets` is empty by default | No entry yet |
+| KN34 | `core.remote_subnets` is empty by default | [Fixed](bug-tunnels-to-another-site.md) |
 | KN35 | Two owners after a restore | [KN35](bug-restore-misses-a-new-gate.md) |
 | KN36 | Strangers still exchange routes | [KN36](bug-ninth-partner-admits-strangers.md), beyond eight partners. The other ways: not tried. |
 | KN37 | The API does not check between sites | [KN37](bug-api-gives-away-another-sites-prefix.md) |
@@ -64,7 +64,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN40 | RPKI fails open | [KN40](bug-rpki-fails-open-after-a-move.md). Held withdrawals: [CR3](bug-first-rpki-cache-stops-routing.md) is a relative. |
 | KN41 | A revoked first token works again | [KN41](bug-first-token-on-new-machines.md) |
 | KN42 | The revocation list is copied by hand | Not tried. [The manual](../docs/security.md) says so. |
-| KN43 | A partner can announce another's prefix | No entry yet |
+| KN43 | A partner can announce another's prefix | Not tried |
 | KN44 | A stored empty condition matches all | Not tried. By reading, no release could store one. |
 | KN45 | What a stolen key can do | Not tried |
 | KN46 | Exports exceed a gateway's limits | [KN46](bug-exports-beyond-a-gateways-limit.md) |

@@ -6,7 +6,7 @@ The control has as many routes, under 100 RDs."""
 import pytest
 from large_tables import harm_beside_a_large_backbone
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 
 def drain(site, _reflector):

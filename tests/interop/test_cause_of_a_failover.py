@@ -9,6 +9,8 @@ from whole_site import wait_until_protected
 from routers import Bird
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 
 def causes_of_failovers(world, fault):
     with closing(Backbone(world, Bird, io_nodes=3, io_apart=True)) as backbone:

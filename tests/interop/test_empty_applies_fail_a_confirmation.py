@@ -4,8 +4,11 @@ trial."""
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from api_requests import SITE, Api, new_token, run_perch
 from perch_site import Site
+
+pytestmark = pytest.mark.long
 
 UNCHANGED = {"customers": [{"name": "bakery"}]}
 

@@ -14,6 +14,8 @@ from routers import Bird
 from test_evpn import reach
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 LEAF = "198.18.0.200"
 
 

@@ -8,6 +8,8 @@ import pytest
 from scripted_site import Network, seconds_until
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 PREFIX = "10.1.0.0/24"
 
 

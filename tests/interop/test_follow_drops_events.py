@@ -10,6 +10,8 @@ from night_shift import wait_until_protected
 from routers import Bird
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 
 def follow_a_drain(world, reader):
     """Returns how many moves were printed, how many the site lists, and what was said on stderr."""

@@ -9,7 +9,7 @@ from scripted_router import vpn_update
 from scripted_site import Network, seconds_until
 from world import eventually
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 ROUTES, PE = 20_000, "100.64.0.9"
 

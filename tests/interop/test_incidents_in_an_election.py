@@ -3,6 +3,8 @@
 import pytest
 from night_shift import perch, start_acme
 
+pytestmark = pytest.mark.long
+
 
 def ask_as_the_leader_dies(world, command):
     _, site, _ = start_acme(world, controllers=3)

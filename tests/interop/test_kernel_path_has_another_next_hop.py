@@ -9,7 +9,8 @@ from spread_site import machine_backbone, settled
 from routers import Bird
 from world import REAL_ROOT, eventually
 
-pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")
+pytestmark = [pytest.mark.long,
+              pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 
 def build(world, fast_path):

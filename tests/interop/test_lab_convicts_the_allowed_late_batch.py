@@ -5,7 +5,7 @@ About one pause in ten catches a gate so. The control kills the gate instead."""
 import lab_run
 import pytest
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 SCENARIO = """
 name: late-batch

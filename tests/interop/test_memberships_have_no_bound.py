@@ -5,10 +5,13 @@ import time
 from contextlib import closing
 from pathlib import Path
 
+import pytest
 import speaker as bgp
 from backbone import ASN, REFLECTOR
 from scripted_router import RTC, VPNV4, VPNV6, target, vpn_update
 from scripted_site import Network, seconds_until
+
+pytestmark = pytest.mark.long
 
 MEMORY_MB = 32
 

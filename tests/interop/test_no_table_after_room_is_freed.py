@@ -7,7 +7,8 @@ from recording_switch import Switch, comes_to_pass, settled_seats, spread_backbo
 from routers import Bird
 from world import REAL_ROOT, eventually
 
-pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="`fast_path_mb` bounds only the kernel's tables, which need root")
+pytestmark = [pytest.mark.long,
+              pytest.mark.skipif(not REAL_ROOT, reason="`fast_path_mb` bounds only the kernel's tables, which need root")]
 
 
 def filtered_circuits(switch, first_vni):

@@ -6,6 +6,8 @@ import time
 import pytest
 from loopback_site import Site
 
+pytestmark = pytest.mark.long
+
 
 @pytest.mark.parametrize("role", ["provisioner", "operator"], ids=["provisioner", "control_operator"])
 @pytest.mark.known_bug("ST6", r"answers == \[False\] \* 5")

@@ -7,7 +7,7 @@ import socket
 import pytest
 from large_tables import harm_beside_a_large_backbone
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 
 def reset_sessions(_site, reflector):

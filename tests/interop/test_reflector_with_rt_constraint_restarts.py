@@ -10,6 +10,8 @@ from scripted_router import RTC, VPNV4, VPNV6, membership
 from routers import Gobgp
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 PE, PREFIXES = "100.64.0.9", [f"10.1.{number}.0/24" for number in range(200)]
 
 

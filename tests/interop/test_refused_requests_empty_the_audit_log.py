@@ -2,8 +2,11 @@
 
 import time
 
+import pytest
 from api_requests import Api, new_token
 from perch_site import Site
+
+pytestmark = pytest.mark.long
 
 
 def changes_in_the_audit_log(world, refused_requests):

@@ -10,6 +10,8 @@ from routers import Bird
 from test_billing import FRAME_BYTES, start_prometheus, traffic
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 SERIES = 'perch_circuit_received_bytes_total{customer="acme",circuit!="core"}'
 
 

@@ -7,6 +7,8 @@ import pytest
 from static_bfd_site import PREFIX, StaticOffice
 from scripted_site import seconds_until
 
+pytestmark = pytest.mark.long
+
 
 def time_to_withdraw_the_fast_route(world, slower):
     with closing(StaticOffice(world)) as net:

@@ -8,7 +8,7 @@ from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import eventually
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 
 def play(world, stations, killed):

@@ -14,6 +14,8 @@ from hosts import Host
 from routers import Route
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 FAR, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE = "192.0.2.8", 10, 3
 
 

@@ -11,6 +11,8 @@ from routers import Bird
 from test_billing import traffic
 from world import eventually
 
+pytestmark = pytest.mark.long
+
 
 def verdicts_on_a_full_circuit(world, **site_config):
     """The circuit is offered over a hundred times its rate."""

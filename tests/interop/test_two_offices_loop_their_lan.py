@@ -9,7 +9,7 @@ import pytest
 from border_network import Network, vpn
 from recoveries import Stream, own_hosts, restart
 
-pytestmark = pytest.mark.alone
+pytestmark = pytest.mark.long
 
 LAN = "10.1.0.0/16"
 

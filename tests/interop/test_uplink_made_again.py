@@ -8,7 +8,8 @@ from recording_switch import Switch, settled_seats, spread_backbone, two_offices
 from routers import Bird
 from world import REAL_ROOT, UNDERLAY_MTU, eventually
 
-pytestmark = pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")
+pytestmark = [pytest.mark.long,
+              pytest.mark.skipif(not REAL_ROOT, reason="kernel programs need root")]
 
 
 def play(world, is_made_again):
