@@ -8,7 +8,7 @@ from routers import Bird
 from world import REAL_ROOT, eventually
 
 pytestmark = [pytest.mark.long,
-              pytest.mark.skipif(not REAL_ROOT, reason="`fast_path_mb` bounds only the kernel's tables, which need root")]
+              pytest.mark.skipif(not REAL_ROOT, reason="only the kernel's tables are bounded, and they need root")]
 
 
 def filtered_circuits(switch, first_vni):
