@@ -35,14 +35,6 @@ bool may_lack_entries_of(const Node& node, const Cell& cell) {
   return node.figures_after <= node.taken_for_gone_until || !node.strays.empty() || cell.era.is_gathering;
 }
 
-// A new leader has yet to hear of a node that runs, so it must not go by which of two namesakes calls first.
-bool keeps_its_name(const Node& node, Endpoint rival, const Cell& cell) {
-  if (node.up) return node.process().endpoint != rival;
-  return node.process().endpoint.address != rival.address &&
-         (cell.fleet.is_heard(node.process()) ||
-          cell.fleet.listening_time(cell.now()) - node.silent_since < ownership::kHostLost);
-}
-
 }  // namespace
 
 Leader::Leader(const Options& options, uint64_t generation, runtime::Network& network, Ledger& ledger,
@@ -155,10 +147,23 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   if (report.leaving()) drains.note_leaving(*node);
 }
 
+bool Leader::keeps_its_name(const Node& node, const Process& rival) {
+  const Process& holder = node.process();
+  if (holder.endpoint.address == rival.endpoint.address) return node.up && holder.endpoint != rival.endpoint;
+  auto& [incarnation, first_called_at] = namesakes_[node.name()];
+  if (std::exchange(incarnation, rival.incarnation) != rival.incarnation) first_called_at = cell.now();
+  // A new leader has yet to hear of a node that runs, so it must not go by which of the two calls first.
+  if (node.up || cell.fleet.is_heard(holder) ||
+      cell.fleet.listening_time(cell.now()) - node.silent_since < ownership::kHostLost)
+    return true;
+  // Two that have run at the same time are not one machine that was renumbered.
+  return node.heard_at > first_called_at && !cell.fleet.gone(holder) && fences.is_awaited(holder);
+}
+
 Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
   const Process process = ownership::from_proto(hello.process());
   const Node* known = cell.fleet.find(process.node);
-  if (known && keeps_its_name(*known, process.endpoint, cell)) {
+  if (known && keeps_its_name(*known, process)) {
     spdlog::error("event=name_in_use node={} at={} also_at={}", process.node, known->process().endpoint,
                   process.endpoint);
     cell.network.close(stream);

@@ -25,6 +25,7 @@ class Leader : public LeaderState {
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);
+  bool keeps_its_name(const Node& node, const Process& rival);
   void note_rack(const std::string& controller, const std::string& rack);
   void note_lateness();
   Time work(Time now);
@@ -44,7 +45,9 @@ class Leader : public LeaderState {
   RecoveryBudget budget_;
   Totals stored_totals_;
   std::map<std::string, Incarnation> cloned_;  // as last logged
-  std::vector<CustomerId> planning_;           // taken from cell.to_plan, the largest last
+  std::map<std::string, std::pair<Incarnation, Time>>
+      namesakes_;                     // at other addresses, and their first calls
+  std::vector<CustomerId> planning_;  // taken from cell.to_plan, the largest last
   std::set<CustomerId> backed_up_;
   size_t doubted_turn_ = 0;
   uint32_t ticks_ = 0;

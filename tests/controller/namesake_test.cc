@@ -21,6 +21,21 @@ TEST(Namesake, DoesNotTakeTheNameByCallingANewLeaderFirst) {
   EXPECT_EQ(site.node("host-0")["address"], address);
 }
 
+TEST(Namesake, DoesNotTakeTheNameOfAStalledNodeThatIsStillInATerm) {
+  TestSite site({.hosts = 1});
+  ASSERT_EQ(site.apply({customer_config("acme", 7)}).status, 200);
+  ASSERT_TRUE(site.within(10s, [&] { return site.served() == 1; }));
+  const Json address = site.node("host-0")["address"];
+  site.start_namesake("host-0");
+  site.run_for(3s);
+  site.machine("host-0").pause();
+  site.run_for(4s);
+  site.machine("host-0").resume();
+  site.run_for(5s);
+
+  EXPECT_EQ(site.node("host-0")["address"], address);
+}
+
 TEST(Namesake, TakesTheNameOfAMachineThatIsOff) {
   TestSite site;
   site.provision("c", 8);
