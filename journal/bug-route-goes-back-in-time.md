@@ -24,5 +24,6 @@ A border that has missed a whole state of some route is known to lag in that RD 
 The last release reads such a copy as filtered, until its border sends it again.
 
 **What is left.** A route can still go back if the border that leads loses its session while the other lags, or if the slower takes over 10 s between two states of one route.
+This fix also [hid routes that only one border had](bug-healthy-borders-routes-stay-hidden.md).
 Copies whose attributes differ for good compete as two paths.
 Two reflectors outside the site are still independent paths, for a border as for a sandbox that peers directly.

@@ -12,6 +12,7 @@ using std::chrono::seconds;
 constexpr seconds kLongestLag = 120s;
 // A copy that may as well be the newer one waits for no longer than it takes to find a session dead.
 constexpr seconds kLongestDoubt = 10s;
+constexpr seconds kWalkIntervalInARevisit = 1s;
 
 // They are saved in one step. All further RDs share one entry, which makes a peer lag in more of them.
 constexpr size_t kMostRds = 1024;
@@ -22,10 +23,11 @@ constexpr Cost kVisitCost = 20;
 constexpr Cost kComparisonCost = 60;
 constexpr Cost kHoldCost = 300;
 
-enum class Reason : uint8_t { replaced = 1, in_doubt };
+enum class Reason : uint8_t { replaced = 1, in_doubt, stands_in };
 
 // A hold has sixteen bits: two for its reason, and its end as a second of a clock that goes round.
 constexpr int64_t kSecondsInARound = 1 << 14;
+static_assert(raw(Reason::stands_in) * kSecondsInARound == Verdict::kFirstStandInHold);
 
 int64_t second_of(Time time) { return time.time_since_epoch() / 1s; }
 Reason reason_of(uint16_t hold) { return Reason(hold / kSecondsInARound); }
@@ -51,7 +53,7 @@ PathId find_path(const Paths& paths, Entry entry, PathName name) {
 
 }  // namespace
 
-// One peer's announcement or withdrawal of one route.
+// What happens to one peer's copy of one route: an announcement, a withdrawal, or the end of a hold.
 class BorderPair::Change {
  public:
   Change(BorderPair& border_pair, TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name)
@@ -63,57 +65,82 @@ class BorderPair::Change {
         side_(name.peer == border_pair.sides_[0].peer ? 0 : 1),
         others_name_{border_pair.sides_[1 - side_].peer, name.rd},
         entry_(table.entries.get(prefix)),
-        own_(live_path(name)),
-        other_(live_path(others_name_)) {}
+        own_stored_(find_path(table.paths, entry_, name_)),
+        other_stored_(find_path(table.paths, entry_, others_name_)),
+        own_(if_live(own_stored_)),
+        other_(if_live(other_stored_)) {}
 
   void announce(PathId path) {
-    if (table_.paths[path].merit.long_lived_stale) return writer_.put(prefix_, name_, path);
+    if (table_.paths[path].merit.long_lived_stale) return give_way(path);
+    if (!table_.paths[path].verdict.accepted()) {
+      note_withdrawal();
+      return give_way(path);
+    }
     if (own_ == kNoPath && other_ != kNoPath) settle_withdrawal(1 - side_);
+    const bool is_news = !are_equal(own_, path);
     const bool was_alone = counts(own_) ? !counts(other_) : is_in_doubt(own_);
-    if (was_alone && !are_equal(own_, path)) note_that_other_lags();
+    if (was_alone && is_news) note_that_other_lags();
 
     if (are_equal(path, other_)) {
-      writer_.put(prefix_, name_, path);
-      if (!counts(other_)) release_other();
+      put_own(path);
+      if (is_held(other_)) release_other();
     } else if (may_be_older()) {
-      hold_back(name_, path, Reason::in_doubt);
+      // Or a route that keeps changing would wait for ever.
+      put_own(*with_hold(path, is_in_doubt(own_) ? hold_of(own_) : new_hold(Reason::in_doubt)));
     } else {
       const bool replaces_other = counts(other_) && are_equal(own_, other_);
-      writer_.put(prefix_, name_, path);
-      if (replaces_other) hold_back(others_name_, other_, Reason::replaced);
+      put_own(path);
+      if (replaces_other) {
+        put_other(*with_hold(other_, new_hold(Reason::replaced)));
+      } else if (is_news && is_in_doubt(other_)) {
+        put_other(*with_hold(other_, new_hold(Reason::in_doubt)));
+      } else {
+        drop_others_stand_in();
+      }
     }
   }
 
   void withdraw() {
-    if (is_in_doubt(own_)) note_that_other_lags();
-    if (own_ != kNoPath && counts(other_)) {
-      ++pair_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
-    } else if (counts(own_) && is_in_doubt(other_) && !lags(1 - side_)) {
-      release_other();  // to be older, it would have had to miss a state
-    } else if (counts(own_) && (other_ != kNoPath || !settle_withdrawal(side_))) {
-      note_that_other_lags();
-    }
-    writer_.put(prefix_, name_, kNoPath);
+    if (stands_in(own_stored_)) return;
+    if (is_other_newer()) return give_way(kNoPath);
+    note_withdrawal();
+    if (counts(own_) && is_held(other_)) return put_own(*with_hold(own_, new_hold(Reason::stands_in)));
+    put_own(kNoPath);
+    drop_others_stand_in();
+  }
+
+  // Whether the copy that it waited for, or stood in for, has been filtered or gone stale since.
+  [[nodiscard]] bool is_hold_needless() const {
+    if (stands_in(own_stored_)) return !is_held(other_);
+    return is_held(own_) && !is_in_doubt(own_) && !counts(other_) && !stands_in(other_stored_);
+  }
+
+  void end_hold() {
+    if (stands_in(own_stored_)) return give_way(kNoPath);
+    if (!is_held(own_stored_)) return;  // it has ended with the other's
+    put_own(*import_anew(table_, prefix_, own_stored_));
+    drop_others_stand_in();
   }
 
  private:
-  // A stale path says nothing of its peer's pace.
-  [[nodiscard]] PathId live_path(PathName name) const {
+  // A path that is stale, withdrawn or filtered on import says nothing of its peer's pace.
+  [[nodiscard]] PathId if_live(PathId path) const {
     const Paths& paths = table_.paths;
-    const PathId path = find_path(paths, entry_, name);
-    if (path == kNoPath || paths[path].merit.long_lived_stale) return kNoPath;
-    return paths.source_of(path).generation == table_.peer(name.peer).in[prefix_.family()].generation
-               ? path
-               : kNoPath;
+    if (path == kNoPath || paths[path].merit.long_lived_stale || stands_in(path)) return kNoPath;
+    if (!paths[path].verdict.accepted() && !is_held(path)) return kNoPath;
+    const Source& source = paths.source_of(path);
+    return source.generation == table_.peer(source.peer).in[prefix_.family()].generation ? path : kNoPath;
   }
 
-  [[nodiscard]] bool counts(PathId path) const {
-    return path != kNoPath && table_.paths[path].verdict.hold() == 0;
+  [[nodiscard]] uint16_t hold_of(PathId path) const {
+    return path != kNoPath ? table_.paths[path].verdict.hold() : 0;
   }
+  [[nodiscard]] uint16_t new_hold(Reason reason) const { return hold_for(reason, pair_.now_); }
 
-  [[nodiscard]] bool is_in_doubt(PathId path) const {
-    return path != kNoPath && reason_of(table_.paths[path].verdict.hold()) == Reason::in_doubt;
-  }
+  [[nodiscard]] bool counts(PathId path) const { return path != kNoPath && hold_of(path) == 0; }
+  [[nodiscard]] bool stands_in(PathId path) const { return reason_of(hold_of(path)) == Reason::stands_in; }
+  [[nodiscard]] bool is_held(PathId path) const { return hold_of(path) != 0 && !stands_in(path); }
+  [[nodiscard]] bool is_in_doubt(PathId path) const { return reason_of(hold_of(path)) == Reason::in_doubt; }
 
   // Copies may have come by reflectors that each put their own address as the next hop.
   [[nodiscard]] bool are_equal(PathId a, PathId b) const {
@@ -131,8 +158,24 @@ class BorderPair::Change {
 
   // For an announcement that differs from the other's copy.
   [[nodiscard]] bool may_be_older() const {
+    if (stands_in(own_stored_)) return false;
     return counts(own_) ? lags(side_) && counts(other_) && are_equal(own_, other_)
                         : lags(side_) || counts(other_);
+  }
+
+  // Than a copy that is withdrawn. To be older, it would have had to miss a state.
+  [[nodiscard]] bool is_other_newer() const {
+    return counts(own_) && is_in_doubt(other_) && !lags(1 - side_);
+  }
+
+  void note_withdrawal() {
+    if (is_other_newer()) return;
+    if (is_in_doubt(own_)) note_that_other_lags();
+    if (own_ != kNoPath && counts(other_)) {
+      ++pair_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
+    } else if (counts(own_) && (other_ != kNoPath || !settle_withdrawal(side_))) {
+      note_that_other_lags();
+    }
   }
 
   // If both lagged, each would wait for the other.
@@ -140,7 +183,18 @@ class BorderPair::Change {
     if (!lags(side_)) pair_.note_paces(name_.rd).of[1 - side_].lags_until = pair_.now_ + kLongestLag;
   }
 
-  void release_other() { writer_.put(prefix_, others_name_, *import_anew(table_, prefix_, other_)); }
+  void release_other() { put_other(*import_anew(table_, prefix_, other_)); }
+
+  // `rest` takes the place of its copy, and is of no use to the route.
+  void give_way(PathId rest) {
+    const bool was_in_use = counts(own_) || stands_in(own_stored_);
+    was_in_use&& is_held(other_) ? release_other() : drop_others_stand_in();
+    put_own(rest);
+  }
+
+  void drop_others_stand_in() {
+    if (stands_in(other_stored_)) put_other(kNoPath);
+  }
 
   // Returns whether that side owed one.
   bool settle_withdrawal(size_t side) {
@@ -150,11 +204,23 @@ class BorderPair::Change {
     return true;
   }
 
-  void hold_back(PathName name, PathId path, Reason reason) {
+  Held<PathId> with_hold(PathId path, uint16_t hold) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
-    const uint16_t hold = hold_for(reason, pair_.now_);
-    writer_.put(prefix_, name, *table_.paths.held_back(path, hold));
     pair_.release_at_ = std::min(pair_.release_at_, end_of(hold, pair_.now_));
+    return table_.paths.held_back(path, hold);
+  }
+
+  // Each may free the path that it replaces.
+  void put_own(PathId path) { replace(name_, own_stored_, path); }
+  void put_other(PathId path) { replace(others_name_, other_stored_, path); }
+
+  void replace(PathName name, PathId stored, PathId path) {
+    if (stands_in(stored)) --table_.stand_ins;
+    if (stands_in(path)) {
+      ++table_.stand_ins;
+      pair_.walk_leaves_stand_ins_ = true;
+    }
+    writer_.put(prefix_, name, path);
   }
 
   BorderPair& pair_;
@@ -164,7 +230,9 @@ class BorderPair::Change {
   PathName name_;
   size_t side_;
   PathName others_name_;
-  Entry entry_;  // these three, as they were before the change
+  Entry entry_;  // these five, as they were before the change
+  PathId own_stored_;
+  PathId other_stored_;
   PathId own_;
   PathId other_;
 };
@@ -199,9 +267,15 @@ void BorderPair::review(TableState& table, Time now, Peers peers) {
     sides_[side].generation = generation;
     release_all(1 - side);
   }
-  if (position_ || now < release_at_) return;
-  position_ = Prefix{};
-  release_at_ = kNever;
+  if (!position_ && now >= release_at_) {
+    position_ = Prefix{};
+    release_at_ = kNever;
+    walk_leaves_stand_ins_ = false;
+  }
+  // A revisit may filter the copy for which another is held back.
+  const bool is_revisiting = (table.upkeep && table.upkeep->thorough) || table.revalidation.position;
+  if (is_revisiting && (position_ || release_at_ != kNever))
+    release_at_ = std::min(release_at_, now + kWalkIntervalInARevisit);
 }
 
 // The other has lost its session, so its own word is all that there is.
@@ -216,7 +290,8 @@ void BorderPair::release_all(size_t side) {
 
 void BorderPair::release_slice(TableState& table) {
   const Paths& paths = table.paths;
-  std::vector<std::pair<Prefix, PathId>> due;
+  RouteWriter writer(table);
+  std::vector<std::pair<Prefix, PathName>> due;
   Cost planned = 0;
   position_ = table.entries.visit(position_.value_or(Prefix{}), [&](const Prefix& prefix, uint64_t value) {
     if (planned >= kSliceCost) return false;
@@ -225,24 +300,26 @@ void BorderPair::release_slice(TableState& table) {
       table.spent += kVisitCost;
       const uint16_t hold = paths[path].verdict.hold();
       if (hold == 0) return;
-      const PeerId peer = paths.source_of(path).peer;
-      if (!has(peer)) return;
+      const PathName name = paths.source_of(path).name();
+      if (!has(name.peer)) return;
+      planned += kComparisonCost;
+      table.spent += kComparisonCost;
       if (const Time end = end_of(hold, now_);
-          end > now_ && !sides_[peer == sides_[0].peer ? 0 : 1].is_released) {
+          end > now_ && !sides_[name.peer == sides_[0].peer ? 0 : 1].is_released &&
+          !Change(*this, table, writer, prefix, name).is_hold_needless()) {
         release_at_ = std::min(release_at_, end);
+        walk_leaves_stand_ins_ |= reason_of(hold) == Reason::stands_in;
         return;
       }
-      due.emplace_back(prefix, path);
-      planned += kHoldCost + table.peer(peer).rules->policy.route_cost(paths.imported_weight(path));
+      due.emplace_back(prefix, name);
+      planned += kHoldCost + table.peer(name.peer).rules->policy.route_cost(paths.imported_weight(path));
     });
     return true;
   });
-  RouteWriter writer(table);
-  for (const auto& [prefix, path] : due) {
-    const PathName name = paths.source_of(path).name();
-    writer.put(prefix, name, *import_anew(table, prefix, path));
-  }
-  if (!position_) sides_[0].is_released = sides_[1].is_released = false;
+  for (const auto& [prefix, name] : due) Change(*this, table, writer, prefix, name).end_hold();
+  if (position_) return;
+  sides_[0].is_released = sides_[1].is_released = false;
+  if (!walk_leaves_stand_ins_) table.stand_ins = 0;  // upkeep removes some without counting
 }
 
 }  // namespace perch::routing

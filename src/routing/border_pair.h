@@ -10,6 +10,9 @@
 // - The peer that first changes a route leads, and the other's copy is held back until it is equal again.
 // - A peer that leaves a state which the other never had knows that the other *lags* in that RD, and may yet
 //   send that state. One that lags leads nowhere in the RD, and its new routes wait for the other's copies.
+// - No hold takes a route out of use. If the copy that counts is withdrawn while the other is held back, it
+//   *stands in*: it stays in use until the other is withdrawn too, or counts. A filtered copy holds none
+//   back.
 //
 // The two may also differ for good, as when only one reaches a route's source. So each hold has an end.
 // journal/bug-route-goes-back-in-time.md has the designs that lost.
@@ -41,7 +44,7 @@ class BorderPair {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(sides_, rds_, position_, release_at_, now_);
+    archive(sides_, rds_, position_, release_at_, now_, walk_leaves_stand_ins_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -74,6 +77,7 @@ class BorderPair {
   std::optional<Prefix> position_;  // of the walk that ends holds
   Time release_at_ = kNever;        // when the next begins
   Time now_{};
+  bool walk_leaves_stand_ins_ = false;
 };
 
 }  // namespace perch::routing

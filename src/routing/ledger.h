@@ -75,6 +75,7 @@ struct Ledger {
   Rechecks rechecks;
   Revalidation revalidation;
   BorderPair border_pair;
+  uint32_t stand_ins = 0;  // at most. A release that would keep them for good must refuse the table.
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -91,6 +92,7 @@ struct Ledger {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
     archive.advisory(border_pair);
+    archive(stand_ins);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

@@ -120,6 +120,12 @@ Held<PathId> Paths::intern(Path path, const Merit& as_received) {
 Held<PathId> Paths::held_back(PathId path, uint16_t hold) {
   if (hold == 0 || path == kNoPath) return this->hold(path);
   const Path& free = (*this)[path];
+  if (hold >= Verdict::kFirstStandInHold) {
+    if (!free.verdict.accepted()) return {};
+    return intern(
+        Path{free.source, free.received, free.edit, {free.verdict.kind, free.verdict.validity, hold}},
+        received(path));
+  }
   return intern(
       Path{free.source, free.received, EditId{}, {Verdict::Kind::lost_next_hop, free.verdict.validity, hold}},
       received(path));

@@ -92,9 +92,10 @@ struct Verdict {
     return kind == Kind::dead_next_hop || kind == Kind::bfd_down;
   }
   [[nodiscard]] bool accepted() const { return kind <= Kind::silent_next_hop; }
-  // Zero unless the path is held back; see border_pair.h. It has no Kind of its own, so that every release
-  // reads it.
-  [[nodiscard]] uint16_t hold() const { return kind == Kind::lost_next_hop ? term : 0; }
+  // Zero unless the path is held back or stands in; see border_pair.h. These have no Kinds of their own, so
+  // that every release reads them.
+  [[nodiscard]] uint16_t hold() const { return accepted() || kind == Kind::lost_next_hop ? term : 0; }
+  static constexpr uint16_t kFirstStandInHold = 3 << 14;
   bool operator==(const Verdict&) const = default;
 };
 
@@ -252,7 +253,8 @@ class Paths {
   Held<PathId> intern(Path path, const Attributes& received);
   Held<PathId> intern(Path path, const Merit& as_received);
   Held<ListId> intern(PathList list);
-  Held<PathId> held_back(PathId path, uint16_t hold);  // the path itself, if that is zero
+  // The path itself if `hold` is zero. A stand-in keeps its verdict, and is none if that filters it.
+  Held<PathId> held_back(PathId path, uint16_t hold);
 
   // For any number of paths, in the order of their names.
   Held<Entry> entry_of(PathIds paths, uint8_t max_paths);

@@ -13,15 +13,25 @@ using ::testing::ElementsAre;
 // A version of a route is its label.
 using Version = uint32_t;
 constexpr Version kNone = 0;
+constexpr Version kLooping = 1000;  // which import filters
+constexpr Version kLongStale = 1001;
 constexpr size_t kA = 0;
 constexpr size_t kB = 1;
+
+ImportRules filtering(Version version) { return {.policy = Policy::accept_all(), .own_asns = {version}}; }
+
+Attributes attributes_of(Version version) {
+  Attributes attributes = through({version});
+  if (version == kLongStale) attributes.add(kLlgrStale);
+  return attributes;
+}
 
 class TwoBorders {
  public:
   TwoBorders() {
     for (const size_t side : {kA, kB}) {
       borders[side] = table.add_peer(address(side == kA ? "100.64.0.1" : "100.64.0.2"), Protocol::ibgp,
-                                     {Policy::accept_all()});
+                                     filtering(kLooping));
     }
     wait(0s);
   }
@@ -31,7 +41,7 @@ class TwoBorders {
     for (const Version version : versions) {
       const NextHop hop{NextHop::Kind::backbone, address("100.64.0.9"), {}, config::Label{version}};
       version == kNone ? table.withdraw(borders[side], kRd, {&prefix, 1})
-                       : table.announce(borders[side], {kRd, hop}, through({version}), {&prefix, 1});
+                       : table.announce(borders[side], {kRd, hop}, attributes_of(version), {&prefix, 1});
       look(route);
     }
   }
@@ -84,9 +94,99 @@ TEST_P(EitherLeads, AReplacedRouteStaysReplacedThroughACopyAndNewRules) {
   send(fast, {2, 3, kNone});
   table = copy_at_once(table).value();
   table.set_import_rules(borders[slow], {.policy = Policy::accept_all(), .allowas_in = 1});
-  wait(46s);
+  wait(9s);
   send(slow, {2, 3, kNone});
   EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, AReplacedRouteStaysReplacedWhileTheLeaderHasIt) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, 3});
+  table = copy_at_once(table).value();
+  table.set_import_rules(borders[slow], {.policy = Policy::accept_all(), .allowas_in = 1});
+  wait(46s);
+  send(fast, {kNone});
+  send(slow, {2, 3, kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, OneThatHasLostItsSessionBringsNothingBack) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, 3, kNone});
+  wait(9s);
+  table.mark_stale(borders[slow], Family::ipv4);
+  wait(37s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, ARouteThatOneChangesAndLosesPassesToTheOtherWithNoGap) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2});
+  wait(2s);
+  send(fast, {kNone, kNone});
+  table = copy_at_once(table).value();
+  table.set_import_rules(borders[fast], filtering(3));
+  wait(10s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+  EXPECT_EQ(table.counts(borders[fast], Family::ipv4).received, 0);
+}
+
+TEST_P(EitherLeads, TheOtherMayChangeARouteThatIsPassingToIt) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kNone});
+  wait(5s);
+  send(slow, {3});
+  wait(5s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 3));
+}
+
+TEST_P(EitherLeads, ACopyInDoubtTakesOverWithNoGap) {
+  send(fast, {1, kNone}, /*route=*/1);
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(slow, {2});
+  wait(5s);
+  send(fast, {kNone});
+  wait(5s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+}
+
+TEST_P(EitherLeads, AFilteredCopyHidesNoOther) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {kLooping, 1, 2, kLooping});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+TEST_P(EitherLeads, ACopyThatIsFilteredLaterHidesNoOther) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2});
+  table.set_import_rules(borders[fast], filtering(2));
+  wait(1s);
+  EXPECT_EQ(seen[0].back(), 1);
+}
+
+TEST_P(EitherLeads, ALongLivedStaleCopyHidesNoOther) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kLongStale});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+TEST_P(EitherLeads, ARouteThatKeepsChangingWaitsNoLongerThanAnother) {
+  send(fast, {1, kNone});
+  for (const Version version : {2, 3}) {
+    send(slow, {version});
+    wait(5s);
+  }
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone, 3));
+}
+
+TEST_P(EitherLeads, OneThatStaysAStepBehindNeverCounts) {
+  send(fast, {1});
+  for (Version version = 2; version <= 30; ++version) {
+    send(fast, {version});
+    send(slow, {version - 1});
+    wait(1s);
+    ASSERT_EQ(seen[0].size(), version);
+  }
 }
 
 TEST_P(EitherLeads, AChangeThatWasUndoneIsNotMadeAgain) {
@@ -162,6 +262,35 @@ TEST(BorderPair, NoRouteGoesBackHoweverTheBordersTakeTurns) {
       ASSERT_TRUE(is_in_order(seen)) << fmt::format("route {} was {} after{}", route, fmt::join(seen, " "),
                                                     story);
       ASSERT_EQ(seen.empty() ? kNone : seen.back(), last[route]) << story;
+    }
+  }
+}
+
+TEST(BorderPair, NoRouteIsLostHoweverTheBordersDiffer) {
+  for (uint64_t seed = 1; seed <= 1000; ++seed) {
+    Random random{mix(seed)};
+    TwoBorders site;
+    const auto is_in_use = [&] { return !site.table.lookup(slash24(0).address).empty(); };
+    std::array<bool, 2> has{};
+    Duration hidden_for{};
+    std::string story;
+    for (int step = 0; step < 40; ++step) {
+      const bool was_in_use = is_in_use();
+      if (random.chance(0.3)) {
+        const std::chrono::seconds pause(random.below(12));
+        site.wait(pause);
+        hidden_for += pause;
+        story += fmt::format(" {}s", pause.count());
+      } else {
+        const size_t side = random.below(2);
+        const Version version = std::array<Version, 6>{kNone, kNone, kLooping, 1, 2, 3}[random.below(6)];
+        site.send(side, {version});
+        has[side] = version != kNone && version != kLooping;
+        story += fmt::format(" {}={}", side == kA ? 'A' : 'B', version);
+      }
+      const bool exists = has[kA] || has[kB];
+      if (is_in_use() == exists) hidden_for = {};
+      ASSERT_TRUE(is_in_use() == exists || (exists && !was_in_use && hidden_for < 10s)) << story;
     }
   }
 }
