@@ -51,5 +51,6 @@ if(CCACHE)
 endif()
 find_program(MOLD mold)
 if(MOLD)
-  add_link_options(-fuse-ld=mold)
+  # Without separate-code, mold 1.10 begins RELRO in an unmapped page if the code ends just short of a page's end.
+  add_link_options(-fuse-ld=mold LINKER:-z,separate-code)
 endif()
