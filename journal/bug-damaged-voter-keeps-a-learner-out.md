@@ -12,4 +12,4 @@ Bug TL2. Fixed. Effect: recovery.
 
 **Tests.** `tests/daemon/test_damaged_disk.py`; `tests/interop/test_damaged_voter_keeps_a_sound_one_out.py`.
 
-**Cost.** A learner that is sent the damaged member's database as a snapshot matches it, and votes too. [Neither can lead on it](bug-leader-on-a-damaged-disk.md). Voters are not compared with each other.
+**Cost.** A learner that is sent the damaged member's database as a snapshot matches it, so [the damage spread](bug-damage-spreads-to-new-disks.md) until that was fixed too. Voters are not compared with each other.

@@ -341,40 +341,41 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   if (!members) return Ok{};
   const Member* own = find_own(*members);
   if (own == nullptr) return fail("this member has been removed");
-  return own->is_learner && !own->name.empty() ? ask_for_promotion(member, *quorum, others) : Ok{};
-}
-
-// One that differs may itself be the damaged one. Fails if that cannot be told yet.
-Result<bool> Supervisor::matches_a_voter(Client& learner, const std::vector<Standing>& others) const {
-  Result<bool> outcome = fail("no voter answers");
-  for (const Standing& other : others) {
-    std::optional<Client> voter = others_.find_quorum({other});
-    if (!voter) continue;
-    outcome = holds_same_data(learner, *voter);
-    if (!outcome || *outcome) break;
-    spdlog::error("event=etcd_voter_differs controller={}", other.name);
-  }
-  return outcome;
-}
-
-// Fails if the learner's data is not the voters'. It then joins afresh.
-Result<> Supervisor::ask_for_promotion(Client& learner, Client& quorum, const std::vector<Standing>& others) {
+  if (!own->is_learner || own->name.empty()) return Ok{};
   publish(State::learning);
   if (!has_same_data_) {
-    const Result<bool> same = matches_a_voter(learner, others);
-    if (!same) return Ok{};
-    if (!*same) {
-      spdlog::error("event=etcd_data_differs");
-      record_.outdated = true;
-      return fail("this member's data differs from the others'");
-    }
-    has_same_data_ = true;
+    if (const auto checked = check_copy(member, *members, others); !checked) return checked.error();
   }
+  if (has_same_data_) ask_for_promotion(*quorum);
+  return Ok{};
+}
+
+// Fails if the learner must not vote with its data. It then joins afresh.
+Result<> Supervisor::check_copy(Client& learner, const std::vector<Member>& members,
+                                const std::vector<Standing>& others) {
+  Voters answering;
+  for (const Standing& other : others) {
+    if (std::optional<Client> voter = others_.find_quorum({other}))
+      answering.emplace(other.name, *std::move(voter));
+  }
+  const auto voters = std::ranges::count_if(
+      members, [](const Member& each) { return !each.is_learner && !each.is_retired(); });
+  const Result<Copy> copy = judge_copy(learner, answering, static_cast<size_t>(voters));
+  if (!copy) return Ok{};
+  has_same_data_ = *copy == Copy::fit;
+  if (has_same_data_) return Ok{};
+  spdlog::error("event=etcd_data_differs");
+  record_.outdated = true;
+  if (*copy == Copy::unlike_any) return fail("this member's data differs from the others'");
+  let_sound_voter_lead(answering);
+  return fail("this member was sent a damaged copy; its log names the controller that has it");
+}
+
+void Supervisor::ask_for_promotion(Client& quorum) {
   is_learners_copy_ = false;
   pb::MemberPromoteRequest request;
   request.set_id(record_.member);
   (void)quorum.call(&pb::Cluster::Stub::MemberPromote, request);  // refused until it has caught up
-  return Ok{};
 }
 
 // Notes what the list says of the cluster. Fails if another machine has taken this controller's name.

@@ -54,8 +54,9 @@ class Supervisor {
   std::string watch(const Server& server);
   bool is_in_the_way(Client& member, const std::vector<Standing>& others);
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
-  Result<> ask_for_promotion(Client& learner, Client& quorum, const std::vector<Standing>& others);
-  Result<bool> matches_a_voter(Client& learner, const std::vector<Standing>& others) const;
+  Result<> check_copy(Client& learner, const std::vector<Member>& members,
+                      const std::vector<Standing>& others);
+  void ask_for_promotion(Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
   void expel_revoked(Client& member, const std::vector<Member>& members);
   [[nodiscard]] bool is_trusted(const Member& member) const;
