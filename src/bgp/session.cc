@@ -61,12 +61,6 @@ bool is_peers_doing(Time now, const Channel& channel, const Ending& ending, bool
   return is_unsaid && !has_bfd && channel.was_heard_lately(now);
 }
 
-bool is_operators_command(const Ending& ending) {
-  const ErrorCode code = cause_of(ending.notification);
-  return ending.cause == Ending::Cause::sent &&
-         (code == ErrorCode::administrative_reset || code == ErrorCode::shut_down);
-}
-
 Initiator initiator_of_sent(ErrorCode code, std::span<const SessionChange> earlier) {
   switch (code) {
     case ErrorCode::shut_down:
@@ -84,6 +78,11 @@ Initiator initiator_of_sent(ErrorCode code, std::span<const SessionChange> earli
     default:  // it has broken the protocol or its prefix limit, or does not read
       return Initiator::peer;
   }
+}
+
+bool is_operators_doing(const Ending& ending) {
+  return ending.cause == Ending::Cause::sent &&
+         initiator_of_sent(cause_of(ending.notification), {}) == Initiator::operations;
 }
 
 Initiator initiator_of(Time now, const Ending& ending, const IpAddress& peer, const SessionHistory& history) {
@@ -378,7 +377,7 @@ void Session::end(const SessionContext& context, Channel& channel, Ending ending
     if (context.now - changed_at_ >= kStableAfter) failures_ = 0;
     changed_at_ = context.now;
     ++resets_;
-    if (!is_peers_doing(context.now, channel, ending, settings_.has_bfd) && !is_operators_command(ending))
+    if (!is_peers_doing(context.now, channel, ending, settings_.has_bfd) && !is_operators_doing(ending))
       unexplained_reset_at_ = context.now;
     context.listener.on_down(channel, keeps_routes(channel, ending));
   }

@@ -108,6 +108,16 @@ def test_each_reset_is_counted_once_and_by_whose_doing_it_was(site):
     assert site.reported_resets("--allow-resets", "1") == [2, 3, 1]
 
 
+def test_a_change_of_config_is_the_operators_though_an_older_host_calls_it_unexplained(site):
+    site.steps = [lambda: site.reset("operator", is_unexplained=True)]
+    assert site.reported_resets() == [0, 1, 0]
+
+
+def test_an_operators_reset_does_not_excuse_an_unexplained_close(site):
+    site.steps = [lambda: (site.reset("peer", is_unexplained=True), site.reset("operator"))]
+    assert site.reported_resets("--allow-resets", "1") == [0, 1, 1]
+
+
 def test_the_report_of_a_resumed_patch_has_the_reset_that_stopped_it(site):
     site.steps = [lambda: site.reset("path")]
     site.patch(exits=1)
@@ -127,3 +137,24 @@ def test_a_log_whose_last_line_was_cut_short_is_resumed(site):
     site.patch("--resume", first="false", exits=1)
     site.patch("--resume")
     assert [site.restarts(node) for node in ("io-0", "io-1")] == [1, 1]
+
+
+@pytest.mark.parametrize("text", ['{"no', '{"nonce":"-12'])
+def test_a_log_whose_first_line_was_cut_short_is_resumed(site, text):
+    (site.folder / "log").write_text(text)
+    site.patch("--resume")
+    assert [site.restarts(node) for node in ("io-0", "io-1")] == [1, 1]
+
+
+@pytest.mark.parametrize("text", ['{"customers": []}', '{"customers": []}\n'])
+def test_a_file_that_is_no_log_is_refused_and_left_alone(site, text):
+    (site.folder / "log").write_text(text)
+    assert "did not write" in site.patch("--resume", exits=2).stderr
+    assert (site.folder / "log").read_text() == text
+
+
+def test_the_last_release_can_take_each_line_after_the_nonce_for_a_nodes_entry(site):
+    site.patch(first="test {node} = io-0", exits=1)
+    _, *lines = map(json.loads, (site.folder / "log").read_text().splitlines())
+    assert all(line.keys() >= {"site", "node", "stage", "incarnation", "was_drained"} for line in lines)
+    assert {(line["node"], line["stage"]) for line in lines if "report" in line} == {("", "done")}

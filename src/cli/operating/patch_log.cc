@@ -35,8 +35,10 @@ PatchLog::PatchLog(std::string file, bool resume) : file_(std::move(file)), stre
     give_up(Cause::failed, "{} is in use by another patch", file_);
 
   std::ifstream lines(file_);
-  for (std::string line; std::getline(lines, line);) {
-    if (lines.eof() && line.starts_with('{')) {  // a write was cut short
+  // Only its opening tells a part of the first line from somebody else's file.
+  std::string_view opening = R"({"nonce":"-)";
+  for (std::string line; std::getline(lines, line); opening = "{") {
+    if (lines.eof() && line.starts_with(opening.substr(0, line.size()))) {  // a write was cut short
       std::filesystem::resize_file(file_, std::filesystem::file_size(file_) - line.size());
       break;
     }
@@ -91,7 +93,10 @@ void PatchLog::record(const PatchReport& report) {
   PatchReport& kept = reports_[report.site];
   if (kept == report) return;
   kept = report;
-  append(nlohmann::json{{"report", report}}.dump());
+  // To a `perch` that knows of no reports, this is the entry of a node that needs nothing more.
+  nlohmann::json json = Entry{.stage = Stage::done};
+  json.update({{"site", report.site}, {"node", ""}, {"report", report}});
+  append(json.dump());
 }
 
 void PatchLog::forget(const std::string& site) {

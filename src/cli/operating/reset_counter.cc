@@ -67,10 +67,12 @@ ResetCounter::Resets attribute(std::vector<Change> falls, std::set<std::string> 
   std::ranges::partition(falls, std::not_fn(was_chosen));
   ResetCounter::Resets resets;
   for (const Change& fall : falls) {
-    if (unexplained.erase(fall.peer) != 0 || !was_chosen(fall)) {
+    if (fall.by == "operator") {  // an older host also calls a change of config unexplained
+      ++resets.by_operators;
+    } else if (unexplained.erase(fall.peer) != 0 || !was_chosen(fall)) {
       ++resets.others;
     } else {
-      ++(fall.by == "peer" ? resets.by_routers : resets.by_operators);
+      ++resets.by_routers;
     }
   }
   return resets;
