@@ -338,12 +338,20 @@ void Rib::sweep(Cost allowance) {
   }
 }
 
-// The cursor goes round the records of one source after another, until none is left that needs it.
+// The cursor goes round the records of one source after another, until none is left that needs it. To choose
+// one reads them all, so a turn in a table with many goes on for as long as that took.
 void Rib::sweep_table(TableKey key, Table& table) {
   const Source* source = next_to_sweep(table.routes);
   if (source == nullptr) return;
   if (table.sweep_cursor < source->first_record || table.sweep_cursor > source->last_record)
     table.sweep_cursor = source->first_record;
+  const Cost choice_cost = kSourceCost * table.routes.sources().size();
+  spent_ += choice_cost;
+  for (const Cost until = spent_ + choice_cost; spent_ < until;) sweep_record(key, table);
+}
+
+// The next that needs it, if one is near the cursor.
+void Rib::sweep_record(TableKey key, Table& table) {
   std::optional<Record> found;
   size_t visited = 0;
   const bool has_ended = table.routes.visit(table.sweep_cursor, [&](const Record& record) {
@@ -352,7 +360,7 @@ void Rib::sweep_table(TableKey key, Table& table) {
     return !found && ++visited < kRecordsInASweepStep;
   });
   if (has_ended) table.sweep_cursor = 0;
-  spent_ += kRouteCost + kVisitCost * visited + kSourceCost * table.routes.sources().size();
+  spent_ += kRouteCost + kVisitCost * visited;
   if (!found) return;
 
   Source::Kind kind = table.routes.source(found->source).kind;

@@ -273,6 +273,7 @@ class Rib {
   void count_routes(const Tally& tally, int sign);
   void add_counts(Ipv4Address peer, const RouteCounts& more, int sign = 1);
   void sweep_table(TableKey key, Table& table);
+  void sweep_record(TableKey key, Table& table);
   void charge_targets(Table& table);
   void settle(TableKey key, Table& table);
   [[nodiscard]] bool is_imported(const Targets& targets) const;

@@ -430,6 +430,22 @@ TEST_F(OneClient, AHubWithATargetForEachSpokeCostsInProportionToItsSpokes) {
   EXPECT_EQ(pull(rib, kOutside, view).prefixes, 5500);
 }
 
+TEST_F(OneClient, ALostHubIsSweptInProportionToItsSpokes) {
+  const auto cost_of = [&](uint32_t spokes) {
+    for (uint32_t spoke = 1; spoke <= spokes; ++spoke) {
+      const Prefix prefix = prefix_number(Family::ipv4, spoke);
+      rib.announce(kClient, {config::RouteDistinguisher{spokes}, Family::ipv4}, path_of({{target(spoke)}}),
+                   {&prefix, 1});
+    }
+    const Cost before = rib.spent();
+    rib.flush(kClient, Family::ipv4);
+    while (rib.has_sweeps()) rib.sweep(100 * kMicrosecond);
+    EXPECT_EQ(rib.routes(), 0);
+    return rib.spent() - before;
+  };
+  EXPECT_LT(cost_of(10'000), 15 * cost_of(1000));
+}
+
 TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
   const auto cost_of_a_table = [&](uint64_t rd) {
     const Cost before = rib.spent();
