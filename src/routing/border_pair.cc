@@ -76,19 +76,21 @@ class BorderPair::Change {
       note_withdrawal();
       return give_way(path);
     }
+    const bool is_match = matches_other(path);
     if (own_ == kNoPath && other_ != kNoPath) settle_withdrawal(1 - side_);
     const bool is_news = !are_equal(own_, path);
     const bool was_alone = counts(own_) ? !counts(other_) : is_in_doubt(own_);
-    if (was_alone && is_news) note_that_other_lags();
+    const bool other_was_first = is_in_doubt(other_) && may_match_other(path);
+    if (was_alone && is_news && !other_was_first) note_that_other_lags();
 
-    if (are_equal(path, other_)) {
+    if (is_match) {
       put_own(path);
       if (is_held(other_)) release_other();
     } else if (may_be_older()) {
       // Or a route that keeps changing would wait for ever.
       put_own(*with_hold(path, is_in_doubt(own_) ? hold_of(own_) : new_hold(Reason::in_doubt)));
     } else {
-      const bool replaces_other = counts(other_) && are_equal(own_, other_);
+      const bool replaces_other = counts(other_) && are_alike(own_, other_);
       put_own(path);
       if (replaces_other) {
         put_other(*with_hold(other_, new_hold(Reason::replaced)));
@@ -109,10 +111,15 @@ class BorderPair::Change {
     drop_others_stand_in();
   }
 
-  // Whether the copy that it waited for, or stood in for, has been filtered or gone stale since.
+  // Whether the copy that it waited for, or stood in for, has become of no use since.
   [[nodiscard]] bool is_hold_needless() const {
     if (stands_in(own_stored_)) return !is_held(other_);
-    return is_held(own_) && !is_in_doubt(own_) && !counts(other_) && !stands_in(other_stored_);
+    if (!is_held(own_)) return false;
+    if (counts(other_)) {
+      return table_.paths[other_].verdict.kind == Verdict::Kind::silent_next_hop &&
+             hop_of(own_).address != hop_of(other_).address;
+    }
+    return !is_in_doubt(own_) && !stands_in(other_stored_);
   }
 
   void end_hold() {
@@ -142,13 +149,29 @@ class BorderPair::Change {
   [[nodiscard]] bool is_held(PathId path) const { return hold_of(path) != 0 && !stands_in(path); }
   [[nodiscard]] bool is_in_doubt(PathId path) const { return reason_of(hold_of(path)) == Reason::in_doubt; }
 
+  [[nodiscard]] const NextHop& hop_of(PathId path) const { return table_.paths.source_of(path).via.next_hop; }
+
   // Copies may have come by reflectors that each put their own address as the next hop.
-  [[nodiscard]] bool are_equal(PathId a, PathId b) const {
-    const Paths& paths = table_.paths;
-    if (a == kNoPath || b == kNoPath || paths[a].received != paths[b].received) return false;
-    const NextHop& first = paths.source_of(a).via.next_hop;
-    const NextHop& second = paths.source_of(b).via.next_hop;
-    return first == second || first.address != second.address;
+  [[nodiscard]] bool are_alike(PathId a, PathId b) const {
+    if (a == kNoPath || b == kNoPath || table_.paths[a].received != table_.paths[b].received) return false;
+    return hop_of(a) == hop_of(b) || hop_of(a).address != hop_of(b).address;
+  }
+
+  [[nodiscard]] bool are_equal(PathId a, PathId b) const { return are_alike(a, b) && hop_of(a) == hop_of(b); }
+
+  // If its own next hop changes, that is not a reflector's but a PE's.
+  [[nodiscard]] bool may_match_other(PathId path) const {
+    const bool has_moved = own_ != kNoPath && hop_of(own_).address != hop_of(path).address;
+    return has_moved ? are_equal(path, other_) : are_alike(path, other_);
+  }
+
+  // While one is behind, its next hop may be a PE that the route has left.
+  [[nodiscard]] bool matches_other(PathId path) const {
+    const bool is_repeated = counts(own_) && counts(other_) && are_equal(own_, path);
+    const Paces* paces = pair_.find_paces(name_.rd);
+    const bool other_owes = own_ == kNoPath && paces != nullptr && paces->of[1 - side_].owed_withdrawals != 0;
+    return (lags(0) || lags(1) || other_owes) && !is_repeated ? are_equal(path, other_)
+                                                              : may_match_other(path);
   }
 
   [[nodiscard]] bool lags(size_t side) const {
@@ -159,7 +182,7 @@ class BorderPair::Change {
   // For an announcement that differs from the other's copy.
   [[nodiscard]] bool may_be_older() const {
     if (stands_in(own_stored_)) return false;
-    return counts(own_) ? lags(side_) && counts(other_) && are_equal(own_, other_)
+    return counts(own_) ? lags(side_) && counts(other_) && are_alike(own_, other_)
                         : lags(side_) || counts(other_);
   }
 
@@ -211,17 +234,8 @@ class BorderPair::Change {
   }
 
   // Each may free the path that it replaces.
-  void put_own(PathId path) { replace(name_, own_stored_, path); }
-  void put_other(PathId path) { replace(others_name_, other_stored_, path); }
-
-  void replace(PathName name, PathId stored, PathId path) {
-    if (stands_in(stored)) --table_.stand_ins;
-    if (stands_in(path)) {
-      ++table_.stand_ins;
-      pair_.walk_leaves_stand_ins_ = true;
-    }
-    writer_.put(prefix_, name, path);
-  }
+  void put_own(PathId path) { writer_.put(prefix_, name_, path); }
+  void put_other(PathId path) { writer_.put(prefix_, others_name_, path); }
 
   BorderPair& pair_;
   TableState& table_;
@@ -270,12 +284,10 @@ void BorderPair::review(TableState& table, Time now, Peers peers) {
   if (!position_ && now >= release_at_) {
     position_ = Prefix{};
     release_at_ = kNever;
-    walk_leaves_stand_ins_ = false;
   }
   // A revisit may filter the copy for which another is held back.
   const bool is_revisiting = (table.upkeep && table.upkeep->thorough) || table.revalidation.position;
-  if (is_revisiting && (position_ || release_at_ != kNever))
-    release_at_ = std::min(release_at_, now + kWalkIntervalInARevisit);
+  if (is_revisiting && may_have_holds()) release_at_ = std::min(release_at_, now + kWalkIntervalInARevisit);
 }
 
 // The other has lost its session, so its own word is all that there is.
@@ -308,7 +320,6 @@ void BorderPair::release_slice(TableState& table) {
           end > now_ && !sides_[name.peer == sides_[0].peer ? 0 : 1].is_released &&
           !Change(*this, table, writer, prefix, name).is_hold_needless()) {
         release_at_ = std::min(release_at_, end);
-        walk_leaves_stand_ins_ |= reason_of(hold) == Reason::stands_in;
         return;
       }
       due.emplace_back(prefix, name);
@@ -317,9 +328,7 @@ void BorderPair::release_slice(TableState& table) {
     return true;
   });
   for (const auto& [prefix, name] : due) Change(*this, table, writer, prefix, name).end_hold();
-  if (position_) return;
-  sides_[0].is_released = sides_[1].is_released = false;
-  if (!walk_leaves_stand_ins_) table.stand_ins = 0;  // upkeep removes some without counting
+  if (!position_) sides_[0].is_released = sides_[1].is_released = false;
 }
 
 }  // namespace perch::routing

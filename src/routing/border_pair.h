@@ -36,6 +36,7 @@ class BorderPair {
   // See Table::review_borders().
   void review(TableState& table, Time now, Peers peers);
   [[nodiscard]] Time deadline() const { return release_at_; }
+  [[nodiscard]] bool may_have_holds() const { return position_ || release_at_ != kNever; }
   [[nodiscard]] bool has_work() const { return position_.has_value(); }
   void release_slice(TableState& table);  // of the holds that are over
 
@@ -44,7 +45,7 @@ class BorderPair {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(sides_, rds_, position_, release_at_, now_, walk_leaves_stand_ins_);
+    archive(sides_, rds_, position_, release_at_, now_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -77,7 +78,6 @@ class BorderPair {
   std::optional<Prefix> position_;  // of the walk that ends holds
   Time release_at_ = kNever;        // when the next begins
   Time now_{};
-  bool walk_leaves_stand_ins_ = false;
 };
 
 }  // namespace perch::routing

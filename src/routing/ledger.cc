@@ -23,6 +23,28 @@ void for_each_user_of_a_policy(Ledger& ledger, auto&& action) {
 auto& list_for(PeerSettings& settings, const Shared<ImportRules>& /*rules*/) { return settings.rules; }
 auto& list_for(PeerSettings& settings, const Shared<ExportView>& /*view*/) { return settings.views; }
 
+void feign_revisit_of_borders(Ledger& ledger) {
+  TrueUpkeep& truth = ledger.true_upkeep.emplace_back(
+      TrueUpkeep{.walk = std::exchange(ledger.upkeep, Upkeep{.thorough = true})});
+  for (size_t index = 0; index < ledger.peers.size(); ++index) {
+    const auto id = static_cast<PeerId>(index);
+    if (ledger.border_pair.has(id) && !std::exchange(ledger.peer(id).revisit, true))
+      truth.not_revisited.push_back(id);
+  }
+}
+
+// False if it names a peer that there is not.
+bool restore_true_upkeep(Ledger& ledger) {
+  for (const TrueUpkeep& truth : std::exchange(ledger.true_upkeep, {})) {
+    ledger.upkeep = truth.walk;
+    for (const PeerId id : truth.not_revisited) {
+      if (raw(id) >= ledger.peers.size()) return false;
+      ledger.peer(id).revisit = false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Shared<ImportRules> Ledger::share(ImportRules rules) const {
@@ -59,12 +81,15 @@ void Ledger::save(TaggedSaver& out) {
     if (is_new) list.push_back(user);
     settings.places.push_back(entry->second);
   });
+  if (border_pair.may_have_holds()) feign_revisit_of_borders(*this);
   out(settings, *this);
+  restore_true_upkeep(*this);
 }
 
 void Ledger::load(TaggedLoader& in, const Policies& known) {
   PeerSettings settings;
   in(settings, *this);
+  in.require(restore_true_upkeep(*this));
   peers.shrink_to_fit();
 
   const auto link = [&](Policy& policy) {

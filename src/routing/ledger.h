@@ -58,6 +58,13 @@ struct PeerSettings {
   std::vector<uint32_t> places;  // in those two, for each peer's rules and then its stretches
 };
 
+// A release that knows no holds (border_pair.h) ends them only by importing the borders' paths anew. So a
+// ledger that may have any is saved as if it were about to revisit those, and this is what it had in truth.
+struct TrueUpkeep {
+  std::optional<Upkeep> walk;
+  std::vector<PeerId> not_revisited;
+};
+
 // The part of a table that is small enough to be saved in one step.
 struct Ledger {
   std::vector<Peer> peers;  // by PeerId
@@ -75,7 +82,7 @@ struct Ledger {
   Rechecks rechecks;
   Revalidation revalidation;
   BorderPair border_pair;
-  uint32_t stand_ins = 0;  // at most. A release that would keep them for good must refuse the table.
+  std::vector<TrueUpkeep> true_upkeep;  // one at most, and only in a saved ledger
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -91,8 +98,7 @@ struct Ledger {
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
-    archive.advisory(border_pair);
-    archive(stand_ins);
+    archive.advisory(border_pair, true_upkeep);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

@@ -122,9 +122,11 @@ Held<PathId> Paths::held_back(PathId path, uint16_t hold) {
   const Path& free = (*this)[path];
   if (hold >= Verdict::kFirstStandInHold) {
     if (!free.verdict.accepted()) return {};
-    return intern(
-        Path{free.source, free.received, free.edit, {free.verdict.kind, free.verdict.validity, hold}},
-        received(path));
+    Source withdrawn = source_of(path);
+    withdrawn.via.unusable = kStandInMark;
+    const Held<SourceId> source = intern(withdrawn);
+    return intern(Path{*source, free.received, free.edit, {free.verdict.kind, free.verdict.validity, hold}},
+                  received(path));
   }
   return intern(
       Path{free.source, free.received, EditId{}, {Verdict::Kind::lost_next_hop, free.verdict.validity, hold}},

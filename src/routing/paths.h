@@ -99,6 +99,10 @@ struct Verdict {
   bool operator==(const Verdict&) const = default;
 };
 
+// In the source of a stand-in, so that a release which knows none filters it when it imports it anew. No
+// other path by the backbone has this.
+constexpr Unusable kStandInMark = Unusable::unresolved;
+
 // What the choice of best path needs of the attributes, as imported.
 struct Merit {
   uint32_t local_pref = 0;

@@ -388,7 +388,8 @@ void Table::tidy() {
 }
 
 void TableState::count_next_hop(const Via& via, int64_t received, int64_t accepted) {
-  if (via.next_hop.kind != NextHop::Kind::backbone || via.unusable != Unusable::no || received == 0) return;
+  if (via.next_hop.kind != NextHop::Kind::backbone || received == 0) return;
+  if (via.unusable != Unusable::no && via.unusable != kStandInMark) return;
   const Ipv4Address address = via.next_hop.address.v4();
   const auto place = remote_pes.try_emplace(address).first;
   RemotePe& pe = place->second;

@@ -156,8 +156,10 @@ Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
     received = paths.intern(PackedAttributes(attributes));
   }
   Source from = paths[path.source];
+  const bool stands_in = path.verdict.hold() >= Verdict::kFirstStandInHold;
+  if (stands_in) from.via.unusable = Unusable::no;  // in place of kStandInMark
   const Held<SourceId> source =
-      resolve_indirect(table, from.via) ? paths.intern(from) : paths.hold(path.source);
+      resolve_indirect(table, from.via) || stands_in ? paths.intern(from) : paths.hold(path.source);
   const config::Validity validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
   Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), *source, *received, attributes,
                     validity, table.spent);

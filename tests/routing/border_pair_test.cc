@@ -3,7 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "base/tagged_archive.h"
 #include "fixtures.h"
+#include "routing/state.h"
 
 namespace perch::routing::testing {
 namespace {
@@ -39,9 +41,13 @@ class TwoBorders {
   void send(size_t side, std::initializer_list<Version> versions, uint32_t route = 0) {
     const Prefix prefix = slash24(route);
     for (const Version version : versions) {
-      const NextHop hop{NextHop::Kind::backbone, address("100.64.0.9"), {}, config::Label{version}};
-      version == kNone ? table.withdraw(borders[side], kRd, {&prefix, 1})
-                       : table.announce(borders[side], {kRd, hop}, attributes_of(version), {&prefix, 1});
+      const NextHop hop{NextHop::Kind::backbone,
+                        address(fmt::format("100.64.1.{}", pe_of(side, version))),
+                        {},
+                        config::Label{version}};
+      version == kNone
+          ? table.withdraw(borders[side], kRd, {&prefix, 1})
+          : table.announce(borders[side], {kRd, hop}, attributes_of(path_of(version)), {&prefix, 1});
       look(route);
     }
   }
@@ -55,6 +61,17 @@ class TwoBorders {
     }
   }
 
+  void let_only_the_pe_change() {
+    pe_of = [](size_t /*side*/, Version version) { return version % 256; };
+    path_of = [](Version version) { return version == kLooping ? kLooping : 1; };
+  }
+
+  void let_reflectors_be_next_hops() {
+    pe_of = [](size_t side, Version /*version*/) { return 1 + side; };
+  }
+
+  std::function<size_t(size_t, Version)> pe_of = [](size_t /*side*/, Version /*version*/) { return 9; };
+  std::function<Version(Version)> path_of = std::identity();
   Table table;
   std::array<PeerId, 2> borders{};
   std::map<uint32_t, std::vector<Version>> seen;  // by which each route has forwarded
@@ -233,12 +250,81 @@ TEST_P(EitherLeads, NothingWaitsForOneThatHasLostItsSession) {
   EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2, kNone, 3));
 }
 
+TEST_P(EitherLeads, OneThatIsAheadCeasesToLag) {
+  send(slow, {1, kNone}, /*route=*/1);
+  for (Version version = 1; version <= 5; ++version) {
+    for (const size_t side : {fast, slow}) send(side, {version});
+    wait(26s);
+  }
+  send(fast, {1}, /*route=*/2);
+  EXPECT_THAT(seen[2], ElementsAre(1));
+}
+
+TEST_P(EitherLeads, ACopyWhosePeFallsSilentHidesNoneByAnotherPe) {
+  let_only_the_pe_change();
+  path_of = std::identity();
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2});
+  table.set_import_rules(borders[fast],
+                         {.policy = Policy::accept_all(), .silent_next_hops = {address("100.64.1.2").v4()}});
+  wait(1s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+// As a release that knows no holds reads it.
+struct EarlierLedger : Ledger {
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
+            has_old_policies, known_pes, next_hops, rechecks, revalidation);
+  }
+};
+
+TEST(BorderPair, OnlyAReleaseThatKnowsNoHoldsRevisitsTheBordersOfACopy) {
+  TableState table;
+  table.peers.resize(3);
+  table.border_pair.review(table, Time{1s}, {PeerId{0}, PeerId{2}});  // which begins a walk for holds
+  Buffer saved;
+  TaggedSaver saver(saved, TaggedSaver::Fields::critical);
+  table.save(saver);
+  const auto revisits = [](const Ledger& ledger) {
+    return std::array{ledger.upkeep && ledger.upkeep->thorough, ledger.peers.at(0).revisit,
+                      ledger.peers.at(1).revisit, ledger.peers.at(2).revisit};
+  };
+
+  PeerSettings settings;
+  EarlierLedger earlier;
+  TaggedLoader{saved}(settings, earlier);
+  EXPECT_THAT(revisits(earlier), ElementsAre(true, true, false, true));
+
+  Ledger present;
+  TaggedLoader loader(saved);
+  present.load(loader, {});
+  EXPECT_THAT(revisits(present), ::testing::Each(false));
+  EXPECT_THAT(revisits(table), ::testing::Each(false));
+}
+
 bool is_in_order(std::vector<Version> seen) {
   std::erase(seen, kNone);
   return std::ranges::adjacent_find(seen, std::greater_equal()) == seen.end();
 }
 
-TEST(BorderPair, NoRouteGoesBackHoweverTheBordersTakeTurns) {
+enum class NextHops : uint8_t { one_pe, changing_pes, reflectors };
+
+class AnyNextHops : public ::testing::TestWithParam<NextHops> {
+ protected:
+  static TwoBorders make_site() {
+    TwoBorders site;
+    if (GetParam() == NextHops::changing_pes) site.let_only_the_pe_change();
+    if (GetParam() == NextHops::reflectors) site.let_reflectors_be_next_hops();
+    return site;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(BorderPair, AnyNextHops,
+                         ::testing::Values(NextHops::one_pe, NextHops::changing_pes, NextHops::reflectors));
+
+TEST_P(AnyNextHops, NoRouteGoesBackHoweverTheBordersTakeTurns) {
   constexpr uint32_t kRoutes = 3;
   for (uint64_t seed = 1; seed <= 3000; ++seed) {
     Random random{mix(seed)};
@@ -249,7 +335,7 @@ TEST(BorderPair, NoRouteGoesBackHoweverTheBordersTakeTurns) {
       last[route] = last[route] != kNone && random.chance(0.4) ? kNone : version;
       changes.emplace_back(route, last[route]);
     }
-    TwoBorders site;
+    TwoBorders site = make_site();
     std::string story;
     std::array<size_t, 2> sent{};
     for (size_t side = kA; sent[kA] + sent[kB] < 2 * changes.size(); side ^= random.chance(0.4) ? 1 : 0) {
@@ -266,10 +352,10 @@ TEST(BorderPair, NoRouteGoesBackHoweverTheBordersTakeTurns) {
   }
 }
 
-TEST(BorderPair, NoRouteIsLostHoweverTheBordersDiffer) {
+TEST_P(AnyNextHops, NoRouteIsLostHoweverTheBordersDiffer) {
   for (uint64_t seed = 1; seed <= 1000; ++seed) {
     Random random{mix(seed)};
-    TwoBorders site;
+    TwoBorders site = make_site();
     const auto is_in_use = [&] { return !site.table.lookup(slash24(0).address).empty(); };
     std::array<bool, 2> has{};
     Duration hidden_for{};
