@@ -77,11 +77,15 @@ bool Passage::may_come_from(const IpAddress& server) const {
   const auto way_back = table.lookup(server);
   if (is_from_internet_) return std::ranges::any_of(way_back, &routing::NextHop::is_internet);
   if (tunnelled_) {
-    // An aggregate is not enough, or a partner with a default route could speak for every server.
+    // Another tenant's aggregate is not enough, or a partner with a default route could speak for every
+    // server.
     const routing::FibReader routes(table, interfaces_.config().route_targets());
     const auto at_sender = routes.lookup_at_pe(server, tunnel_source_).prefix;
-    return (at_sender && at_sender == table.longest_match(server)) ||
-           (lead_to_backbone(way_back) && std::ranges::equal(next_hops_back(server), way_back));
+    if (at_sender && at_sender == table.longest_match(server)) return true;
+    if (!lead_to_backbone(way_back)) return false;
+    const std::string tenant = routes.tenant_at_pe(server, tunnel_source_);
+    return (!tenant.empty() && tenant == routes.tenant_at_pe(server, way_back.front().address.v4())) ||
+           std::ranges::equal(next_hops_back(server), way_back);
   }
   if (const Interface* attached = interfaces_.facing(server)) return attached == in_;
   return in_->urpf == config::Urpf::off || passes_urpf(*in_, way_back);

@@ -19,18 +19,33 @@ bool FibReader::is_settled(const Table& table) {
   return table.state_->unwritten_routes.empty() && !table.state_->rechecks.has_work();
 }
 
-Match FibReader::lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const {
-  const Paths& paths = table_.paths;
-  Match match;
-  table_.entries.visit_matches(destination, [&](uint8_t length, uint64_t value) {
+namespace {
+
+std::pair<uint8_t, PathId> path_at_pe(const TableState& table, const IpAddress& destination, Ipv4Address pe) {
+  const Paths& paths = table.paths;
+  std::pair<uint8_t, PathId> found{0, kNoPath};
+  table.entries.visit_matches(destination, [&](uint8_t length, uint64_t value) {
     paths.for_each_path(Entry(value), [&](PathId path) {
       const Entry alone = paths.entry_of(path);
       if (paths.leads_to_backbone(alone) && paths.hops(alone.hops()).front().address == IpAddress::from(pe))
-        match = {Prefix{destination, length}.network(), paths.hops(alone.hops())};
+        found = {length, path};
     });
-    return !match.prefix;
+    return found.second == kNoPath;
   });
-  return match;
+  return found;
+}
+
+}  // namespace
+
+Match FibReader::lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const {
+  const auto [length, path] = path_at_pe(table_, destination, pe);
+  if (path == kNoPath) return {};
+  return {Prefix{destination, length}.network(), table_.paths.hops(table_.paths.entry_of(path).hops())};
+}
+
+std::string FibReader::tenant_at_pe(const IpAddress& destination, Ipv4Address pe) const {
+  const PathId path = path_at_pe(table_, destination, pe).second;
+  return path == kNoPath ? "" : table_.paths.source_of(path).via.tenant_mark->tenant;
 }
 
 void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(prefix); }

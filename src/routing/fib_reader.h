@@ -30,6 +30,8 @@ class FibReader {
 
   // The longest match among the accepted paths that lead to `pe`, best or not.
   [[nodiscard]] Match lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const;
+  // The tenant of that path. Empty if there is no such path, or it names none.
+  [[nodiscard]] std::string tenant_at_pe(const IpAddress& destination, Ipv4Address pe) const;
 
   void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;
