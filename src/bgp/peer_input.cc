@@ -102,10 +102,10 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
 }
 
 void Peer::answer_for_excess(PeerContext& context) {
-  const bool may_shed =
-      config::has_partners(config_.router().customer.vpn) && !context.usage().is_over_by_host();
-  const uint32_t own_routes = is_reflector() ? 0 : received_routes(context.table);
-  if (!may_shed || !context.shed_pes.add_largest(context.now, context.table.remote_pes(), own_routes))
+  const bool may_shed = is_reflector() && config::has_partners(config_.router().customer.vpn) &&
+                        !context.usage().is_over_by_host();
+  if (!may_shed ||
+      !context.shed_pes.add_one(context.now, context.table.remote_pes(), received_routes(context.table)))
     return stop_for_limit(context);
   context.has_shed = true;
 }

@@ -1,5 +1,7 @@
 // One partner's routes take a shared service over its limit.
 
+#include <gtest/gtest.h>
+
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -14,14 +16,17 @@ class SharedService : public ::testing::Test, protected Sim {
   SharedService() {
     config.customer.limits.routes = 100;
     config.customer.vpn.shared_targets = {{target(), {"*"}}};
+    const config::Term no_leak{.match = {.as_path = "65666"}, .action = config::Action::reject};
+    config.customer.policies.push_back({.name = "partners", .terms = {no_leak, {}}});
+    config.customer.vpn.import_policy = "partners";
     start();
     announce_from(kBank, {prefix(kBanksPrefix)});
   }
 
   config::ExtendedCommunity target() { return config.customer.vpn.import_targets.front(); }
 
-  void announce_from(const char* pe, const std::vector<Prefix>& prefixes) {
-    routing::Attributes attributes = via_ases({65100});
+  void announce_from(const char* pe, const std::vector<Prefix>& prefixes, bool are_filtered = false) {
+    routing::Attributes attributes = via_ases({are_filtered ? 65666U : 65100U});
     attributes.add(target());
     for (const int index : {0, 1}) {
       reflector(index).next_hops.ipv4 = *IpAddress::parse(pe);
@@ -31,7 +36,6 @@ class SharedService : public ::testing::Test, protected Sim {
   }
 
   void expect_only_the_florist_to_pay() {
-    EXPECT_EQ(speaker().resets(), 0U);
     EXPECT_TRUE(ce(0).has(kBanksPrefix));
     EXPECT_EQ(table().remote_pes().size(), 1U);
     EXPECT_EQ(speaker().session_states().refused.value_or(RefusedRoute{}).next_hop,
@@ -39,27 +43,29 @@ class SharedService : public ::testing::Test, protected Sim {
   }
 };
 
-TEST_F(SharedService, DiscardsTheRoutesOfThePartnerThatHasMost) {
-  announce_from(kFlorist, many_prefixes(98));
+TEST_F(SharedService, DiscardsAFilteredLeakThoughAnotherPartnerHasMoreRoutes) {
+  const std::vector<Prefix> prefixes = many_prefixes(55);
+  announce_from(kBank, {prefixes.begin(), prefixes.begin() + 30});
+  announce_from(kFlorist, {prefixes.begin() + 30, prefixes.end()}, /*are_filtered=*/true);
+  expect_only_the_florist_to_pay();
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
+TEST_F(SharedService, KeepsItsLastSessionThroughALeakThatItAccepts) {
+  announce_from(kFlorist, many_prefixes(150));
   expect_only_the_florist_to_pay();
 }
 
-TEST_F(SharedService, DoesSoThoughItsOwnRouterSendsTheRouteTooMany) {
-  announce_from(kFlorist, many_prefixes(49));
-  ce(1).announce("203.0.113.0/24");
-  run_for(1s);
-  expect_only_the_florist_to_pay();
-}
-
-TEST_F(SharedService, StillClosesItsOwnRouterIfThatHasMost) {
-  ce(1).announce(many_prefixes(200), via_ases({ce(1).open.asn}));
+TEST_F(SharedService, ClosesItsOwnRouterIfThatLeaks) {
+  announce_from(kBank, many_prefixes(40));
+  ce(1).announce(many_prefixes(30), via_ases({ce(1).open.asn}));
   run_for(1s);
   EXPECT_EQ(peer(ce(1))["resets"], 1);
   EXPECT_TRUE(ce(0).has(kBanksPrefix));
 }
 
 TEST_F(SharedService, AsksForThemAgainAfterAMinute) {
-  announce_from(kFlorist, many_prefixes(98));
+  announce_from(kFlorist, many_prefixes(98), /*are_filtered=*/true);
   run_for(55s);
   EXPECT_TRUE(reflector(0).refreshes.empty());
   run_for(5s);
