@@ -16,6 +16,7 @@ struct FibSource {
   bool awaits_next_hops = false;   // see bgp::Speaker
   bool awaits_static_bfd = false;  // and among them, one that has BFD
   fib::Awaited awaited;
+  bool is_relearning = false;
 };
 
 }  // namespace perch::forwarding

@@ -79,8 +79,9 @@ class Publisher::Slice {
     update_.routes.reserve(std::min<size_t>(source_.table.prefixes(), room_ / kRouteBytes.ipv4));
     return routes_.visit(from, [this](const Prefix& prefix, const routing::FibEntry& entry) {
       if (!has_room()) return false;
-      if (!(entry.is_floating && publisher_.walk_skips_floating_ && publisher_.is_walking()))
-        add_route(prefix, entry);
+      if (entry.is_floating && publisher_.walk_skips_floating_ && publisher_.is_walking())
+        publisher_.skipped_floating_.insert(prefix);
+      add_route(prefix, entry);
       return true;
     });
   }
@@ -110,6 +111,8 @@ class Publisher::Slice {
   void add_route(const Prefix& prefix, const routing::FibEntry& entry) {
     // Only the gate's table knows which of their next hops worked before the outage.
     if (publisher_.is_overlay_ && source_.awaits_next_hops && is_unproven(prefix, entry)) return;
+    if (entry.is_floating && source_.is_relearning && publisher_.skipped_floating_.contains(prefix)) return;
+    publisher_.skipped_floating_.erase(prefix);
     update_.routes.push_back({prefix, entry.next_hops.empty() ? fib::kNoGroup : group_of(entry)});
     used_ += kRouteBytes[prefix.family()];
   }

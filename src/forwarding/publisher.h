@@ -7,6 +7,7 @@
 // Every entry is read as it is at the time. So a gate that has applied all updates up to cursor() has each
 // entry as it was at that place in the log, or newer.
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "fib/update.h"
@@ -47,9 +48,10 @@ class Publisher {
   uint64_t cursor_;
   bool is_overlay_ = false;
   bool walk_skips_floating_ = false;
-  std::vector<routing::FibKey> unsent_;  // the neighbours and PEs that there were when the walk began
-  std::optional<Prefix> walk_;           // the next route
-  Prefix resend_from_;                   // the next route, while the cursor is at kEveryRoute
+  absl::btree_set<Prefix> skipped_floating_;  // for which the gate may still have a last route
+  std::vector<routing::FibKey> unsent_;       // the neighbours and PEs that there were when the walk began
+  std::optional<Prefix> walk_;                // the next route
+  Prefix resend_from_;                        // the next route, while the cursor is at kEveryRoute
   absl::flat_hash_map<routing::FibEntry::Id, fib::GroupId> groups_;
   std::optional<bool> allows_transit_;   // as last sent
   std::optional<fib::Awaited> awaited_;  // likewise

@@ -291,9 +291,14 @@ const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, for
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }
 
 forwarding::FibSource Sandbox::fib_source(Time now) const {
-  return {state_->control.table(),    state_->control.links(),           state_->fib_log,
-          state_->clock(now),         awaits_next_hops(state_->control), awaits_static_bfd(state_->control),
-          awaited_by(state_->control)};
+  return {state_->control.table(),
+          state_->control.links(),
+          state_->fib_log,
+          state_->clock(now),
+          awaits_next_hops(state_->control),
+          awaits_static_bfd(state_->control),
+          awaited_by(state_->control),
+          state_->control.speaker().is_relearning()};
 }
 
 std::unique_ptr<CopySender> Sandbox::start_copy() { return std::make_unique<CopySender>(*this); }

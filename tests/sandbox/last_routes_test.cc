@@ -76,6 +76,23 @@ TEST_F(Replacement, PutsNoFloatingRouteOverALastRouteThoughItSendsEveryRouteAgai
   expect_last_route_for(1s);
 }
 
+TEST_F(Replacement, SendsNoFloatingRouteToAnEarlierGateOnFindingAStaticNextHopDead) {
+  add_route(vpn.west, {lan, {}, 250});
+  add_route(vpn.west, {prefix("10.99.0.0/16"), {ip("192.168.2.77")}});
+  crash_with_a_slow_router();
+  const auto source = [&] { return vpn.west.owner().fib_source(vpn.now); };
+  forwarding::Publisher publisher(source(), /*is_overlay=*/true, /*gate_heeds_awaited=*/false);
+  const auto times_published = [&] {
+    return std::ranges::count(publisher.take(source(), 1 << 20).routes, lan, &fib::Route::prefix);
+  };
+  EXPECT_EQ(times_published(), 0);
+  vpn.run_for(15s);
+  EXPECT_EQ(times_published(), 0);
+  vpn.run_for(55s);
+  ASSERT_TRUE(relearns());
+  EXPECT_GT(times_published(), 0);
+}
+
 TEST_F(Replacement, UsesAFloatingRouteOnceItHasGivenTheRouterUp) {
   add_route(vpn.west, {lan, {}, 250});
   crash_with_a_slow_router();
