@@ -324,8 +324,10 @@ void Neighbours::inherit(Time now, const Interface& on, const IpAddress& address
   added->resolved = true;
   if (on.has_switch(via)) added->via = via;
   log_change(on, *added);
-  // Spread out, so that a large LAN's answers do not come all at once.
-  schedule(*added, round_up(now + Duration(random_.below(kNextHopRefresh.count()))));
+  set_unanswered(on, *added, kTries);  // so by broadcast, as nobody has been listening for announcements
+  // Spread out by their number, so that a small LAN is checked at once and a large one's answers trickle in.
+  const auto place = static_cast<int>(learned_ % kMaxLearned);
+  schedule(*added, round_up(now + kNextHopRefresh * place / int{kMaxLearned}));
 }
 
 void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) {

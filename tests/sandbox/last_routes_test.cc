@@ -142,6 +142,18 @@ TEST_F(Replacement, TakesOverTheGatesStationsAndForgetsThoseThatDoNotAnswer) {
   EXPECT_EQ(find(), nullptr);
 }
 
+TEST_F(Replacement, FindsAtOnceThatAStationOfTheGateHasGoneFromItsMac) {
+  crash_with_a_slow_router();
+  sandbox::Sandbox& west = vpn.west.owner();
+  const fib::Neighbour station{kFirstBranch, ip("192.168.1.77"), fib::Neighbour::State::reachable, mac(0x77)};
+  sandbox::Discard nowhere;
+  west.inherit_neighbours(vpn.now, std::vector{station}, {nowhere, nowhere});
+  vpn.run_for(1s);
+  const auto* known = west.fib_source(vpn.now).links.find_neighbour(kFirstBranch, station.address);
+  ASSERT_NE(known, nullptr);
+  EXPECT_TRUE(known->is_silent()) << "so it has been asked for by broadcast";
+}
+
 TEST_F(Replacement, TurnsToTheBackupOnceTheRouterIsFoundDead) {
   add_route(vpn.west, {lan, {ip("192.168.2.2")}, 250});
   crash_with_a_slow_router();
