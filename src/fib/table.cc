@@ -34,7 +34,7 @@ Result<> check(const Update& update) {
         group.precedence > Precedence::floating || (!own.empty() && own.front().kind == Kind::backbone))
       return fail("next-hop group {} is malformed", raw(group.id));
   }
-  if (update.awaited) entries += update.awaited->circuits.size();
+  if (update.awaited) entries += update.awaited->circuits.size() + update.awaited->settled.size();
   if (entries > Update::kMaxEntries)
     return fail("an update has {} entries, of {} allowed", entries, Update::kMaxEntries);
   for (const Neighbour& neighbour : update.neighbours) {

@@ -15,21 +15,34 @@ namespace {
 // Stands for no group in the tries of deferred changes. No record lies at an odd offset.
 constexpr Ref kWithdrawal = 1;
 
-bool any_hop(Memory memory, Ref group, absl::FunctionRef<bool(Hop)> matches) {
-  const GroupRecord& record = memory.at<GroupRecord>(group);
-  for (const Hop hops : {Hop{record.best}, Hop{record.own}}) {
-    if (hops.kind() == Hop::none) continue;
-    for (uint32_t i = 0; i < paths_in(hops); ++i) {
-      if (matches(path_of(memory, hops, i))) return true;
-    }
+bool any_path(Memory memory, Hop hops, absl::FunctionRef<bool(Hop)> matches) {
+  if (hops.kind() == Hop::none) return false;
+  for (uint32_t i = 0; i < paths_in(hops); ++i) {
+    if (matches(path_of(memory, hops, i))) return true;
   }
   return false;
+}
+
+bool any_hop(Memory memory, Ref group, absl::FunctionRef<bool(Hop)> matches) {
+  const GroupRecord& record = memory.at<GroupRecord>(group);
+  return any_path(memory, {record.best}, matches) || any_path(memory, {record.own}, matches);
 }
 
 bool is_internet(Hop hop) { return (hop.word & Hop::kInternet) != 0; }
 
 bool lead_the_same_way(Hop a, Hop b) {
   return a.kind() == b.kind() && a.ref() == b.ref() && is_internet(a) == is_internet(b);
+}
+
+// Labels count too.
+bool are_the_same_paths(Memory memory, Hop a, Hop b) {
+  if (paths_in(a) != paths_in(b)) return false;
+  for (uint32_t i = 0; i < paths_in(a); ++i) {
+    const Hop one = path_of(memory, a, i);
+    const Hop other = path_of(memory, b, i);
+    if (!lead_the_same_way(one, other) || one.number() != other.number()) return false;
+  }
+  return true;
 }
 
 NextHop to_next_hop(Memory memory, Hop hop) {
@@ -46,6 +59,7 @@ NextHop to_next_hop(Memory memory, Hop hop) {
 void Table::set_awaited(const Awaited& awaited) {
   awaited_ = awaited;
   std::ranges::sort(awaited_.circuits);
+  std::ranges::sort(awaited_.settled);
   review_from(Reviewing::deferred_ipv4);
 }
 
@@ -61,8 +75,10 @@ bool Table::is_last_route(Ref group) const {
 bool Table::is_awaited(Hop hop) const {
   if (hop.kind() == Hop::backbone) return awaited_.backbone;
   if (hop.kind() == Hop::discard) return awaited_.discards;
-  return hop.kind() == Hop::neighbour &&
-         std::ranges::binary_search(awaited_.circuits, Vni{account_.at<Adjacency>(hop.ref()).vni});
+  if (hop.kind() != Hop::neighbour) return false;
+  const NextHop next = to_next_hop(account_, hop);
+  return std::ranges::binary_search(awaited_.circuits, next.circuit) &&
+         !std::ranges::binary_search(awaited_.settled, next);
 }
 
 // Whether `present` is a last route with an awaited next hop that `group`, which may be none, does not
@@ -72,10 +88,16 @@ bool Table::outranks(Ref present, Ref group) const {
     return group != 0 && account_.at<GroupRecord>(group).precedence == raw(precedence);
   };
   if (!is_last_route(present) || has(Precedence::above_bgp)) return false;
-  return any_hop(account_, present, [&](Hop last) {
+  const GroupRecord& record = account_.at<GroupRecord>(present);
+  if (record.precedence == raw(Precedence::floating)) return false;  // no peer stands behind it
+  const auto is_missed = [&](Hop last) {
     return is_awaited(last) &&
            !(has(Precedence::bgp) && any_hop(account_, group, std::bind_front(lead_the_same_way, last)));
-  });
+  };
+  if (any_path(account_, {record.best}, is_missed)) return true;
+  // A path that was not the best must not hold packets to a best one that its source has given up.
+  return group != 0 && any_path(account_, {record.own}, is_missed) &&
+         are_the_same_paths(account_, {record.best}, {account_.at<GroupRecord>(group).best});
 }
 
 bool Table::must_defer(Family family, const KeyPrefix& prefix, Ref group) const {

@@ -102,6 +102,8 @@ struct Awaited {
   std::vector<Vni> circuits;  // in order; a router there has yet to send its table
   bool backbone = false;
   bool discards = false;  // one of those routers may ask for blackholes
+  // The exceptions on `circuits`: next hops that are dead, or whose own router has sent its table.
+  std::vector<NextHop> settled;
 
   bool operator==(const Awaited&) const = default;
 };

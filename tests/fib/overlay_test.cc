@@ -31,6 +31,16 @@ TEST_F(LastRoutes, GiveWayToAnotherPathOnlyOnceTheirRouterHasSentItsTable) {
   }
 }
 
+TEST_F(LastRoutes, GiveWayOnceTheirNextHopIsSettledThoughItsCircuitIsAwaited) {
+  publish("10.1.0.0/16", {by_router("198.51.100.3", kEast)});
+  publish("10.2.0.0/16", {east});
+  restart({.circuits = {kEast}});
+  for (const char* prefix : {"10.1.0.0/16", "10.2.0.0/16"}) publish(prefix, {west});
+  apply({.awaited = Awaited{.circuits = {kEast}, .settled = {east}}});
+  EXPECT_EQ(next_hops("10.1.0.1"), "198.51.100.3");
+  EXPECT_EQ(next_hops("10.2.0.1"), "192.0.2.2");
+}
+
 TEST_F(LastRoutes, OutliveAPathThatComesAndGoes) {
   publish("10.2.0.0/16", {east});
   restart({.circuits = {kEast}});
@@ -94,6 +104,27 @@ TEST_F(LastRoutes, HoldUpNoChangeThatAnAwaitedRouterCannotUndo) {
   EXPECT_EQ(next_hops("10.1.0.1"), "100.64.0.7");
   EXPECT_EQ(next_hops("10.2.1.1"), "100.64.0.7");
   EXPECT_EQ(next_hops("10.3.0.1"), "192.0.2.2");
+}
+
+TEST_F(LastRoutes, GiveWayAtOnceIfTheyFloat) {
+  publish("10.1.0.0/16", {NextHop{}}, Precedence::floating);
+  publish("10.2.0.0/16", {east}, Precedence::floating);
+  publish("10.3.0.0/16", {NextHop{}});
+  restart({.circuits = {kEast}, .discards = true});
+  for (const char* prefix : {"10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16"}) publish(prefix, {west});
+  EXPECT_EQ(next_hops("10.1.0.1"), "192.0.2.2");
+  EXPECT_EQ(next_hops("10.2.0.1"), "192.0.2.2");
+  EXPECT_EQ(next_hops("10.3.0.1"), "discard") << "a blackhole";
+}
+
+TEST_F(LastRoutes, FollowTheBackboneThoughTheirBackupIsAwaited) {
+  const GroupId id{100};
+  apply({.groups = {{.id = id, .next_hops = {pe}, .own_next_hops = {east}}},
+         .routes = {{test::prefix("10.2.0.0/16"), id}}});
+  restart({.circuits = {kEast}});
+  publish("10.2.0.0/16", {pe});
+  publish("10.2.0.0/16", {by_pe("100.64.0.8")});
+  EXPECT_EQ(next_hops("10.2.0.1"), "100.64.0.8");
 }
 
 TEST_F(LastRoutes, OutliveASecondReplacement) {
