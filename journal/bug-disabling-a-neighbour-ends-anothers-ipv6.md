@@ -1,0 +1,13 @@
+# In a recovery, disabling one neighbour ends the IPv6 last routes of another router on its circuit
+
+Bug XC5. Open. Effect: routing.
+
+**Found by** an independent test of the fixes to last routes, XC5.
+
+**How it showed.** The other router sent both families over IPv4, and was slow to return. After `perch disable`, its IPv4 LAN answered and its IPv6 LAN did not.
+
+**Cause.** `LostRoutes` spares a next hop on that circuit only if it is the address of a kept neighbour's session.
+
+**Until it is fixed.** Let a recovery end before you disable, change or remove a neighbour that shares its circuit.
+
+**Test.** `tests/interop/test_disabling_a_neighbour_ends_anothers_ipv6.py`. No fix has been tried.
