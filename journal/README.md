@@ -196,6 +196,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [main-job-with-tables-at-the-gate](main-job-with-tables-at-the-gate.md) | Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` failed whenever a gate fell behind once, until diverted senders got its spare time. |
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
+| [promises-checked-at-0-2](promises-checked-at-0-2.md) | An independent check of 9a66ff08 under faults and load lost no acknowledged write and misdelivered no packet. It found four bugs, and left many promises untried. |
 | [scale-runs](scale-runs.md) | Sites on 20 to 333 machines, the bottlenecks met, and how release 0.1.0 came to be slower there than its forerunners. |
 | [scenarios-behind-borders](scenarios-behind-borders.md) | With `--backbone borders`, 14 scenarios have passed in real time and 12 more only in the simulator. Five have no pass, and the largest were not played. |
 | [seeds-and-planted-faults-for-0.2](seeds-and-planted-faults-for-0.2.md) | Fresh seeds found one crash, and 8,000 passed after the last fix, where 100,000 were planned. Of 35 planted faults, 33 were caught, and two were missed in searches that were cut short. |
@@ -315,6 +316,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
 | XA4 | [A leader of the last release let a late apply undo a newer leader's prune](bug-receipts-under-the-last-release.md) | fixed |
 | XA5 | [Under a new leader, a site that awaited its restore passed for empty again](bug-lost-config-under-a-new-leader.md) | fixed |
+| XB4 | [One flipped bit on one disk spread to every controller that rejoined](bug-damage-spreads-to-new-disks.md) | fixed |
 | Z35 | [A disk from before a sole survivor made good disks count as old](bug-disk-from-before-a-sole-survivor.md) | fixed |
 | Z36 | [A used ticket answered 200 to another change of the same length](bug-ticket-for-another-body.md) | fixed |
 | Z42 | [A sole survivor's mark that was deleted or forgotten still forced a cluster](bug-mark-that-is-no-longer-meant.md) | fixed |
@@ -429,6 +431,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
+| XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
+| XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |
 | Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
@@ -646,6 +650,21 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | limit |
+| XC1 | [In a recovery, a neighbour that was never up kept another router's LAN from its backup](bug-idle-neighbour-freezes-routes.md) | fixed |
+| XC2 | [In a recovery, a slow router's unused path held packets to a PE that had withdrawn the prefix](bug-slow-backup-freezes-a-backbone-route.md) | fixed |
+| XC3 | [A station whose MAC changed while the hosts were down stayed dark for up to 12 s more](bug-replacement-inherits-a-stale-mac.md) | fixed |
+| XC4 | [After the loss of both hosts, a BGP route by a dead third party takes the traffic from its backup for 4 s](bug-dead-bgp-next-hop-returns.md) | open |
+| XC5 | [In a recovery, disabling one neighbour ends the IPv6 last routes of another router on its circuit](bug-disabling-a-neighbour-ends-anothers-ipv6.md) | open |
+| XC6 | [In a recovery, a floating discard route beat a live BGP route](bug-floating-last-route-beats-a-live-one.md) | fixed |
+| XC7 | [Halfway through an upgrade, a replacement wrote a floating route over a last route](bug-floating-route-reaches-an-earlier-gate.md) | fixed |
+| XD1 | [A route that one border changed and then lost was gone for two minutes, though the other had it](bug-healthy-borders-routes-stay-hidden.md) | fixed |
+| XD2 | [A border that had missed one brief route was not enough when the other lost its reflector](bug-faster-border-is-taken-to-lag.md) | fixed |
+| XD3 | [The slower border sent packets back to a PE that a route had left](bug-route-goes-back-to-its-old-pe.md) | fixed |
+| XD4 | [A route that was held back when its sandbox moved to the last release never arrived](bug-way-back-keeps-a-route-filtered.md) | fixed |
+| XD5 | [A lost hub's dead routes stayed for up to a minute](bug-hubs-dead-routes-go-slowly.md) | fixed |
+| XD6 | [A route can go back once if a border lags by over 10 s](bug-route-goes-back-after-a-long-lag.md) | open |
+| XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | open |
+| XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
@@ -838,6 +857,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U14 | [A patch that is resumed in one site deletes the log of another](bug-resumed-patch-deletes-another-sites-log.md) | fixed |
 | U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
 | U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
+| XB2 | [A change of a neighbour's config stopped a patch](bug-config-change-stops-a-patch.md) | fixed |
+| XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
+| XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
 
 ### A restore, rollback or recovery does not work by itself
 
@@ -965,6 +987,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G515 | [Behind borders, the lab took a slow sandbox's closed window for a reset](bug-lab-takes-a-closed-window-for-a-reset.md) | fixed |
 | G570 | [A simulated run with borders could not be replayed from its seed](bug-simulation-with-borders-does-not-repeat.md) | fixed |
 | G592 | [On many machines the lab reported config as lost that had taken effect](bug-lab-changes-config-unannounced.md) | fixed |
+| G600 | [A program whose code had a certain length could not be started](bug-program-does-not-load.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab calls a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | open |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
