@@ -43,6 +43,12 @@ Time end_of(uint16_t hold, Time now) {
   return left <= kLongestLag ? Time(seconds(second_of(now)) + left) : now;
 }
 
+// Such a copy speaks of the way by which it came, as when one border's reflector is drained (RFC 8326).
+bool is_last_resort(const Paths& paths, PathId path) {
+  return paths[path].merit.long_lived_stale ||
+         (paths[path].verdict.accepted() && paths[path].merit.local_pref == 0);
+}
+
 PathId find_path(const Paths& paths, Entry entry, PathName name) {
   const auto name_of = [&](PathId path) { return paths.source_of(path).name(); };
   if (!entry.is_list()) return !entry.empty() && name_of(entry.path()) == name ? entry.path() : kNoPath;
@@ -71,7 +77,7 @@ class BorderPair::Change {
         other_(if_live(other_stored_)) {}
 
   void announce(PathId path) {
-    if (table_.paths[path].merit.long_lived_stale) return give_way(path);
+    if (is_last_resort(table_.paths, path)) return give_way(path);
     if (!table_.paths[path].verdict.accepted()) {
       note_withdrawal();
       return give_way(path);
@@ -133,7 +139,7 @@ class BorderPair::Change {
   // A path that is stale, withdrawn or filtered on import says nothing of its peer's pace.
   [[nodiscard]] PathId if_live(PathId path) const {
     const Paths& paths = table_.paths;
-    if (path == kNoPath || paths[path].merit.long_lived_stale || stands_in(path)) return kNoPath;
+    if (path == kNoPath || is_last_resort(paths, path) || stands_in(path)) return kNoPath;
     if (!paths[path].verdict.accepted() && !is_held(path)) return kNoPath;
     const Source& source = paths.source_of(path);
     return source.generation == table_.peer(source.peer).in[prefix_.family()].generation ? path : kNoPath;

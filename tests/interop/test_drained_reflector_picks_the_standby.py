@@ -1,0 +1,40 @@
+"""One border's reflector is drained as RFC 8326 asks. The other's still prefers the main site, so packets must too."""
+
+import re
+import time
+from contextlib import closing
+
+import pytest
+from scripted_router import vpn_update
+from scripted_site import Network
+from world import eventually
+
+pytestmark = pytest.mark.long
+
+PREFIX, STANDBY, MAIN = "10.9.0.0/24", "100.64.0.1", "100.64.0.2"
+RDS = {STANDBY: 8, MAIN: 9}
+
+
+def route(pe, preference):
+    return vpn_update([PREFIX], RDS[pe], [1], pe, preference=preference)
+
+
+@pytest.mark.parametrize("is_drained", [True, False], ids=["drained", "control"])
+def test_packets_stay_with_the_main_site(world, is_drained):
+    with closing(Network(world)) as net:
+        net.add("acme")
+        preferences = {MAIN: 200, STANDBY: 100}
+        for pe, preference in preferences.items():
+            net.reflect(pe, route(pe, preference))
+        net.start()
+
+        def pes():
+            text = "".join(net.site.perch(f"trace acme 10.0.1.2 10.9.0.{host}") for host in range(1, 9))
+            return set(re.findall(r"to PE (\S+)", text))
+
+        eventually(lambda: pes() == {MAIN})
+        time.sleep(2)
+        for pe, preference in preferences.items():
+            net.sessions[0].offer(pe, route(pe, 0 if is_drained else preference))
+        time.sleep(15)
+        assert pes() == {MAIN}, net.site.perch(f"show routes acme {PREFIX}")
