@@ -394,6 +394,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
 | G530 | [An I/O node can abort just as its last customer leaves](bug-io-node-aborts-after-its-last-customer.md) | fixed |
 | GD2 | [One partner's routes cut a shared service off from all other tenants](bug-partners-routes-cut-a-shared-service.md) | fixed |
+| GD2b | [A partner that fills a shared service's table can have the service's own router closed](bug-partner-fills-a-services-table.md) | open |
 | GT1 | [After a power cut from which one host did not return, its customers stayed down](bug-restarted-gate-waits-for-itself.md) | fixed |
 | GT6 | [A customer that was configured while its gate was full stays on its host after the room is freed, and the status still says "no room"](bug-no-table-after-room-is-freed.md) | open |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
@@ -433,6 +434,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
 | XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |
+| XF1, XF3 | [A shared service discarded a small partner's routes, or closed its only useful session](bug-small-partner-pays-for-a-leak.md) | fixed |
 | Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
@@ -665,6 +667,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD6 | [A route can go back once if a border lags by over 10 s](bug-route-goes-back-after-a-long-lag.md) | open |
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | open |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
+| XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |

@@ -10,13 +10,15 @@ int64_t unwanted_paths(const routing::RemotePes::value_type& pe) {
 
 std::optional<Ipv4Address> choose(const routing::RemotePes& pes, uint32_t routes_of_session) {
   if (pes.empty()) return std::nullopt;
-  const auto least_wanted = std::ranges::max_element(pes, {}, unwanted_paths);
-  if (unwanted_paths(*least_wanted) > 0) return least_wanted->first;
-
-  // While another session has the routes too, to close this one costs nobody a route.
   uint64_t paths = 0;
   for (const auto& [address, pe] : pes) paths += pe.paths;
-  if (paths > routes_of_session) return std::nullopt;
+  // Any small partner may be mostly filtered, and to lose it would make no room.
+  const auto least_wanted = std::ranges::max_element(pes, {}, unwanted_paths);
+  if (unwanted_paths(*least_wanted) > 0 && least_wanted->second.paths >= paths / 10)
+    return least_wanted->first;
+
+  // If another session has most of the routes too, to close this one should cost nobody a route.
+  if (paths >= uint64_t{routes_of_session} * 3 / 2) return std::nullopt;
   return std::ranges::max_element(pes, {}, [](const auto& pe) { return pe.second.paths; })->first;
 }
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -54,6 +55,21 @@ TEST_F(SharedService, DiscardsAFilteredLeakThoughAnotherPartnerHasMoreRoutes) {
 TEST_F(SharedService, KeepsItsLastSessionThroughALeakThatItAccepts) {
   announce_from(kFlorist, many_prefixes(150));
   expect_only_the_florist_to_pay();
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
+TEST_F(SharedService, KeepsASmallPartnerThatIsMostlyFiltered) {
+  announce_from(kBank, {prefix("203.0.113.0/25"), prefix("203.0.113.128/25")}, /*are_filtered=*/true);
+  announce_from(kFlorist, many_prefixes(150));
+  expect_only_the_florist_to_pay();
+}
+
+TEST_F(SharedService, KeepsItsOwnRouterThoughAPartnerHasFilledTheTable) {
+  const KnownBug bug("GD2b", "resets");
+  announce_from(kFlorist, many_prefixes(49));
+  ce(1).announce("203.0.113.0/24");
+  run_for(1s);
+  EXPECT_EQ(speaker().resets(), 0U);
 }
 
 TEST_F(SharedService, ClosesItsOwnRouterIfThatLeaks) {

@@ -76,7 +76,7 @@ void add_refused_routes(const Cell& cell, const WellCustomers& well, std::vector
     const proto::ReplicaReport::RefusedRoute& route = sessions->refused();
     if (route.tenant().empty()) {
       fault.message = fmt::format(
-          "{} went over its limits, and discards the routes of {}, which had most; have that PE send fewer, "
+          "{} went over its limits, and discards the routes of {}; have that PE send fewer, "
           "or raise limits.routes or limits.memory_mb",
           name, route.next_hop());
     }
