@@ -193,6 +193,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [every-scenario](every-scenario.md) | Of 39 scenarios, by their latest runs, 31 pass, 6 fail and 2 have no whole run with borders. With direct peering, 31 pass, 2 fail and 6 have no whole run. Some passed only after an earlier failure, and each failure is described below. |
 | [five-scenarios-behind-borders](five-scenarios-behind-borders.md) | Two scenarios that had failed with borders, and three that had not been played, showed no fault that could be laid to the borders. Four still lack a pass in real time. |
 | [large-site](large-site.md) | `large-site.yaml` fails on 32 virtual cores: its sessions alone take half of them, and its packets would take about 40 more. A quarter of it is patched by rack with no reset. |
+| [main-job-after-the-worst-bugs](main-job-after-the-worst-bugs.md) | At 524488c0, `drain-150` passed with borders on three fresh seeds, once beside 180,000 foreign RDs. |
 | [main-job-with-tables-at-the-gate](main-job-with-tables-at-the-gate.md) | Beside release 0.1.0, a drain takes three fifths of the time and a packet a third of the delay. `full-site` failed whenever a gate fell behind once, until diverted senders got its spare time. |
 | [outside-checks-of-format-5](outside-checks-of-format-5.md) | What independent tests of config, recovery, routes, the upgrade and a whole patch found at ebf50a0, and how the main job ran. |
 | [performance-runs](performance-runs.md) | Drains, packet rates, a whole site and memory, at each commit that was measured up to release 0.1.0. |
