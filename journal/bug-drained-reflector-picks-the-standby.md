@@ -2,7 +2,7 @@
 
 Bug XF2. Fixed. Effect: routing.
 
-**Found by** an independent test of [the order between the borders' copies](bug-withdrawn-route-comes-back.md), XF2. No release had it.
+**Found by** an independent test of [the order between the borders' copies](bug-route-goes-back-in-time.md), XF2. No release had it.
 
 **How it showed.** One reflector gave all its routes LOCAL_PREF 0. The other border's copies, which still told the main site from the standby, were held back as older.
 
