@@ -889,6 +889,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
 | G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
+| G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | open |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
