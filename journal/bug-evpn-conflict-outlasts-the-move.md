@@ -1,6 +1,6 @@
 # After a customer's loop of 2 s between two EVPN leaves, the documented remedy leaves the circuit dark, and the status turns `healthy`
 
-Bug CT5. Open. Effect: routing.
+Bug CT5. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT5.
 
@@ -9,6 +9,11 @@ stayed dark.
 
 **Cause.** A gate's mobility sequence is its epoch, which the leaves had outbid. The next gate knows of no rival.
 
-**Until it is fixed.** Clear the sandbox's MAC address at the leaves too.
+**Fix.** The sequence is the epoch plus an offset, which rises in steps of 65,536 (`src/io/handover/mac_sequence.h`). A new gate starts above every route that it has heard for the address.
+A running gate outbids a leaf after 10 s, and then once a minute at most, so no move is needed any more. The leader passes the offset on to the customer's other I/O nodes.
 
-**Test.** `tests/interop/test_evpn_conflict_outlasts_the_move.py`. No fix has been tried.
+**Tried.** On paper: one more than the highest, as in RFC 7432. A gate that has been replaced unawares could then beat its successor. With steps, the successor takes up the same offset and wins by its epoch.
+
+**Test.** `tests/node/evpn_test.cc`: the three whose names begin with `AGate`; `tests/interop/test_evpn_conflict_outlasts_the_move.py`.
+
+**Cost.** One new field each in a gate's report and in its orders. A gate of the last release knows no offset, so its routes lose to those of a newer gate that has had to outbid somebody, for as long as those last.

@@ -1,6 +1,6 @@
 # Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger
 
-Bug KN24. Open. Effect: outage.
+Bug KN24. Fixed. Effect: outage.
 
 **Found by** a reading of the project's own records, KN24.
 
@@ -8,6 +8,8 @@ Bug KN24. Open. Effect: outage.
 
 **Cause.** [The mobility sequence](../docs/evpn.md) is the customer's epoch, which starts again, so the lost gate's routes win.
 
-**Until it is fixed.** After a gate is lost, wait `hold_s` and 30 s before you use a deleted customer's MAC address again.
+**Fix.** A gate [starts above every route](bug-evpn-conflict-outlasts-the-move.md) that it has heard for the address.
 
-**Test.** `tests/interop/test_evpn_reused_mac_after_a_crash.py`. No fix has been tried.
+**Test.** `tests/node/evpn_test.cc`: `AGateStartsAboveTheRoutesThatOthersHaveForItsSandbox`; `tests/interop/test_evpn_reused_mac_after_a_crash.py`.
+
+**Cost.** None of its own.

@@ -1,6 +1,6 @@
 # When an EVPN session comes up, a dead IPv6 next hop takes its traffic back from the working backup for 16 s
 
-Bug PB4. Open. Effect: routing.
+Bug PB4. Fixed. Effect: routing.
 
 **Found by** an independent test of other routers' faults, PB4.
 
@@ -8,6 +8,9 @@ Bug PB4. Open. Effect: routing.
 
 **Cause.** Each MAC/IP route counts as a neighbour advertisement, and so as a sign of life.
 
-**Until it is fixed.** Give such a static route `bfd`.
+**Fix.** The gate marks what it makes of a route by a destination address of its own (`src/wire/station_hint.h`). For a neighbour that has missed requests, the sandbox only asks again.
+A router's own unsolicited advertisement still counts, as it does show that the router lives.
 
-**Test.** `tests/interop/test_evpn_route_revives_a_dead_next_hop.py`. No fix has been tried.
+**Test.** `tests/node/evpn_test.cc`: `OnlyItsOwnAnswerRevivesADeadNextHop`; `tests/interop/test_evpn_route_revives_a_dead_next_hop.py`.
+
+**Cost.** None. A host of the last release takes a winning route's frame for an announcement, as before.

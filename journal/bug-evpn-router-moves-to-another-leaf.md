@@ -1,6 +1,6 @@
 # Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s
 
-Bug PB1. Open. Effect: routing.
+Bug PB1. Fixed. Effect: routing.
 
 **Found by** an independent test of other routers' faults, PB1.
 
@@ -8,6 +8,10 @@ Bug PB1. Open. Effect: routing.
 
 **Cause.** The leaf swallows gratuitous ARP, and announces a route with no IP address, which `Vtep::on_update` ignores.
 
-**Until it is fixed.** Have the leaves announce MAC/IP routes.
+**Fix.** A winning route without an IP address moves all addresses of its MAC, on the core too.
 
-**Test.** `tests/interop/test_evpn_router_moves_to_another_leaf.py`. No fix has been tried.
+A leaf that swallows a gratuitous ARP and announces no route for it tells nobody in the fabric that an address has passed to another MAC. The guide now prescribes leaves that learn from the ARP which they suppress.
+
+**Test.** `tests/node/evpn_test.cc`: `PacketsFollowARouteWithoutAnAddress`; `tests/interop/test_evpn_router_moves_to_another_leaf.py`.
+
+**Cost.** None.

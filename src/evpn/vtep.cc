@@ -3,8 +3,10 @@
 namespace perch::evpn {
 namespace {
 
-// For each of a station's VNIs and each peer. It bounds the memory that the fabric can make us spend.
-constexpr size_t kMaxRivals = 4;
+// These bound the memory that the fabric can make us spend, at about 130 bytes a route. The routes of other
+// nodes' VNIs leave half of it to this node's.
+constexpr size_t kMostRoutes = 2 << 20;  // from all peers
+constexpr size_t kMostRoutesInVni = 32 << 10;
 
 std::set<Route> mac_routes_of(MacAddress mac, const Station& station) {
   std::set<Route> routes;
@@ -20,6 +22,12 @@ bool competes(const Rival& rival, const Station& station) {
   return station.sequence && rival.sequence >= *station.sequence && station.vnis.contains(rival.vni);
 }
 
+// RFC 7432, 15.1. Not every leaf raises the sequence when an IP address passes to another MAC, so among such
+// routes a tie is left to the newer.
+bool beats(const RemoteRoute& a, const RemoteRoute& b) {
+  return a.sequence != b.sequence ? a.sequence > b.sequence : !a.ip && a.vtep < b.vtep;
+}
+
 }  // namespace
 
 Vtep::Vtep(runtime::Network& network, Ipv4Address address, std::string rack, uint64_t seed)
@@ -28,14 +36,14 @@ Vtep::Vtep(runtime::Network& network, Ipv4Address address, std::string rack, uin
              .vtep = address,
              .random = {seed},
              .on_update = std::bind_front(&Vtep::on_update, this),
-             .on_down = std::bind_front(&Vtep::forget_rivals_from, this)} {}
+             .on_down = std::bind_front(&Vtep::forget_routes_from, this)} {}
 
 void Vtep::configure(Time now, const config::Evpn& config) {
   const config::Evpn before = std::exchange(local_.config, config);
   std::erase_if(peers_, [&](const auto& entry) {
     const bool stays =
         config.asn == before.asn && std::ranges::count(config.peers, entry.second.config()) != 0;
-    if (!stays) forget_rivals_from(entry.first);
+    if (!stays) forget_routes_from(entry.first);
     return !stays;
   });
   for (const config::EvpnPeer& peer : config.peers) {
@@ -61,8 +69,11 @@ void Vtep::set_station(MacAddress mac, Station station) {
       stations_in_.erase(vni);
       set_route({Route::Kind::flood, vni}, std::nullopt);
     }
-    entry.station = std::move(station);
-    std::erase_if(entry.rivals, [&](const auto& each) { return !competes(each.second, entry.station); });
+    const Station before = std::exchange(entry.station, std::move(station));
+    for (const auto& [vni, addresses] : entry.station.vnis) {
+      if (before.vnis.contains(vni)) continue;
+      for (const RemoteRoute& route : routes_for({vni, mac})) note_rival(route);
+    }
   }
   if (entry.station.vnis.empty()) stations_.erase(mac);
 }
@@ -104,40 +115,94 @@ Time Vtep::poll(Time now) {
 }
 
 void Vtep::on_update(Ipv4Address peer, const Update& update) {
-  for (const MacRoute& route : update.withdrawn) note_rival(peer, route, std::nullopt);
-  if (update.vtep == local_.vtep) return;  // our own routes have come back
-  for (const MacRoute& route : update.announced) {
-    note_rival(peer, route, Rival{route.vni, update.vtep, update.sequence});
-    if (route.ip && stations_in_.contains(route.vni) && !stations_.contains(route.mac))
-      bindings_.push_back({route.vni, update.vtep, route.mac, *route.ip});
+  RemoteRoutes& table = remote_[peer];
+  for (const MacRoute& name : update.withdrawn) {
+    if (const auto route = table.remove(name)) on_withdrawn(*route);
   }
+  if (update.vtep == local_.vtep) return;  // our own routes have come back
+  for (const MacRoute& name : update.announced)
+    on_announced(table, name, {name.vni, name.mac, name.ip, update.vtep, update.sequence});
 }
 
-// A VTEP has a route without an address for each of its MACs, so only those are followed.
-void Vtep::note_rival(Ipv4Address peer, const MacRoute& route, std::optional<Rival> rival) {
+void Vtep::on_announced(RemoteRoutes& table, const MacRoute& name, const RemoteRoute& route) {
+  const std::vector<RemoteRoute> known = routes_for(route.subject());
+  const std::optional<RemoteRoute> replaced = table.remove(name);
+  const bool is_kept = has_room(table, route);
+  if (is_kept) table.add(name.rd, route);
+  if (replaced && replaced != route) on_withdrawn(*replaced);
+  if (std::ranges::count(known, route) != 0) return;
+  note_rival(route);
+  const auto best = std::ranges::min_element(known, beats);
+  const bool wins = best == known.end() || !beats(*best, route);
+  // The sequences of two MACs need not be comparable.
+  if (wins || best->mac != route.mac) note_sighting(route, wins && is_kept);
+}
+
+// The route that is left may be a dead leaf's.
+void Vtep::on_withdrawn(const RemoteRoute& route) {
+  note_rival(route);
+  const std::vector<RemoteRoute> left = routes_for(route.subject());
+  const auto best = std::ranges::min_element(left, beats);
+  if (best != left.end() && !beats(*best, route) && std::ranges::count(left, route) == 0)
+    note_sighting(*best, /*is_certain=*/false);
+}
+
+bool Vtep::has_room(const RemoteRoutes& table, const RemoteRoute& route) const {
+  const bool is_in_own_vni = stations_in_.contains(route.vni);
+  if (is_in_own_vni && !route.ip && stations_.contains(route.mac)) return true;
+  return table.count_in(route.vni) < kMostRoutesInVni &&
+         table.size() < kMostRoutes / peers_.size() / (is_in_own_vni ? 1 : 2);
+}
+
+std::vector<RemoteRoute> Vtep::routes_for(const Subject& subject) const {
+  std::vector<RemoteRoute> routes;
+  for (const auto& [peer, table] : remote_) table.append_routes(subject, routes);
+  return routes;
+}
+
+// For a route that has come or gone. A VTEP has one without an address for each of its MACs, so only those
+// count.
+void Vtep::note_rival(const RemoteRoute& route) {
   const auto found = stations_.find(route.mac);
-  if (route.ip || found == stations_.end()) return;
-  auto& [station, rivals] = found->second;
-  if (rivals.erase({peer, route.rd}) != 0) contested_.insert(route.mac);
-  if (!rival || !competes(*rival, station)) return;
-  if (rivals.size() >= kMaxRivals * station.vnis.size() * peers_.size()) return;
-  rivals[{peer, route.rd}] = *rival;
-  contested_.insert(route.mac);
+  if (route.ip || found == stations_.end() || !found->second.station.vnis.contains(route.vni)) return;
+  auto& [station, highest_sequence] = found->second;
+  if (route.sequence != kStaticSequence) highest_sequence = std::max(highest_sequence, route.sequence);
+  if (competes(route, station)) contested_.insert(route.mac);
 }
 
-void Vtep::forget_rivals_from(Ipv4Address peer) {
-  for (auto& [mac, entry] : stations_) {
-    if (std::erase_if(entry.rivals, [peer](const auto& each) { return each.first.first == peer; }) != 0)
-      contested_.insert(mac);
+void Vtep::note_sighting(const RemoteRoute& route, bool is_certain) {
+  if (!stations_in_.contains(route.vni) || stations_.contains(route.mac)) return;
+  // The MAC may have gone on to a leaf that has not learned the address.
+  const auto is_later = [&](const RemoteRoute& other) {
+    return other.sequence > route.sequence && other.vtep != route.vtep;
+  };
+  sightings_.push_back(
+      {route, is_certain && std::ranges::none_of(routes_for({route.vni, route.mac}), is_later)});
+}
+
+// The end of a session says nothing of where the leaves' stations are.
+void Vtep::forget_routes_from(Ipv4Address peer) {
+  if (remote_.erase(peer) == 0) return;
+  for (const auto& [mac, entry] : stations_) {
+    if (entry.station.sequence) contested_.insert(mac);
   }
 }
 
 std::vector<Rival> Vtep::rivals_of(MacAddress mac) const {
   std::vector<Rival> rivals;
-  if (const auto found = stations_.find(mac); found != stations_.end()) {
-    for (const auto& [source, rival] : found->second.rivals) rivals.push_back(rival);
+  const auto found = stations_.find(mac);
+  if (found == stations_.end() || !found->second.station.sequence) return rivals;
+  const Station& station = found->second.station;
+  for (const auto& [vni, addresses] : station.vnis) {
+    for (const auto& [peer, table] : remote_) table.append_routes({vni, mac}, rivals);
   }
+  std::erase_if(rivals, [&](const Rival& rival) { return !competes(rival, station); });
   return rivals;
+}
+
+uint32_t Vtep::highest_sequence_of(MacAddress mac) const {
+  const auto found = stations_.find(mac);
+  return found == stations_.end() ? 0 : found->second.highest_sequence;
 }
 
 }  // namespace perch::evpn

@@ -2,8 +2,9 @@
 
 // An I/O node as the EVPN fabric sees it: a VTEP with some stations behind it. docs/evpn.md has the design.
 //
-// It keeps no table of the fabric's routes, as the config says which switches a circuit has. It only notes
-// those that compete with its own, and passes on the addresses that leaves have learned.
+// Packets do not go by the fabric's routes, as the config says which switches a circuit has. It keeps them to
+// tell which compete with its own, and which show that a leaf's station has moved. BGP sends a route only
+// once, so it also keeps those of VNIs that are not yet its own.
 
 #include <map>
 #include <set>
@@ -11,6 +12,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "evpn/peer.h"
+#include "evpn/remote_routes.h"
 
 namespace perch::evpn {
 
@@ -25,18 +27,12 @@ struct Station {
 };
 
 // Another VTEP's route for a local station, whose sequence is no lower than this VTEP's.
-struct Rival {
-  uint32_t vni = 0;
-  Ipv4Address vtep;
-  uint32_t sequence = 0;
-};
+using Rival = RemoteRoute;
 
-// An address that another VTEP has announced in one of this VTEP's VNIs.
-struct Binding {
-  uint32_t vni = 0;
-  Ipv4Address vtep;
-  MacAddress mac;
-  IpAddress ip;
+// News of another VTEP's station in one of this VTEP's VNIs. A route that merely comes again is none.
+struct Sighting {
+  RemoteRoute route;
+  bool is_certain = false;  // the route has just won; any other only gives cause to ask the station
 };
 
 class Vtep {
@@ -60,9 +56,13 @@ class Vtep {
 
   [[nodiscard]] std::vector<Rival> rivals_of(MacAddress mac) const;
 
+  // Of all the routes that other VTEPs have had for a local station, but for static ones. Those that have
+  // been withdrawn count too, as a leaf may refuse a lower sequence than it has had.
+  [[nodiscard]] uint32_t highest_sequence_of(MacAddress mac) const;
+
   // Each since the last call. The first gives the stations whose rivals have changed.
   [[nodiscard]] std::set<MacAddress> take_contested() { return std::exchange(contested_, {}); }
-  [[nodiscard]] std::vector<Binding> take_bindings() { return std::exchange(bindings_, {}); }
+  [[nodiscard]] std::vector<Sighting> take_sightings() { return std::exchange(sightings_, {}); }
 
   [[nodiscard]] const std::map<Ipv4Address, Peer>& peers() const { return peers_; }
   [[nodiscard]] size_t count_routes() const { return local_.routes.size(); }
@@ -70,14 +70,19 @@ class Vtep {
  private:
   struct Entry {
     Station station;
-    std::map<std::pair<Ipv4Address, config::RouteDistinguisher>, Rival> rivals;  // by peer and RD
+    uint32_t highest_sequence = 0;
   };
 
   void set_route(const Route& route, std::optional<uint32_t> sequence);
   Peer* find_peer(runtime::StreamId stream);
   void on_update(Ipv4Address peer, const Update& update);
-  void note_rival(Ipv4Address peer, const MacRoute& route, std::optional<Rival> rival);
-  void forget_rivals_from(Ipv4Address peer);
+  void on_announced(RemoteRoutes& table, const MacRoute& name, const RemoteRoute& route);
+  void on_withdrawn(const RemoteRoute& route);
+  [[nodiscard]] bool has_room(const RemoteRoutes& table, const RemoteRoute& route) const;
+  [[nodiscard]] std::vector<RemoteRoute> routes_for(const Subject& subject) const;
+  void note_rival(const RemoteRoute& route);
+  void note_sighting(const RemoteRoute& route, bool is_certain);
+  void forget_routes_from(Ipv4Address peer);
 
   std::string rack_;
   Peer::Local local_;
@@ -85,7 +90,8 @@ class Vtep {
   absl::flat_hash_map<MacAddress, Entry> stations_;
   absl::flat_hash_map<uint32_t, size_t> stations_in_;  // by VNI
   std::set<MacAddress> contested_;
-  std::vector<Binding> bindings_;
+  std::map<Ipv4Address, RemoteRoutes> remote_;  // by peer
+  std::vector<Sighting> sightings_;
 };
 
 }  // namespace perch::evpn

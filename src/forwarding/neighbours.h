@@ -67,6 +67,11 @@ class Neighbours {
   void follow(const Interface& in, const MacAddress& mac, Ipv4Address via);
   [[nodiscard]] bool has_moved(const Interface& in, const MacAddress& mac, Ipv4Address via) const;
 
+  // One broadcast request, which no entry counts.
+  void ask_everywhere(const Interface& on, const IpAddress& address, wire::FrameSink& out) const {
+    ask(on, Neighbour{address}, out);
+  }
+
   // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 

@@ -7,6 +7,7 @@
 #include "tcp/segment.h"
 #include "wire/mpls.h"
 #include "wire/neighbour_reply.h"
+#include "wire/station_hint.h"
 
 namespace perch::forwarding {
 namespace {
@@ -54,6 +55,8 @@ Passage::Outcome Passage::receive() {
   if (sender_ == own || (ethernet->destination != own && !ethernet->destination.is_multicast())) {
     return Drop::not_for_us;
   }
+  if (ethernet->destination == wire::kHintDestination) [[unlikely]]
+    return receive_hint(*ethernet);
   switch (ethernet->type) {
     case wire::EtherType::ipv4:
     case wire::EtherType::ipv6: {

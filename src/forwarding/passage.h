@@ -6,6 +6,7 @@
 //   transit.cc   filters, lookup and transmission
 //   answers.cc   ICMP
 //   probes.cc    traces and pings
+//   hints.cc     what EVPN routes say of neighbours
 //   dhcp_relay.cc
 //
 // Most packets take a shortcut instead; see express.h.
@@ -56,6 +57,7 @@ class Passage {
   void trace_exit(const Exit& exit) const;
 
   Outcome receive();
+  Outcome receive_hint(const wire::EthernetFrame& ethernet);
   Outcome receive_arp(Bytes payload);
   Outcome receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet);
   Outcome receive_nd(const wire::IpPacket& packet);

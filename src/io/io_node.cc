@@ -13,6 +13,7 @@
 #include "config/bfd_timers.h"
 #include "io/datapath/inbound.h"
 #include "io/datapath/outbound.h"
+#include "io/datapath/station_hints.h"
 #include "io/diagnostics/captures.h"
 #include "io/handover/evpn_routes.h"
 #include "io/label_log.h"
@@ -107,6 +108,7 @@ class IoNode final : public node::Member {
   Outbound outbound_{egress_, dispatcher_, drops_};
   std::array<Outbound::Leaver, Outbound::kGroup> leavers_{};
   EvpnRoutes evpn_routes_{settings(), network()};
+  StationHints station_hints_{classifier_, dispatcher_, reachability_};
   Captures captures_;
   SiteClock clock_;
   LabelLog labels_;
@@ -387,6 +389,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   dropped_.remove(customer.id);
   customer.gate.keep_pledge(order.keeps_pledge());
   customer.crashes.set_short_hold(order.short_hold_s());
+  customer.mac_sequence.offset = std::max(customer.mac_sequence.offset, order.mac_sequence_offset());
   pass_on(order, customer.gate);
   customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);
@@ -500,10 +503,7 @@ void IoNode::watch_gateways(Time now) {
 
 void IoNode::read_evpn_routes(Time now) {
   for (const CustomerId id : evpn_routes_.take_contested()) agenda_.wake(id);
-  evpn_routes_.take_announcements([&](const Datagram& datagram) {
-    inbound_.on_datagram(now, datagram);
-    inbound_.finish_group();
-  });
+  station_hints_.pass_on(now, evpn_routes_);
 }
 
 void IoNode::wake_watchers() {

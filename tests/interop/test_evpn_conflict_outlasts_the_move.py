@@ -66,7 +66,6 @@ def loop_mend_and_move(world, loops):
     assert not dark, f"{dark} reach nobody; the status has these problems: {list(fabric.problems())}"
 
 
-@pytest.mark.known_bug("CT5", "the status has these problems")
 def test_the_customer_is_back_after_the_move(world):
     loop_mend_and_move(world, loops=True)
 

@@ -86,7 +86,6 @@ def second_outage_s(world, spines_are_peers):
     return gap
 
 
-@pytest.mark.known_bug("PB2", "second_outage_s")
 def test_packets_stay_with_the_router_that_took_over(world):
     assert second_outage_s(world, spines_are_peers=True) < 2
 

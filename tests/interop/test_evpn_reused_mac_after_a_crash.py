@@ -10,7 +10,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN24", "the new customer is dark")
 @pytest.mark.parametrize("hangs", [True, False], ids=["hung_gate", "control"])
 def test_a_new_customer_with_a_deleted_ones_mac_address_is_reached(world, hangs):
     fabric = Fabric(world, io_nodes=3)

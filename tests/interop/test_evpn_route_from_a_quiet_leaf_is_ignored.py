@@ -62,7 +62,6 @@ def outage_s(world, standby_has_spoken):
     return gap
 
 
-@pytest.mark.known_bug("PB9", "outage_s")
 def test_packets_follow_the_route_of_a_leaf_that_had_been_quiet(world):
     assert outage_s(world, standby_has_spoken=False) < 3
 

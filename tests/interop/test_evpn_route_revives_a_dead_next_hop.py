@@ -51,7 +51,6 @@ def outage_s(world, leaf_has_the_address):
     return gap
 
 
-@pytest.mark.known_bug("PB4", "outage_s")
 def test_the_backup_route_stays_in_use_when_an_evpn_session_comes_up(world):
     assert outage_s(world, leaf_has_the_address=True) < 2
 

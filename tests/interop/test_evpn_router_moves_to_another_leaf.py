@@ -96,7 +96,6 @@ def fail_over_in_fabric(world, to_another_leaf):
     return gaps_s({"through Perch": client, "from another leaf": neighbour}, fail_over)
 
 
-@pytest.mark.known_bug("PB1", r"gaps\[.through Perch.\] < LONGEST_GAP_S")
 def test_packets_follow_a_router_to_another_leaf(world):
     gaps = fail_over_in_fabric(world, to_another_leaf=True)
     assert gaps["from another leaf"] < LONGEST_GAP_S, "the fabric itself has not followed"

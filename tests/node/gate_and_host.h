@@ -39,7 +39,8 @@ class GateAndHost {
   };
 
   // The other seat is kOther's, which never speaks.
-  explicit GateAndHost(bool host_owns) {
+  explicit GateAndHost(bool host_owns, std::function<void(config::Router&)> adjust = {})
+      : adjust_(std::move(adjust)) {
     gate.node = io::make_io_node({.self = kGate, .controllers = {{}}}, gate.network);
     host.node = host::make_host({.self = kHost, .controllers = {{}}}, host.network);
     assign(host_owns);
@@ -59,7 +60,7 @@ class GateAndHost {
   End host{kHost};
 
  private:
-  static void assign(runtime::Node& node, bool host_owns) {
+  void assign(runtime::Node& node, bool host_owns) const {
     constexpr runtime::StreamId kLeader{1};
     config::Router router{kCustomer, Revision{1}, {.asn = 64500}};
     router.site.core = {Vni{1}, {{{9}, 4789}}, {}, *Prefix::parse("10.0.0.0/16")};
@@ -67,6 +68,7 @@ class GateAndHost {
                                 config::Label{16}};
     router.customer.circuits.push_back({"one", Vni{2}, {{{9}, 4789}}, {}, {*Prefix::parse("192.0.2.1/30")}});
     router.customer.neighbours.push_back({*IpAddress::parse("192.0.2.2"), 65001});
+    if (adjust_) adjust_(router);
 
     node.poll();
     proto::FromController order;
@@ -87,6 +89,8 @@ class GateAndHost {
       if (sent.to == to.self.endpoint) to.deliver(sent.bytes);
     }
   }
+
+  std::function<void(config::Router&)> adjust_;
 };
 
 }  // namespace perch::node

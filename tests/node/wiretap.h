@@ -19,6 +19,9 @@ struct Wiretap final : runtime::Network {
       sent.push_back({socket, datagram.peer, copy_of(datagram.bytes), datagram.flow_port});
   }
   runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
+  runtime::StreamId connect_to_router(Endpoint to, std::string_view /*md5_password*/) override {
+    return router_stream = connect(to);
+  }
   void send(runtime::StreamId /*stream*/, Bytes message) override { messages.push_back(copy_of(message)); }
   void close(runtime::StreamId /*stream*/) override {}
   [[nodiscard]] bool is_connected(runtime::StreamId /*stream*/) const override { return connects; }
@@ -33,6 +36,7 @@ struct Wiretap final : runtime::Network {
   mutable Time time{100s};
   Duration tick{};  // by which each look at the clock advances it
   uint64_t streams = 0;
+  runtime::StreamId router_stream{};  // the latest
   bool connects = true;
   std::vector<Sent> sent;
   std::vector<Buffer> messages;  // on any stream

@@ -129,9 +129,8 @@ void add_evpn(const Cell& cell, Json& problems) {
   }
   for (const auto& [vtep, sandboxes] : find_mac_conflicts(cell)) {
     const std::string message = fmt::format(
-        "VTEP {} has taken the MAC address of {}; remove the loop or the host there that uses it, and then "
-        "move "
-        "the gate",
+        "VTEP {} has taken the MAC address of {}; remove the loop, the host or the static entry there that "
+        "uses it",
         vtep, list_some(sandboxes));
     problems.push_back(problem("evpn_mac_conflict", message, {}, sandboxes));
   }

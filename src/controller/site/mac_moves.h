@@ -19,6 +19,14 @@ class MacMoves {
     sequence_ = sequence;
   }
 
+  // See io/handover/mac_sequence.h. Returns whether that is news.
+  bool note_offset(uint32_t offset) {
+    if (offset <= offset_) return false;
+    offset_ = offset;
+    return true;
+  }
+  [[nodiscard]] uint32_t offset() const { return offset_; }
+
   [[nodiscard]] bool allows_drain(Time now) const { return count(now) < kMostInWindow; }
 
   // A move that can wait leaves half of them for drains and failures.
@@ -33,6 +41,7 @@ class MacMoves {
   }
 
   uint32_t sequence_ = 0;
+  uint32_t offset_ = 0;
   std::array<Time, kMostInWindow> counts_until_{Time::min(), Time::min(), Time::min(), Time::min()};
 };
 

@@ -104,6 +104,7 @@ class Intake {
     const Epoch epoch{report.epoch()};
     if (report.state() != Gate::STATE_OPEN || !has_seat(*customer, Seat::gate, epoch)) return;
     customer->mac_moves.note(cell_.now(), std::min(report.mac_sequence(), raw(epoch)));
+    if (customer->mac_moves.note_offset(report.mac_sequence_offset())) cell_.to_plan.insert(customer->id);
     note_epoch(*customer, epoch);
     if (ownership::term_of(epoch) == ownership::term_of(customer->active))
       customer->revision_at_gate = Revision{report.assigned_revision()};

@@ -43,7 +43,7 @@ void for_each_trunk(const Customer& customer, auto visit) {
 
 void Classifier::add(Customer& customer) {
   for (const Circuit& circuit : customer.attachment.circuits()) by_vni_[circuit.vni] = {&customer, &circuit};
-  for_each_trunk(customer, [&](CircuitKey trunk) { trunks_[trunk].insert(customer.id); });
+  for_each_trunk(customer, [&](CircuitKey trunk) { trunks_[trunk][customer.id] = &customer; });
   by_mac_[key_of(customer.attachment.mac())] = &customer;
   by_address_[address_of(customer)] = &customer;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include "io/customer.h"
 
@@ -25,13 +25,20 @@ class Classifier {
 
   [[nodiscard]] const auto& by_address() const { return by_address_; }
 
+  // Those with tagged circuits in that VNI or outer VLAN, if there are any.
+  using Customers = absl::btree_map<CustomerId, Customer*>;
+  [[nodiscard]] const Customers* customers_within(CircuitKey trunk) const {
+    const auto found = trunks_.find(trunk);
+    return found == trunks_.end() ? nullptr : &found->second;
+  }
+
  private:
   [[nodiscard]] Customer* on_core(Bytes frame) const;
   [[nodiscard]] CircuitKey outermost_circuit(CircuitKey key) const;
 
   absl::flat_hash_map<Vni, Match> by_vni_;
   // The VNIs and outer VLANs that have tagged circuits within them, and whose those are.
-  absl::flat_hash_map<CircuitKey, absl::flat_hash_set<CustomerId>> trunks_;
+  absl::flat_hash_map<CircuitKey, Customers> trunks_;
   absl::flat_hash_map<uint64_t, Customer*> by_mac_;
   absl::flat_hash_map<Ipv4Address, Customer*> by_address_;
 };

@@ -22,10 +22,16 @@ bool wants_frames(Time now, const Customer& customer) {
 }
 
 // A term that keeps the gate keeps the sequence, so a move between hosts tells the fabric nothing.
-uint32_t sequence_of(Time now, const Customer& customer) {
+uint32_t epoch_for_sequence(Time now, const Customer& customer) {
   const Epoch term = ownership::term_of(customer.gate.epoch());
-  if (term == Epoch{}) return wants_frames(now, customer) ? customer.mac_sequence : 0;
-  return customer.gate.is_new_gate() || customer.mac_sequence == 0 ? raw(term) : customer.mac_sequence;
+  const uint32_t present = customer.mac_sequence.epoch;
+  if (term == Epoch{}) return wants_frames(now, customer) ? present : 0;
+  return customer.gate.is_new_gate() || present == 0 ? raw(term) : present;
+}
+
+bool has_switch(const Attachment& attachment, Ipv4Address address) {
+  const auto has_it = [&](const Circuit& circuit) { return circuit.find_switch(address) != nullptr; };
+  return has_it(attachment.core()) || std::ranges::any_of(attachment.circuits(), has_it);
 }
 
 // The VLANs of one VNI may use the same addresses, and a leaf has one table for them all. So a tagged
@@ -40,7 +46,7 @@ void add_circuit(evpn::Station& station, const Circuit& circuit, MacAddress mac)
 
 evpn::Station station_of(const Customer& customer, const config::Evpn& config) {
   evpn::Station station;
-  if (customer.mac_sequence != 0) station.sequence = customer.mac_sequence;
+  if (customer.mac_sequence.epoch != 0) station.sequence = customer.mac_sequence.value();
   const auto add = [&](const Circuit& circuit) {
     if (std::ranges::any_of(circuit.switches, [&](Endpoint each) { return config.has_leaf(each.address); }))
       add_circuit(station, circuit, customer.attachment.mac());
@@ -79,11 +85,9 @@ bool EvpnRoutes::set_switches(Time now, const proto::Switches& switches) {
 void EvpnRoutes::announce_probes(const proto::Switches& switches) {
   std::map<MacAddress, evpn::Station> stations;
   for (const MacAddress& mac : std::exchange(probe_macs_, {})) stations[mac] = {};
-  leaves_.clear();
   for (const proto::Switch& each : switches.switches()) {
     const Ipv4Address leaf{each.address()};
     if (!config_ || !config_->has_leaf(leaf)) continue;
-    leaves_.insert(leaf);
     evpn::Station station{.sequence = 0};
     for (const proto::Switch::Router& router : each.routers()) station.vnis[vni_of(Vni{router.vni()})] = {};
     for (uint8_t number = 0; number <= kLongerProbeAddress; ++number)
@@ -98,7 +102,7 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
   const auto holder = customer_of_.find(mac);
   const bool is_displaced = holder != customer_of_.end() && holder->second > customer.id;
   if (!config_ || customer.state == Customer::State::dropped || is_displaced) {
-    customer.mac_sequence = 0;
+    customer.mac_sequence.epoch = 0;
     customer.rival_vtep = {};
     customer.awaits_fabric = false;
     forget(customer.id);
@@ -107,22 +111,57 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
   if (!told_.contains(customer.id) && customer.gate.latest_term() == ownership::kFirstEpoch)
     customer.announces_from = now + kNewMacDelay;
   const bool is_new = now < customer.announces_from;
-  customer.mac_sequence = is_new ? 0 : sequence_of(now, customer);
-  tell_vtep(customer, *config_);
-  return is_new ? customer.announces_from : kNever;
+  MacSequence& sequence = customer.mac_sequence;
+  if (const uint32_t epoch = is_new ? 0 : epoch_for_sequence(now, customer); epoch != sequence.epoch) {
+    tell_vtep(now, customer, *config_);  // which must know the VNIs to look in
+    sequence.epoch = epoch;
+    if (epoch != 0) sequence.outbid(vtep_->highest_sequence_of(mac));
+  }
+  tell_vtep(now, customer, *config_);
+  return is_new ? customer.announces_from : sequence.outbids_leaf_at;
 }
 
-void EvpnRoutes::tell_vtep(Customer& customer, const config::Evpn& config) {
+void EvpnRoutes::tell_vtep(Time now, Customer& customer, const config::Evpn& config) {
   const MacAddress mac = customer.attachment.mac();
-  const Told told{mac, customer.attachment.revision(), customer.mac_sequence, customer.is_gate()};
-  if (told_[customer.id] == told) return;
+  const MacSequence& sequence = customer.mac_sequence;
+  Told told{mac, customer.attachment.revision(), sequence.value(), customer.is_gate()};
+  if (told_[customer.id] == told && now < sequence.outbids_leaf_at) return;
   if (told_[customer.id].mac != mac) forget(customer.id);
-  told_[customer.id] = told;
   customer_of_[mac] = customer.id;
   evpn::Station station = station_of(customer, config);
-  const size_t vnis = station.vnis.size();
-  vtep_->set_station(mac, std::move(station));
-  judge_rivals(customer, vnis);
+  vtep_->set_station(mac, station);
+  contest(now, customer);
+  if (sequence.value() != told.sequence) {
+    station.sequence = told.sequence = sequence.value();
+    vtep_->set_station(mac, station);
+  }
+  told_[customer.id] = told;
+  judge_rivals(customer, station.vnis.size());
+}
+
+// A gate may have been replaced without knowing it, so it never outbids what may be another gate.
+void EvpnRoutes::contest(Time now, Customer& customer) const {
+  MacSequence& sequence = customer.mac_sequence;
+  std::optional<uint32_t> of_leaves;
+  if (customer.is_gate()) {
+    for (const evpn::Rival& rival : vtep_->rivals_of(customer.attachment.mac())) {
+      if (!has_switch(customer.attachment, rival.vtep)) {
+        sequence.match(rival.sequence);
+      } else if (rival.sequence != evpn::kStaticSequence) {
+        of_leaves = std::max(of_leaves.value_or(0), rival.sequence);
+      }
+    }
+  }
+  if (!of_leaves) {
+    sequence.outbids_leaf_at = kNever;
+  } else if (sequence.outbids_leaf_at == kNever) {
+    sequence.outbids_leaf_at = std::max(now + MacSequence::kLeafOutbidAfter, sequence.rests_until);
+  } else if (now >= sequence.outbids_leaf_at) {
+    sequence.outbid(*of_leaves);
+    sequence.outbids_leaf_at = kNever;
+    sequence.rests_until = now + MacSequence::kLeafOutbidGap;
+    spdlog::warn("event=evpn_mac_taken_back customer={} sequence={}", raw(customer.id), sequence.value());
+  }
 }
 
 void EvpnRoutes::forget(CustomerId id) {
@@ -139,7 +178,8 @@ void EvpnRoutes::judge_rivals(Customer& customer, size_t vnis) const {
   std::set<uint32_t> lost_vnis;
   for (const evpn::Rival& rival : rivals) lost_vnis.insert(rival.vni);
   customer.rival_vtep = customer.is_gate() && !rivals.empty() ? rivals.front().vtep : Ipv4Address{};
-  const bool awaits_fabric = customer.mac_sequence != 0 && !customer.is_gate() && lost_vnis.size() < vnis;
+  const bool awaits_fabric =
+      customer.mac_sequence.epoch != 0 && !customer.is_gate() && lost_vnis.size() < vnis;
   // The leaves have yet to install what we have just heard, so the wait for quiet begins again.
   if (customer.awaits_fabric && !awaits_fabric) customer.drop_at = {};
   customer.awaits_fabric = awaits_fabric;
@@ -162,13 +202,7 @@ std::vector<CustomerId> EvpnRoutes::take_contested() {
   return customers;
 }
 
-void EvpnRoutes::take_announcements(absl::FunctionRef<void(const Datagram&)> receive) {
-  for (const evpn::Binding& binding : vtep_->take_bindings()) {
-    if (!leaves_.contains(binding.vtep)) continue;
-    const Buffer datagram = make_announcement(circuit_key(binding.vni), binding.mac, binding.ip);
-    receive({{binding.vtep, config::kVxlanPort}, datagram});
-  }
-}
+std::vector<evpn::Sighting> EvpnRoutes::take_sightings() { return vtep_->take_sightings(); }
 
 Time EvpnRoutes::poll(Time now) {
   const Time next = vtep_->poll(now);

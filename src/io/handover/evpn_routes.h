@@ -3,9 +3,8 @@
 // What an I/O node tells an EVPN fabric, and what it makes of the answers.
 //
 // It asks for the broadcasts of every customer that it holds. It announces a sandbox's MAC address from when
-// it starts a term as the gate until it has stopped relaying, with that term's epoch as the mobility
-// sequence. Only one gate can start a term, and epochs only rise, so the fabric prefers the gate that the
-// fence has chosen, whatever an earlier one goes on saying.
+// it starts a term as the gate until it has stopped relaying. The mobility sequence (mac_sequence.h) makes
+// the fabric prefer the gate that the fence has chosen, whatever an earlier one goes on saying.
 
 #include "base/metrics.h"
 #include "io/customer.h"
@@ -13,7 +12,8 @@
 
 namespace perch::evpn {
 class Vtep;
-}
+struct Sighting;
+}  // namespace perch::evpn
 
 namespace perch::io {
 
@@ -39,10 +39,8 @@ class EvpnRoutes {
   // The customers for whose MAC addresses other VTEPs' routes have come or gone. Each is to be followed.
   [[nodiscard]] std::vector<CustomerId> take_contested();
 
-  // A leaf that suppresses ARP turns a router's gratuitous ARP or neighbour advertisement into a route. This
-  // turns such routes back into datagrams from that leaf, so that the sandbox follows a router that has
-  // moved.
-  void take_announcements(absl::FunctionRef<void(const Datagram&)> receive);
+  // See StationHints.
+  [[nodiscard]] std::vector<evpn::Sighting> take_sightings();
 
   // Returns when to call it again.
   Time poll(Time now);
@@ -64,8 +62,9 @@ class EvpnRoutes {
   };
 
   void announce_probes(const proto::Switches& switches);
-  void tell_vtep(Customer& customer, const config::Evpn& config);
+  void tell_vtep(Time now, Customer& customer, const config::Evpn& config);
   void forget(CustomerId id);
+  void contest(Time now, Customer& customer) const;
   void judge_rivals(Customer& customer, size_t vnis) const;
 
   std::string node_;
@@ -74,7 +73,6 @@ class EvpnRoutes {
   absl::flat_hash_map<CustomerId, Told> told_;
   absl::flat_hash_map<MacAddress, CustomerId> customer_of_;
   std::vector<MacAddress> probe_macs_;
-  std::set<Ipv4Address> leaves_;
   std::set<Ipv4Address> established_;
   bool has_news_ = false;
 };

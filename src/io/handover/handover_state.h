@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "io/handover/mac_sequence.h"
 #include "io/handover/merge.h"
 #include "wire/head.h"
 
@@ -34,8 +35,8 @@ struct HandoverState {
 
   // See evpn_routes.h.
   Time announces_from{};
-  uint32_t mac_sequence = 0;   // zero while this node does not announce the sandbox's MAC address
-  Ipv4Address rival_vtep;      // whose route for that address beats this node's
+  MacSequence mac_sequence;
+  Ipv4Address rival_vtep;      // whose route for the sandbox's MAC address beats this node's
   bool awaits_fabric = false;  // this gate has left, and has not seen the next one's routes for all circuits
 };
 

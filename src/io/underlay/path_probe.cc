@@ -110,17 +110,4 @@ Buffer make_prompt(const IpAddress& own_address, MacAddress from) {
   return copy_of(Bytes(datagram).subspan(wire::kVxlanHeaderBytes));
 }
 
-Buffer make_announcement(Vni vni, MacAddress station, const IpAddress& address) {
-  ProbeDatagram datagram;
-  if (address.family == Family::ipv4) {
-    Writer frame(datagram.add_frame({vni}, wire::kArpFrameBytes));
-    wire::write_arp_frame(frame, MacAddress::broadcast(),
-                          {.sender_mac = station, .sender = address.v4(), .target = address.v4()});
-  } else {
-    wire::add_nd_frame(datagram, {{vni}, station, wire::multicast_mac(wire::kAllNodes)}, address,
-                       wire::kAllNodes, {wire::NdType::advertisement, wire::kNdOverride, address, station});
-  }
-  return std::move(datagram.bytes);
-}
-
 }  // namespace perch::io

@@ -83,7 +83,4 @@ std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame);
 // where the sandbox is.
 Buffer make_prompt(const IpAddress& own_address, MacAddress from);
 
-// The VXLAN datagram by which a station would tell everybody that it has that address.
-Buffer make_announcement(Vni vni, MacAddress station, const IpAddress& address);
-
 }  // namespace perch::io

@@ -116,6 +116,24 @@ const SwitchPath* Reachability::find(Ipv4Address its_switch) const {
   return found == paths_.end() ? nullptr : &found->second.path;
 }
 
+bool Reachability::is_core_router(Ipv4Address address) const {
+  return std::ranges::any_of(of_core_, [&](Ipv4Address its_switch) {
+    return std::ranges::any_of(find(its_switch)->routers(), [&](const ProbedRouter& router) {
+      return router.target.vni == core_vni_ && router.target.router.v4() == address;
+    });
+  });
+}
+
+std::optional<Ipv4Address> Reachability::core_router_with(MacAddress mac) const {
+  for (const Ipv4Address its_switch : of_core_) {
+    for (const ProbedRouter& router : find(its_switch)->routers()) {
+      if (router.target.vni == core_vni_ && router.has_answered() && router.mac() == mac)
+        return router.target.router.v4();
+    }
+  }
+  return std::nullopt;
+}
+
 void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchPath&)> action) {
   const auto found = paths_.find(its_switch);
   if (found == paths_.end()) return;

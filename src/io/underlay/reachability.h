@@ -75,6 +75,10 @@ class Reachability {
   // Null for a switch that the leader has not named.
   [[nodiscard]] const SwitchPath* find(Ipv4Address its_switch) const;
 
+  // Of the routers that are probed on the core.
+  [[nodiscard]] bool is_core_router(Ipv4Address address) const;
+  [[nodiscard]] std::optional<Ipv4Address> core_router_with(MacAddress mac) const;
+
   // Has `action` change the path, if there is one, and follows up what it has changed.
   void update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchPath&)> action);
 
