@@ -98,10 +98,20 @@ class Border {
     }
   };
 
+  // From one bulk to a later one; see difference.h.
+  struct Changes {
+    Bulk gone;
+    Bulk changed;
+
+    static Changes between(const Bulk& before, const Bulk& after);
+  };
+
   // Without its own bulk, a border is good only for being saved.
   Bulk exchange_bulk(Bulk bulk);
   // For a border that was loaded without its bulk. False if the slice is unsound.
   bool add_slice(Bulk slice, bool is_last);
+  // Likewise. It takes the bulk of `former`, which is then good only for being destroyed.
+  bool add_changes(Border& former, Changes changes);
   // Frees a slice; true when little is left. Nothing but this and the destructor may be called afterwards.
   bool dismantle();
 
@@ -197,6 +207,12 @@ class Border {
   uint32_t sessions_lost_ = 0;  // only for metrics, and not saved
   std::vector<Bulk> scrap_;     // from before restarts, and yet to be freed
   uint64_t open_links_ = 0;     // of the slices that have been added
+
+  // All that set_status() keeps.
+  auto sums_of_statuses() {
+    return std::tie(timers_, stale_since_, readers_, backlogged_, writers_, incomplete_, buffered_bytes_,
+                    established_);
+  }
 };
 
 }  // namespace perch::border

@@ -23,6 +23,8 @@ class CopyOnWrite {
   const T& operator*() const { return value_ ? *value_ : blank(); }
   const T* operator->() const { return &**this; }
 
+  [[nodiscard]] bool is_same_as(const CopyOnWrite& other) const { return value_ == other.value_; }
+
   T& edit() {
     if (value_.use_count() != 1) value_ = value_ ? std::make_shared<T>(*value_) : std::make_shared<T>();
     return *value_;
@@ -80,6 +82,8 @@ class Pages {
     bool operator==(const Iterator&) const = default;
 
    private:
+    friend Pages;
+
     [[nodiscard]] const Entry& entry() const { return (*root_->pages[page_].entries)[index_]; }
     void turn_page() {
       if (page_ == root_->pages.size() || index_ < root_->pages[page_].entries->size()) return;
@@ -107,6 +111,26 @@ class Pages {
   [[nodiscard]] Iterator upper_bound(const Key& key) const {
     const Place place = locate(key);
     return {&*root_, place.page, place.index + (place.is_found ? 1 : 0)};
+  }
+
+  // The keys that were added, removed or touched since `copy` was made. Pages that the two share are skipped.
+  void visit_changes(const Pages& copy, const auto& visit) const {
+    if (root_.is_same_as(copy.root_)) return;
+    Iterator ours = begin();
+    Iterator theirs = copy.begin();
+    while (ours != end() || theirs != copy.end()) {
+      if (theirs == copy.end() || (ours != end() && ours.entry().key < theirs.entry().key)) {
+        visit(ours++.entry().key);
+      } else if (ours == end() || theirs.entry().key < ours.entry().key) {
+        visit(theirs++.entry().key);
+      } else if (&ours.entry() == &theirs.entry()) {
+        ours = {&*root_, ours.page_ + 1, 0};
+        theirs = {&*copy.root_, theirs.page_ + 1, 0};
+      } else {
+        if (!ours.entry().is_same_as(theirs++.entry())) visit(ours.entry().key);
+        ++ours;
+      }
+    }
   }
 
   void clear() { root_ = {}; }
@@ -192,6 +216,7 @@ struct SetEntry {
   Key key;
 
   [[nodiscard]] Key view() const { return key; }
+  [[nodiscard]] bool is_same_as(const SetEntry& other) const { return key == other.key; }
 };
 
 template <class T>
@@ -200,6 +225,7 @@ struct InPlace {
 
   const T& operator*() const { return value; }
   T& edit() { return value; }
+  [[nodiscard]] bool is_same_as(const InPlace& other) const { return value == other.value; }
 };
 
 template <class Key, class Value>
@@ -208,6 +234,7 @@ struct MapEntry {
   std::conditional_t<std::is_trivially_copyable_v<Value>, InPlace<Value>, CopyOnWrite<Value>> value{};
 
   [[nodiscard]] std::pair<Key, const Value&> view() const { return {key, *value}; }
+  [[nodiscard]] bool is_same_as(const MapEntry& other) const { return value.is_same_as(other.value); }
 };
 
 }  // namespace paged_detail

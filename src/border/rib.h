@@ -98,7 +98,8 @@ class Rib {
   // The peer is about to send all its routes again.
   void forget_discarded(Ipv4Address peer);
 
-  [[nodiscard]] bool has_sweeps() const { return !sweeps_.empty() || !walks_.empty(); }
+  [[nodiscard]] bool has_walks() const { return !walks_.empty(); }
+  [[nodiscard]] bool has_sweeps() const { return !sweeps_.empty() || has_walks(); }
   void sweep(Cost allowance);
 
   // --- Routes out (rib_export.cc)
@@ -179,6 +180,7 @@ class Rib {
   // Slices make a sound RIB if each fits those before it, and their open links add up to zero.
   [[nodiscard]] bool fits(const Rib& earlier) const;
   [[nodiscard]] uint64_t open_links() const;
+  [[nodiscard]] const RdTable* routes_of(TableKey key) const;  // null if there is no such table
 
  private:
   struct Table {

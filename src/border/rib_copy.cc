@@ -30,6 +30,11 @@ uint64_t Rib::open_links() const {
   return sum;
 }
 
+const RdTable* Rib::routes_of(TableKey key) const {
+  const Table* table = tables_.find(key);
+  return table != nullptr ? &table->routes : nullptr;
+}
+
 bool Rib::fits(const Rib& earlier) const {
   const auto has_table = [&](TableKey key) { return earlier.tables_.contains(key) || tables_.contains(key); };
   const auto peer_fits = [&](const auto& entry) {

@@ -9,6 +9,9 @@ constexpr size_t kMaxBytes = runtime::kMaxMessageBytes / 2;
 
 constexpr Cost kSnapshotByteCost = 8;  // to save it, and as much to load it
 
+constexpr Cost kMostUnloggedCost = 40 * kMillisecond;
+constexpr Cost kMostUnloggedBordersCost = kMillisecond / 2;  // a table is touched far sooner than it is saved
+
 }  // namespace
 
 // All customers together get a tenth of the time, unless that is too seldom. None ever gets over a third.
@@ -26,11 +29,18 @@ CheckpointLog::CheckpointLog(Time now, sandbox::Sandbox& source, Position head, 
       writer_(std::in_place, now, source),
       head_(head),
       spent_(source.spent()),
+      is_border_(source.config().outline().border().has_value()),
       appended_at_(now) {}
+
+bool CheckpointLog::is_overdue() const {
+  if (!is_border_) return unlogged_cost() > kMostUnloggedCost;
+  return form_ == sandbox::BorderAs::changes && unlogged_cost() > kMostUnloggedBordersCost;
+}
 
 void CheckpointLog::append(Time now, Position head) {
   if (head == head_) return;
-  if (auto checkpoint = writer_->next(now, format_)) {
+  if (auto checkpoint = writer_->next(now, format_, form_.value_or(sandbox::BorderAs::changes))) {
+    if (is_border_ && !checkpoint->has_whole_border) changes_through_ = head.index;
     snapshot_cost_ = checkpoint->snapshot_bytes * kSnapshotByteCost;
     paced_until_ = pacer_.after(now, snapshot_cost_);
     bytes_ += checkpoint->bytes.size();

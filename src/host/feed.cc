@@ -70,6 +70,9 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
   dismiss_lagging_reserve(now);
   for (Subscriber& subscriber : subscribers_) {
+    using enum sandbox::BorderAs;
+    if (CheckpointLog* log = journal_.checkpoints(); log != nullptr && subscriber.is_other_build)
+      log->note_follower(subscriber.request.takes_changes ? changes : whole);
     if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
   }
   if (checkpoint_due_at(awaited) <= now) journal_.checkpoints()->append(now, journal_.head());
@@ -87,8 +90,7 @@ Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
 Time Feed::checkpoint_due_at(Awaited awaited) const {
   const CheckpointLog* log = journal_.checkpoints();
   if (log == nullptr || log->head() == journal_.head()) return kNever;
-  // Each is written and applied in one step, which must stay short.
-  if (awaited == Awaited::by_handover || log->unlogged_cost() > kCrowdedCost) return Time{};
+  if (awaited == Awaited::by_handover || log->is_overdue()) return Time{};
   Time due_at = kNever;
   for (const Subscriber& subscriber : subscribers_) {
     if (!subscriber.is_other_build || subscriber.state != State::following ||
@@ -113,10 +115,12 @@ void Feed::dismiss_lagging_reserve(Time now) {
 }
 
 void Feed::answer(Time now, Subscriber& subscriber) {
-  const auto& [request, epoch, have] = subscriber.request;
+  const auto& [request, epoch, have, takes_changes] = subscriber.request;
   const CheckpointLog* log = journal_.checkpoints();
-  const bool leads_on = have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have)
-                                                           : journal_.leads_on_from(*have));
+  const bool leads_on =
+      have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have) &&
+                                               (takes_changes || !log->has_changes_after(*have))
+                                         : journal_.leads_on_from(*have));
   if (!leads_on) return ask_to_copy(subscriber);
   subscriber.state = State::following;
   subscriber.sent = have->index;

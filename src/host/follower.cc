@@ -37,7 +37,7 @@ Time Follower::poll(Time now, Epoch epoch, const ownership::Process& owner) {
   stream_ = host_.channels.open(owner_, Lane::journal);
   request_ = host_.next_request();
   const auto have = holding_.journal().has_history() ? std::optional(received()) : std::nullopt;
-  host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have}});
+  host_.channels.send(stream_, {customer_, Follow{request_, epoch_, have, /*takes_changes=*/true}});
   said_cramped_ = false;
   report_room(now);
   return ask_at_ = now + kAskAgain;
@@ -191,10 +191,11 @@ void Follower::report_room(Time now) {
 bool Follower::replay_one(Time now) {
   Queued batch = std::move(queue_.front());
   queue_.pop_front();
-  const Cost spent_before = holding_.sandbox()->spent();
   holding_.journal().end_checkpoints();  // of its own time as the owner
-  const Result<> replayed = batch.is_checkpoint ? holding_.apply_checkpoint(now, batch.position, batch.bytes)
-                                                : holding_.sandbox()->replay(now, batch.bytes);
+  Result<> replayed = batch.is_checkpoint ? holding_.apply_checkpoint(now, batch.position, batch.bytes)
+                                          : holding_.settle(now);
+  const Cost spent_before = replayed ? holding_.sandbox()->spent() : 0;
+  if (replayed && !batch.is_checkpoint) replayed = holding_.sandbox()->replay(now, batch.bytes);
   if (!replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
@@ -236,6 +237,10 @@ void Follower::add_chunk(Time now) {
 void Follower::finish(Time now) {
   if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
   while (!queue_.empty()) replay_one(now);
+  if (const Result<> settled = holding_.settle(now); !settled) {
+    spdlog::error("event=replay_failed customer={} cause=\"{}\"", raw(customer_), settled.error().message);
+    note_divergence(settled.error().message);
+  }
   unsubscribe();
   download_.reset();
   epoch_ = {};

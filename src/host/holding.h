@@ -31,6 +31,8 @@ class Holding {
 
   // After an error there is no sandbox.
   Result<> apply_checkpoint(Time now, Position position, Bytes checkpoint);
+  // Likewise. The sandbox may lack the last checkpoints until this is called.
+  Result<> settle(Time now);
 
   // The sandbox's present state was saved by another build.
   [[nodiscard]] bool is_from_other_build() const { return checkpoint_reader_ != nullptr; }
@@ -68,6 +70,7 @@ class Holding {
   void end_losing_uploads(Time now);
 
  private:
+  Result<> conclude_checkpoint(Time now, Result<> applied);
   void discard();
   void end_uploads();
   void note_fib_changes(Time now);

@@ -27,6 +27,7 @@ struct Follow {
   Request request{};
   Epoch epoch{};  // the owner may hear of it after the follower does, and answers then
   std::optional<Position> have;
+  bool takes_changes = false;  // of a border; see sandbox/checkpoint.h
 };
 struct Following {
   Request request{};
