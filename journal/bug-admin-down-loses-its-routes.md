@@ -1,6 +1,6 @@
 # A router that says AdminDown loses its static routes, unless this sandbox has seen the session up
 
-Bug CT9. Open. Effect: routing.
+Bug CT9. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT9.
 
@@ -8,6 +8,8 @@ Bug CT9. Open. Effect: routing.
 
 **Cause.** AdminDown changes nothing in a session that has not been up, which is then judged down after 5 s.
 
-**Until it is fixed.** Take `bfd` off the route while the router's is shut down.
+**Fix.** AdminDown settles the routes' verdict as up, whatever it was.
 
-**Test.** `tests/interop/test_admin_down_loses_its_routes.py`. No fix has been tried.
+**Test.** `BfdUsers.AdminDownKeepsARouteWhoseSessionWasNeverUp`, and `tests/interop/test_admin_down_loses_its_routes.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A multihop neighbour's BGP crosses the underlay as best effort
 
-Bug CT10. Open. Effect: routing.
+Bug CT10. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT10.
 
@@ -8,6 +8,8 @@ Bug CT10. Open. Effect: routing.
 
 **Cause.** The gate knows a sandbox's own packets only by their TTL of 255.
 
-**Until it is fixed.** Keep the underlay free of congestion.
+**Fix.** The gate sends every record of a segment as CS6. Two more places knew only single-hop BFD: the kernel's sorter now gives multihop BFD the control queue, and a new gate no longer takes its packets for duplicates.
 
-**Test.** `tests/interop/test_multihop_bgp_is_best_effort.py`. No fix has been tried.
+**Test.** `MultihopAtTheGate.ItsSegmentsCrossTheUnderlayAsNetworkControl`, and `tests/interop/test_multihop_bgp_is_best_effort.py`.
+
+**Cost.** None.

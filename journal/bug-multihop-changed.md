@@ -1,6 +1,6 @@
 # Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were
 
-Bug DR5. Open. Effect: routing.
+Bug DR5. Fixed. Effect: routing.
 
 **Found by** an independent review of the design, DR5.
 
@@ -8,6 +8,8 @@ Bug DR5. Open. Effect: routing.
 
 **Cause.** `Peer::configure` neither resets the session nor asks for the routes again.
 
-**Until it is fixed.** Run `perch clear --soft-in` after such a change.
+**Fix.** When `multihop` becomes or ceases to be zero, the router is asked for its routes again, as for a renumbered circuit.
 
-**Test.** `tests/interop/test_multihop_changed.py`. No fix has been tried.
+**Test.** `tests/bgp/multihop_change_test.cc`, and `tests/interop/test_multihop_changed.py`.
+
+**Cost.** A router without route refresh is reset if it has routes that the change may concern.

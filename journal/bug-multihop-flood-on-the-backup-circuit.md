@@ -1,6 +1,6 @@
 # A multihop session on its backup circuit falls to a blind flood of SYNs
 
-Bug GD15. Open. Effect: routing.
+Bug GD15. Fixed. Effect: routing.
 
 **Found by** an independent test of the guards, GD15.
 
@@ -8,6 +8,8 @@ Bug GD15. Open. Effect: routing.
 
 **Cause.** The sandbox names the session by the circuit of `local_address`, and the gate by the circuit of arrival.
 
-**Until it is fixed.** Raise the customer's `control_pps`.
+**Fix.** The gate looks a segment up under the circuit that has its destination, if that is our end of a multihop session. The digests are as they were, so old and new nodes agree.
 
-**Test.** `tests/interop/test_multihop_flood_on_the_backup_circuit.py`. No fix has been tried.
+**Test.** `MultihopAtTheGate.ItsSegmentsPassAFloodFromItsAddress`, and `tests/interop/test_multihop_flood_on_the_backup_circuit.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A multihop session across a link with a smaller MTU delivers no route, and is reset every 9 s
 
-Bug CT7. Open. Effect: routing.
+Bug CT7. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT7.
 
@@ -8,6 +8,10 @@ Bug CT7. Open. Effect: routing.
 
 **Cause.** The sandbox's segments have DF, and it ignores the ICMP errors for them.
 
-**Until it is fixed.** Give the circuit the `mtu` of the narrowest link, or have the neighbour offer a smaller MSS.
+**Considered.** Lowering the MSS on an ICMP error, which can be filtered or forged, or after timeouts, which any outage causes too.
 
-**Test.** `tests/interop/test_multihop_session_stalls_at_a_narrow_link.py`. No fix has been tried.
+**Fix.** A multihop session's MSS is that of a path of 576 bytes in IPv4 and 1,280 in IPv6, in both directions. A border's segments to a peer beyond a gateway leave without DF.
+
+**Test.** `MultihopNeighbour.GetsItsRoutesAcrossANarrowLink`, and `tests/interop/test_multihop_session_stalls_at_a_narrow_link.py`.
+
+**Cost.** A multihop neighbour's table takes 2.7 times as many IPv4 segments.

@@ -1,6 +1,6 @@
 # A static route with BFD at 3 x 100 ms outlives its router for 4 s, if another user of the session has `multiplier: 1`
 
-Bug CR6. Open. Effect: routing.
+Bug CR6. Fixed. Effect: routing.
 
 **Found by** an independent search for crashes and stalls, CR6.
 
@@ -8,6 +8,8 @@ Bug CR6. Open. Effect: routing.
 
 **Cause.** `config::faster_of` takes 1 x 1,500 ms for the faster of the two.
 
-**Until it is fixed.** Give all users of one next hop the same BFD timers.
+**Fix.** A shared session has the shortest interval, and the multiplier that comes nearest to the shortest detection time.
 
-**Test.** `tests/interop/test_shared_bfd_takes_the_slower_timers.py`. No fix has been tried.
+**Test.** `BfdUsers.ASharedSessionHasTheShortestInterval`, and `tests/interop/test_shared_bfd_takes_the_slower_timers.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Adding slow BFD withdraws a static route that works
 
-Bug CR5. Open. Effect: routing.
+Bug CR5. Fixed. Effect: routing.
 
 **Found by** an independent search for crashes and stalls, CR5.
 
@@ -8,6 +8,10 @@ Bug CR5. Open. Effect: routing.
 
 **Cause.** A session has 5 s to come up, whatever its interval.
 
-**Until it is fixed.** Keep `interval_ms` at 1,000 or less.
+**Considered.** Allowing several intervals, which would hold up a recovery for minutes.
 
-**Test.** `tests/interop/test_slow_bfd_withdraws_a_working_route.py`. No fix has been tried.
+**Fix.** Until a session is up it sends, and asks for, a packet a second. While routes await it, its packets have the Poll bit, which a router answers at once even if its own timers are slow.
+
+**Test.** `BfdUsers.SlowTimersAtEitherEndWithdrawNothing`, and `tests/interop/test_slow_bfd_withdraws_a_working_route.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A static route stays in use with its BFD down, after `bfd` is taken off and put back
 
-Bug GD19. Open. Effect: routing.
+Bug GD19. Fixed. Effect: routing.
 
 **Found by** an independent test of the guards, GD19.
 
@@ -8,6 +8,8 @@ Bug GD19. Open. Effect: routing.
 
 **Cause.** The ending session is reused with its old verdict, and a verdict is never judged again.
 
-**Until it is fixed.** Wait a minute before you put `bfd` back.
+**Fix.** When routes begin to use a session that is not up, it has 5 s to come up, unless it has failed while a neighbour used it.
 
-**Test.** `tests/interop/test_static_bfd_verdict_outlives_its_session.py`. No fix has been tried.
+**Test.** `BfdUsers.ASessionThatIsWantedAgainMustComeUpAgain`, and `tests/interop/test_static_bfd_verdict_outlives_its_session.py`.
+
+**Cost.** None.

@@ -45,9 +45,14 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
   if (limits_may_differ && context.now < session_.idle_until()) session_.release(context.now);
 
   context.table.set_import_rules(id_, import_rules(context));
+  // Whether a next hop is resolved by the static routes is settled when its route arrives.
+  const bool was_multihop = old_settings.multihop != 0;
+  const bool is_multihop = settings.multihop != 0;
   if (!is_reflector() && !before.is_reflector() &&
-      !std::ranges::equal(config.addresses(), before.addresses()))
+      (was_multihop != is_multihop || !std::ranges::equal(config.addresses(), before.addresses()))) {
+    refused_next_hop_ |= was_multihop && !is_multihop && received_routes(context.table) > 0;
     renumber(context);
+  }
   enforce_max_prefix(context);
   update_export(context, before);
 }

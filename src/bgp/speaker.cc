@@ -213,9 +213,9 @@ bool Speaker::has_taken_leave() const {
          std::ranges::all_of(peers_, [](const Peer& peer) { return peer.session().has_said_all(); });
 }
 
-bool Speaker::is_closing(const PeerKey& key) const {
+const Session* Speaker::session_with(const PeerKey& key) const {
   const auto index = find(key);
-  return index && peers_[*index].session().is_closing_for_good();
+  return index ? &peers_[*index].session() : nullptr;
 }
 
 bool Speaker::finish_loading(bool is_sound) {

@@ -104,7 +104,7 @@ class Speaker {
 
   // It has been shut down, and every peer has acknowledged its NOTIFICATION.
   [[nodiscard]] bool has_taken_leave() const;
-  [[nodiscard]] bool is_closing(const PeerKey& key) const;  // see Session::is_closing_for_good()
+  [[nodiscard]] const Session* session_with(const PeerKey& key) const;
 
   // While it is, the table may grow only a little, as if the customer's own limit were near.
   void set_host_full(bool full);

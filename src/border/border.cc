@@ -273,9 +273,9 @@ bool Border::has_taken_leave() const {
   });
 }
 
-bool Border::is_closing(Ipv4Address peer) const {
+const bgp::Session* Border::session_with(Ipv4Address peer) const {
   const Entry* entry = peers_.find(peer);
-  return entry != nullptr && entry->peer.session().is_closing_for_good();
+  return entry != nullptr ? &entry->peer.session() : nullptr;
 }
 
 bool Border::has_sound_peers() const {

@@ -58,7 +58,7 @@ class Border {
   void restart(Time now, std::optional<Duration> outage, const std::optional<bgp::ToldPeers>& told = {});
   void shut_down(Time now);
   [[nodiscard]] bool has_taken_leave() const;
-  [[nodiscard]] bool is_closing(Ipv4Address peer) const;
+  [[nodiscard]] const bgp::Session* session_with(Ipv4Address peer) const;
 
   // One slice of sweeping, reading and sending. It paces its own recovery.
   void work(Time now, bgp::SegmentSink& out);

@@ -13,9 +13,17 @@ inline Duration bfd_silence(const Bfd& bfd) {
   return bfd.multiplier > 1 ? (bfd.multiplier - 1) * interval : interval / 10;
 }
 
-// One session serves all who watch an address (RFC 5882, 4.4).
+// One session serves all who watch an address (RFC 5882, 4.4). How soon we miss the router depends only on
+// the interval, and how soon it misses us on the multiplier too. The result allows no less silence than the
+// stricter.
 inline std::optional<Bfd> faster_of(const std::optional<Bfd>& a, const std::optional<Bfd>& b) {
-  return !a || (b && bfd_silence(*b) < bfd_silence(*a)) ? b : a;
+  if (!a || !b) return a ? a : b;
+  const uint32_t detection_ms =
+      std::min<uint32_t>(a->interval_ms * a->multiplier, b->interval_ms * b->multiplier);
+  Bfd both = a->interval_ms <= b->interval_ms ? *a : *b;
+  if (both.interval_ms != 0)
+    both.multiplier = static_cast<uint8_t>((detection_ms + both.interval_ms - 1) / both.interval_ms);
+  return both;
 }
 
 // The least among the customer's neighbours and static routes.

@@ -7,7 +7,10 @@ using std::chrono::microseconds;
 using wire::BfdDiagnostic;
 using wire::BfdState;
 
-constexpr uint32_t kSlowIntervalUs = 1'000'000;  // unless the session is up (section 6.8.3)
+// While the session is not up: no faster (section 6.8.3), and no slower, so that any handshake is short.
+constexpr uint32_t kSlowIntervalUs = 1'000'000;
+
+constexpr uint8_t kMostFarewells = 5;
 
 }  // namespace
 
@@ -18,7 +21,7 @@ BfdSession::BfdSession(Time now, uint64_t seed) : transmit_at_(now), random_{see
 void BfdSession::configure(Time now, const std::optional<config::Bfd>& config) {
   if (!config) {  // section 6.8.16
     if (state_ == BfdState::admin_down) return;
-    farewells_ = multiplier_;
+    farewells_ = std::min(multiplier_, kMostFarewells);
     enter(now, BfdState::admin_down, BfdDiagnostic::administratively_down);
     return;
   }
@@ -32,7 +35,7 @@ void BfdSession::configure(Time now, const std::optional<config::Bfd>& config) {
 // One that comes during a poll sequence waits for its end, as a Final would not say which it confirms.
 void BfdSession::offer_timers() {
   if (state_ != BfdState::up) {
-    in_force_ = offered_ = {std::max(interval_us_, kSlowIntervalUs), interval_us_};
+    in_force_ = offered_ = {kSlowIntervalUs, std::min(interval_us_, kSlowIntervalUs)};
     polling_ = false;
     return;
   }
@@ -119,7 +122,7 @@ BfdSession::Change BfdSession::expire(Time now) {
 }
 
 // Section 6.8.7.
-std::optional<wire::BfdPacket> BfdSession::poll_output(Time now) {
+std::optional<wire::BfdPacket> BfdSession::poll_output(Time now, bool is_awaited) {
   wire::BfdPacket next = packet();
   if (std::exchange(owes_final_, false)) {
     next.final = true;
@@ -129,7 +132,7 @@ std::optional<wire::BfdPacket> BfdSession::poll_output(Time now) {
   const auto percent = static_cast<int64_t>(75 + random_.below(multiplier_ == 1 ? 16 : 26));
   transmit_at_ = now + transmit_interval() * percent / 100;
   if (state_ == BfdState::admin_down) --farewells_;
-  next.poll = polling_;
+  next.poll = polling_ || (is_awaited && (state_ == BfdState::down || state_ == BfdState::init));
   return next;
 }
 

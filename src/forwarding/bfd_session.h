@@ -32,13 +32,16 @@ class BfdSession {
   void allow_for_slow_peer(Time now);
 
   Change expire(Time now);
-  std::optional<wire::BfdPacket> poll_output(Time now);  // call until there is none
+  // Call it until there is none. If the handshake `is_awaited`, the peer is told to answer at once, however
+  // slow its own timers are.
+  std::optional<wire::BfdPacket> poll_output(Time now, bool is_awaited = false);
   [[nodiscard]] Time next_deadline() const;
 
   [[nodiscard]] bool is_finished() const { return state_ == wire::BfdState::admin_down && farewells_ == 0; }
   [[nodiscard]] wire::BfdState state() const { return state_; }
   [[nodiscard]] Duration transmit_interval() const;
   [[nodiscard]] Duration detection_time() const;
+  [[nodiscard]] Time silent_since() const { return detect_at_ - detection_time(); }  // while it is up
 
   template <class Archive>
   void fields(Archive& a) {

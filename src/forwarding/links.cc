@@ -5,6 +5,7 @@
 #include "config/bfd_timers.h"
 #include "forwarding/border_paths.h"
 #include "forwarding/meters.h"
+#include "wire/udp.h"
 
 namespace perch::forwarding {
 namespace {
@@ -18,6 +19,21 @@ BfdEvent reason_given_in(const wire::BfdPacket& packet) {
 // For ARP and a handshake of three packets at one a second (RFC 5880, 6.8.3), with one of them lost.
 constexpr Duration kBfdStartsWithin = 5s;
 
+// For a session that is kept up only for the router's sake. No move, failover or stall outlasts it.
+constexpr config::Bfd kIdleBfd{.interval_ms = 1000, .multiplier = UINT8_MAX};
+
+const MultihopPeer* as_multihop(const Interfaces& interfaces, const routing::Adjacency& neighbour) {
+  return neighbour.circuit == interfaces.core_vni() ? nullptr : interfaces.multihop_peer(neighbour.address);
+}
+
+// BIRD and FRR take AdminDown for a failure. So it waits until there is no BGP session that it would reset,
+// nor a Cease that it could overtake, after which they would keep our routes as stale.
+void wind_down(Time now, BfdSession& session, const BgpStanding& bgp) {
+  if (bgp.is_closing) return;
+  const bool is_relied_on = bgp.up_since && session.state() == wire::BfdState::up;
+  session.configure(now, is_relied_on ? std::optional(kIdleBfd) : std::nullopt);
+}
+
 }  // namespace
 
 Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
@@ -28,8 +44,22 @@ Links::Links(std::shared_ptr<const config::Packed> config, uint64_t seed)
 void Links::configure(Time now, std::shared_ptr<const config::Packed> config) {
   const auto before = std::exchange(interfaces_, std::make_shared<Interfaces>(std::move(config)));
   neighbours_.configure(now, *interfaces_);
+  rekey_bfd(*before);
   configure_bfd(now);
   advertiser_.configure(now, *before, *interfaces_);
+}
+
+// A session keeps its number of hops when its address becomes a multihop neighbour, or ceases to be one. In
+// that case nothing is left to send a multihop session's packets from.
+void Links::rekey_bfd(const Interfaces& before) {
+  std::vector<BfdPeer> kept;
+  for (BfdPeer& peer : bfd_) {
+    const bool is_single_hop = peer.is_beside_multihop || as_multihop(before, peer.neighbour) == nullptr;
+    const bool has_multihop = as_multihop(*interfaces_, peer.neighbour) != nullptr;
+    peer.is_beside_multihop = is_single_hop && has_multihop;
+    if (is_single_hop || has_multihop) kept.push_back(peer);
+  }
+  bfd_ = std::move(kept);
 }
 
 void Links::configure_bfd(Time now) {
@@ -37,28 +67,42 @@ void Links::configure_bfd(Time now) {
     std::optional<config::Bfd> by_bgp;
     std::optional<config::Bfd> by_routes;
   };
-  std::map<routing::Adjacency, Use> uses;
+  std::map<BfdPeer::Key, Use> uses;
   const config::Packed& config = interfaces_->config();
   for (size_t index = 0; index < config.neighbour_count(); ++index) {
     const config::Neighbour peer = config.neighbour(index);
-    if (peer.bfd && !peer.shutdown) uses[{config.circuit_of(index).vni, peer.address}].by_bgp = peer.bfd;
+    if (peer.bfd && !peer.shutdown)
+      uses[{{config.circuit_of(index).vni, peer.address}, false}].by_bgp = peer.bfd;
   }
   for (const config::BorderPeer& peer : border_peers(config.outline())) {
     if (peer.bfd && !peer.shutdown)
-      uses[{interfaces_->core_vni(), IpAddress::from(peer.address)}].by_bgp = peer.bfd;
+      uses[{{interfaces_->core_vni(), IpAddress::from(peer.address)}, false}].by_bgp = peer.bfd;
   }
   for (const config::Packed::StaticNextHop& hop : config.static_next_hops()) {
-    if (hop.bfd) uses[{hop.circuit, hop.address}].by_routes = hop.bfd;
+    if (!hop.bfd) continue;
+    const MultihopPeer* multihop = interfaces_->multihop_peer(hop.address);
+    uses[{{hop.circuit, hop.address}, multihop != nullptr}].by_routes = hop.bfd;
+    // See take_bfd_down().
+    const auto other =
+        multihop != nullptr ? uses.find({{multihop->circuit, hop.address}, false}) : uses.end();
+    if (other != uses.end()) other->second.by_bgp = config::faster_of(other->second.by_bgp, hop.bfd);
   }
-  for (const BfdPeer& peer : bfd_) uses.try_emplace(peer.neighbour);
+  for (const BfdPeer& peer : bfd_) uses.try_emplace(peer.key());
 
   std::vector<BfdPeer> peers;
   peers.reserve(uses.size());
-  for (const auto& [neighbour, use] : uses) {
-    const BfdPeer* running = find_bfd(neighbour);
-    BfdPeer& peer = peers.emplace_back(
-        running != nullptr ? *running
-                           : BfdPeer{neighbour, BfdSession(now, random_.next()), now + kBfdStartsWithin});
+  for (const auto& [key, use] : uses) {
+    const BfdPeer* running = find_bfd(key);
+    BfdPeer& peer =
+        peers.emplace_back(running != nullptr ? *running
+                                              : BfdPeer{.neighbour = key.first,
+                                                        .session = BfdSession(now, random_.next()),
+                                                        .is_beside_multihop = key.second});
+    // Routes that begin to use a session inherit no verdict but that it is up, or has failed while in use.
+    const bool has_failed = peer.is_wanted && peer.verdict == BfdPeer::Verdict::down;
+    if (use.by_routes && !peer.is_for_routes && !has_failed && !peer.is_awaited() &&
+        peer.session.state() != wire::BfdState::up)
+      set_verdict(now, peer, BfdPeer::Verdict::starting);
     peer.is_wanted = use.by_bgp || use.by_routes;
     peer.is_for_bgp = use.by_bgp.has_value();
     peer.is_for_routes = use.by_routes.has_value();
@@ -102,16 +146,21 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
 
 void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet,
                           LinkListener& listener) {
-  const routing::Adjacency sender{interfaces_->session_circuit(in, packet), packet.source};
-  BfdPeer* peer = find_bfd(sender);
-  const auto control = wire::parse_bfd(packet, bfd_port(sender));
-  if (peer == nullptr || !control) return;
+  auto* peer = const_cast<BfdPeer*>(find_bfd(in, packet));
+  const auto control = peer != nullptr ? wire::parse_bfd(packet, port_of(*peer)) : std::nullopt;
+  if (!control) return;
   const bool was_up = peer->session.state() == wire::BfdState::up;
   const BfdSession::Change change = peer->session.on_packet(now, *control);
   if (was_up != (peer->session.state() == wire::BfdState::up))
     listener.on_bfd_event(packet.source, was_up ? reason_given_in(*control) : BfdEvent::up);
   report_bfd(now, change, *peer, listener, /*by_packet=*/true);
-  if (peer->session.state() == wire::BfdState::up) neighbours_.confirm(now, in, packet.source);
+  if (peer->session.state() == wire::BfdState::up) {
+    neighbours_.confirm(now, in, packet.source);
+  } else if (control->state == wire::BfdState::admin_down &&
+             (was_up || peer->verdict != BfdPeer::Verdict::up)) {
+    // RFC 5882, 3.2. It may still name the discriminator of a sandbox that has been lost since.
+    set_verdict(now, *peer, BfdPeer::Verdict::up);
+  }
   bfd_at_ = std::min(bfd_at_, peer->session.next_deadline());
 }
 
@@ -119,16 +168,20 @@ void Links::report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkL
                        bool by_packet) {
   if (change == BfdSession::Change::none) return;
   const bool is_up = change == BfdSession::Change::up;
-  peer.verdict = is_up ? BfdPeer::Verdict::up : BfdPeer::Verdict::down;
-  if (peer.is_for_routes) {
-    bfd_changed_ = true;
-    bfd_at_ = now;  // the routing table is told after a poll
-  }
+  set_verdict(now, peer, is_up ? BfdPeer::Verdict::up : BfdPeer::Verdict::down);
   // A neighbour that reports the failure itself is alive.
   const Interface* on = interfaces_->find(peer.neighbour.circuit);
   if (!is_up && !by_packet && on != nullptr)
     neighbours_.verify_after_bfd_failure(now, *on, peer.neighbour.address);
   if (peer.is_for_bgp) listener.on_bfd(peer.neighbour, is_up, by_packet);
+}
+
+void Links::set_verdict(Time now, BfdPeer& peer, BfdPeer::Verdict verdict) {
+  peer.verdict = verdict;
+  peer.starts_until = now + kBfdStartsWithin;
+  if (!peer.is_for_routes && as_multihop(*interfaces_, peer.neighbour) == nullptr) return;
+  bfd_changed_ = true;
+  bfd_at_ = now;  // the routing table is told after a poll
 }
 
 std::optional<std::vector<routing::Adjacency>> Links::take_bfd_down() {
@@ -138,17 +191,20 @@ std::optional<std::vector<routing::Adjacency>> Links::take_bfd_down() {
   for (const BfdPeer& peer : bfd_) {
     const bool is_down =
         peer.verdict == BfdPeer::Verdict::down || peer.verdict == BfdPeer::Verdict::relearning;
-    if (peer.is_for_routes && is_down) down.push_back(peer.neighbour);
+    if (!peer.is_for_routes || !is_down) continue;
+    // A router on the circuit that is a multihop neighbour may run only that session with us.
+    const MultihopPeer* multihop = as_multihop(*interfaces_, peer.neighbour);
+    const BfdSession* other =
+        multihop != nullptr ? bfd({multihop->circuit, multihop->address}, wire::kMultihopBfdPort) : nullptr;
+    if (other == nullptr || other->state() != wire::BfdState::up) down.push_back(peer.neighbour);
   }
   return down;
 }
 
 void Links::relearn_static_bfd(Time now) {
   for (BfdPeer& peer : bfd_) {
-    if (!peer.is_for_routes || peer.verdict != BfdPeer::Verdict::starting) continue;
-    peer.verdict = BfdPeer::Verdict::relearning;
-    peer.starts_until = now + kBfdStartsWithin;
-    bfd_changed_ = true;
+    if (peer.is_for_routes && peer.verdict == BfdPeer::Verdict::starting)
+      set_verdict(now, peer, BfdPeer::Verdict::relearning);
   }
 }
 
@@ -169,8 +225,9 @@ void Links::on_resolved(Time now, const Interface& on, const std::optional<IpAdd
                         LinkListener& listener) {
   if (!neighbour) return;
   listener.on_resolved(on.vni, *neighbour);
-  if (BfdPeer* peer = find_bfd({on.vni, *neighbour})) {
-    peer->session.resume(now);
+  for (BfdPeer& peer :
+       std::ranges::equal_range(bfd_, routing::Adjacency{on.vni, *neighbour}, {}, &BfdPeer::neighbour)) {
+    peer.session.resume(now);
     bfd_at_ = now;
   }
 }
@@ -201,55 +258,72 @@ void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
 void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
   bfd_at_ = kNever;
   for (BfdPeer& peer : bfd_) {
-    BfdSession& session = peer.session;
-    const bool was_up = session.state() == wire::BfdState::up;
-    // BIRD takes AdminDown for a failure. If that overtook our Cease, it would keep our routes as stale.
-    if (!peer.is_wanted && !listener.is_closing_bgp(peer.neighbour)) session.configure(now, std::nullopt);
-    const BfdSession::Change change = session.expire(now);
-    if (was_up && session.state() != wire::BfdState::up)
-      listener.on_bfd_event(peer.neighbour.address,
-                            change == BfdSession::Change::failed ? BfdEvent::timed_out : BfdEvent::disabled);
-    report_bfd(now, change, peer, listener, /*by_packet=*/false);
-    while (const auto packet = session.poll_output(now)) send_bfd(peer.neighbour, *packet, out, listener);
-    bfd_at_ = std::min(bfd_at_, session.next_deadline());
-    const bool is_decided = peer.verdict == BfdPeer::Verdict::up || peer.verdict == BfdPeer::Verdict::down;
-    if (!peer.is_for_routes || is_decided) continue;
-    if (now < peer.starts_until) {
-      bfd_at_ = std::min(bfd_at_, peer.starts_until);
-    } else {
-      peer.verdict = BfdPeer::Verdict::down;
-      bfd_changed_ = true;
-    }
+    run_bfd_timers(now, peer, listener);
+    while (const auto packet = peer.session.poll_output(now, peer.is_awaited()))
+      send_bfd(peer, *packet, out, listener);
+    bfd_at_ =
+        std::min({bfd_at_, peer.session.next_deadline(), peer.is_awaited() ? peer.starts_until : kNever});
   }
   std::erase_if(bfd_, [](const BfdPeer& peer) { return peer.session.is_finished(); });
 }
 
-void Links::send_bfd(const routing::Adjacency& to, const wire::BfdPacket& packet, wire::FrameSink& out,
-                     const LinkListener& listener) const {
-  const Interface* on = interfaces_->find(to.circuit);
-  const auto hop = on == nullptr ? std::nullopt : hop_to_peer(*on, to.address, listener);
-  if (!hop) return;
-  const MultihopPeer* multihop = as_multihop(to);
-  const IpAddress source = multihop != nullptr ? multihop->local : on->address_toward(to.address).value();
-  wire::add_bfd_frame(out, *hop, source, to.address, packet, bfd_port(to));
+void Links::run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener) {
+  BfdSession& session = peer.session;
+  const IpAddress& address = peer.neighbour.address;
+  if (!peer.is_wanted) {
+    const bool was_up = session.state() == wire::BfdState::up;
+    wind_down(now, session, listener.bgp_with(peer.neighbour));
+    if (was_up && session.state() != wire::BfdState::up) {
+      listener.on_bfd_event(address, BfdEvent::disabled);
+      bfd_changed_ = true;
+    }
+  }
+  const Time silent_since = session.silent_since();
+  const Duration detection_time = session.detection_time();
+  if (session.expire(now) == BfdSession::Change::failed) {
+    // A router may drop its BFD session with the BGP session, and without a word. If BGP has come up again
+    // since, the path has worked during this silence.
+    const BgpStanding bgp = listener.bgp_with(peer.neighbour);
+    const bool fell_with_bgp = bgp.reset_at >= silent_since - detection_time;
+    const bool is_restarting = fell_with_bgp && bgp.up_since >= silent_since;
+    const bool is_explained = is_restarting || (fell_with_bgp && !bgp.up_since && bgp.was_reset_on_purpose);
+    listener.on_bfd_event(address, is_explained ? BfdEvent::ended_with_bgp : BfdEvent::timed_out);
+    if (is_restarting) return set_verdict(now, peer, BfdPeer::Verdict::restarting);
+    report_bfd(now, BfdSession::Change::failed, peer, listener, /*by_packet=*/false);
+  } else if (peer.is_awaited() && now >= peer.starts_until) {
+    if (peer.verdict != BfdPeer::Verdict::restarting) return set_verdict(now, peer, BfdPeer::Verdict::down);
+    listener.on_bfd_event(address, BfdEvent::timed_out);
+    report_bfd(now, BfdSession::Change::failed, peer, listener, /*by_packet=*/false);
+  }
 }
 
-const MultihopPeer* Links::as_multihop(const routing::Adjacency& neighbour) const {
-  return neighbour.circuit == interfaces_->core_vni() ? nullptr
-                                                      : interfaces_->multihop_peer(neighbour.address);
+void Links::send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::FrameSink& out,
+                     const LinkListener& listener) const {
+  const routing::Adjacency& to = peer.neighbour;
+  const Interface* on = interfaces_->find(to.circuit);
+  if (on == nullptr) return;
+  const MultihopPeer* multihop = peer.is_beside_multihop ? nullptr : as_multihop(*interfaces_, to);
+  const auto hop =
+      peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address) : hop_to_peer(*on, to.address, listener);
+  const auto source = multihop != nullptr ? multihop->local : on->address_toward(to.address);
+  if (hop && source) wire::add_bfd_frame(out, *hop, *source, to.address, packet, port_of(peer));
+}
+
+uint16_t Links::port_of(const BfdPeer& peer) const {
+  return peer.is_beside_multihop ? wire::kBfdPort : bfd_port(peer.neighbour);
 }
 
 uint16_t Links::bfd_port(const routing::Adjacency& neighbour) const {
   const bool is_multihop =
       interfaces_->config().outline().border()
           ? next_hop_of_border_session(*interfaces_, neighbours_, neighbour.address) != neighbour.address
-          : as_multihop(neighbour) != nullptr;
+          : as_multihop(*interfaces_, neighbour) != nullptr;
   return is_multihop ? wire::kMultihopBfdPort : wire::kBfdPort;
 }
 
 std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer,
                                             const LinkListener& listener) const {
-  if (as_multihop({on.vni, peer}) != nullptr) {
+  if (as_multihop(*interfaces_, {on.vni, peer}) != nullptr) {
     const auto first = listener.first_hop_to(peer);
     const Interface* exit = first ? interfaces_->find(first->circuit) : nullptr;
     return exit != nullptr && !exit->core ? neighbours_.hop_to(*exit, first->address) : std::nullopt;
@@ -313,8 +387,8 @@ void Links::shut_down(Time now) {
   advertiser_.shut_down(now);
 }
 
-const BfdSession* Links::bfd(const routing::Adjacency& neighbour) const {
-  const BfdPeer* peer = find_bfd(neighbour);
+const BfdSession* Links::bfd(const routing::Adjacency& neighbour, uint16_t port) const {
+  const BfdPeer* peer = find_bfd(neighbour, port);
   return peer != nullptr ? &peer->session : nullptr;
 }
 
@@ -326,13 +400,22 @@ size_t Links::memory_bytes() const {
          bfd_.size() * sizeof(BfdPeer) + pes_.memory_bytes() + advertiser_.memory_bytes();
 }
 
-const Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour) const {
-  const auto found = std::ranges::lower_bound(bfd_, neighbour, {}, &BfdPeer::neighbour);
-  return found != bfd_.end() && found->neighbour == neighbour ? &*found : nullptr;
+const Links::BfdPeer* Links::find_bfd(const BfdPeer::Key& key) const {
+  const auto found = std::ranges::lower_bound(bfd_, key, {}, &BfdPeer::key);
+  return found != bfd_.end() && found->key() == key ? &*found : nullptr;
 }
 
-Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour) {
-  return const_cast<BfdPeer*>(std::as_const(*this).find_bfd(neighbour));
+const Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour, uint16_t port) const {
+  const BfdPeer* peer = find_bfd({neighbour, port != bfd_port(neighbour)});
+  return peer != nullptr && port_of(*peer) == port ? peer : nullptr;
+}
+
+const Links::BfdPeer* Links::find_bfd(const Interface& in, const wire::IpPacket& packet) const {
+  const auto udp = wire::parse_udp(packet.payload);
+  if (!udp) return nullptr;
+  const Vni circuit =
+      udp->destination_port == wire::kBfdPort ? in.vni : interfaces_->session_circuit(in, packet);
+  return find_bfd(routing::Adjacency{circuit, packet.source}, udp->destination_port);
 }
 
 }  // namespace perch::forwarding

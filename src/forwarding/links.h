@@ -12,7 +12,23 @@
 namespace perch::forwarding {
 
 // How a BFD session has come into or out of the state Up.
-enum class BfdEvent : uint8_t { up, timed_out, timed_out_at_peer, down_at_peer, disabled_at_peer, disabled };
+enum class BfdEvent : uint8_t {
+  up,
+  timed_out,
+  timed_out_at_peer,
+  down_at_peer,
+  disabled_at_peer,
+  disabled,
+  ended_with_bgp
+};
+
+// The BGP session with a neighbour, as far as BFD cares.
+struct BgpStanding {
+  bool is_closing = false;  // we have ended it for good, and its connection has yet to close
+  std::optional<Time> up_since;
+  std::optional<Time> reset_at;
+  bool was_reset_on_purpose = false;  // by a NOTIFICATION that is not about silence
+};
 
 // What lies above.
 class LinkListener {
@@ -26,8 +42,7 @@ class LinkListener {
   virtual void on_bfd_event(const IpAddress& /*neighbour*/, BfdEvent /*event*/) {}
   // Whether a BGP route has it as a third-party next hop.
   [[nodiscard]] virtual bool is_bgp_next_hop(const routing::Adjacency& /*adjacency*/) const { return false; }
-  // Whether we have ended the BGP session with it for good, and its connection has yet to close.
-  [[nodiscard]] virtual bool is_closing_bgp(const routing::Adjacency& /*neighbour*/) const { return false; }
+  [[nodiscard]] virtual BgpStanding bgp_with(const routing::Adjacency& /*neighbour*/) const { return {}; }
   [[nodiscard]] virtual std::optional<routing::Adjacency> first_hop_to(
       const IpAddress& /*multihop_peer*/) const {
     return std::nullopt;
@@ -84,7 +99,14 @@ class Links {
   [[nodiscard]] const std::shared_ptr<const Interfaces>& interfaces() const { return interfaces_; }
   [[nodiscard]] const Neighbours& neighbours() const { return neighbours_; }
   [[nodiscard]] const Neighbour* find_neighbour(Vni circuit, const IpAddress& address) const;
-  [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour) const;
+  // An address can have a session on each of BFD's two ports. That of a BGP neighbour is on bfd_port().
+  [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour) const {
+    return bfd(neighbour, bfd_port(neighbour));
+  }
+  [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour, uint16_t port) const;
+  [[nodiscard]] bool has_bfd_for(const Interface& in, const wire::IpPacket& packet) const {
+    return find_bfd(in, packet) != nullptr;
+  }
   [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.
   [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer,
@@ -103,8 +125,16 @@ class Links {
  private:
   struct BfdPeer {
     // A new session is taken for up while it is `starting`, or a config that only adds `bfd` would withdraw
-    // routes that work. After an outage it is taken for down while it is `relearning`.
-    enum class Verdict : uint8_t { starting, up, down, relearning };
+    // routes that work. After an outage it is taken for down while it is `relearning`. It is taken for up, by
+    // BGP too, while the router is `restarting` it along with the BGP session.
+    enum class Verdict : uint8_t { starting, up, down, relearning, restarting };
+    using Key = std::pair<routing::Adjacency, bool>;
+
+    [[nodiscard]] Key key() const { return {neighbour, is_beside_multihop}; }
+    [[nodiscard]] bool is_awaited() const {
+      return verdict == Verdict::restarting ||
+             (is_for_routes && verdict != Verdict::up && verdict != Verdict::down);
+    }
 
     routing::Adjacency neighbour;
     BfdSession session;
@@ -113,6 +143,7 @@ class Links {
     bool is_wanted = true;
     bool is_for_bgp = false;
     bool is_for_routes = false;
+    bool is_beside_multihop = false;  // over one hop, to an address that is a multihop neighbour too
   };
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
@@ -121,18 +152,22 @@ class Links {
   void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                    LinkListener& listener);
   void report_bfd(Time now, BfdSession::Change change, BfdPeer& peer, LinkListener& listener, bool by_packet);
+  void set_verdict(Time now, BfdPeer& peer, BfdPeer::Verdict verdict);
+  void rekey_bfd(const Interfaces& before);
   void configure_bfd(Time now);
+  void run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener);
   void poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener);
-  void send_bfd(const routing::Adjacency& to, const wire::BfdPacket& packet, wire::FrameSink& out,
+  void send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::FrameSink& out,
                 const LinkListener& listener) const;
-  [[nodiscard]] const MultihopPeer* as_multihop(const routing::Adjacency& neighbour) const;
-  [[nodiscard]] const BfdPeer* find_bfd(const routing::Adjacency& neighbour) const;
-  BfdPeer* find_bfd(const routing::Adjacency& neighbour);
+  [[nodiscard]] uint16_t port_of(const BfdPeer& peer) const;
+  [[nodiscard]] const BfdPeer* find_bfd(const BfdPeer::Key& key) const;
+  [[nodiscard]] const BfdPeer* find_bfd(const routing::Adjacency& neighbour, uint16_t port) const;
+  [[nodiscard]] const BfdPeer* find_bfd(const Interface& in, const wire::IpPacket& packet) const;
 
   std::shared_ptr<const Interfaces> interfaces_;
   bool started_ = false;
   Neighbours neighbours_;
-  std::vector<BfdPeer> bfd_;  // by neighbour
+  std::vector<BfdPeer> bfd_;  // by key()
   Time bfd_at_ = kNever;      // no later than any session's deadline
   PeWatch pes_;
   Random random_;

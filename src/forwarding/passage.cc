@@ -181,11 +181,11 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   if (!udp) return Drop::malformed;
   if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
   if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
+  if (forwarder_.links_.has_bfd_for(*in_, packet))
+    return wire::parse_bfd(packet, udp->destination_port) ? refer_to_control(packet.source) : Drop::malformed;
   const routing::Adjacency peer{interfaces_.session_circuit(*in_, packet), packet.source};
-  const uint16_t bfd_port = forwarder_.links_.bfd_port(peer);
-  if (udp->destination_port != bfd_port) return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
-  if (forwarder_.links_.bfd(peer) == nullptr) return Drop::closed_port;
-  return wire::parse_bfd(packet, bfd_port) ? refer_to_control(packet.source) : Drop::malformed;
+  if (udp->destination_port == forwarder_.links_.bfd_port(peer)) return Drop::closed_port;
+  return refuse(packet, Drop::closed_port, wire::kPortUnreachable);
 }
 
 Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::Segment* segment) {

@@ -29,6 +29,7 @@ constexpr uint32_t kFragmentOffset = 0x1fff;
 constexpr uint32_t kBgpPort = 179;
 constexpr uint32_t kBfdPort = 3784;
 constexpr uint32_t kBfdEchoPort = 3785;
+constexpr uint32_t kMultihopBfdPort = 4784;
 constexpr uint32_t kExtendedEcho = 42;      // and its reply is the next (RFC 8335)
 constexpr uint32_t kFirstLocalByte = 0xfe;  // of IPv6 addresses: link-local, then multicast
 constexpr uint32_t kSolicitation = 135;
@@ -137,6 +138,7 @@ void sort_by_transport(BpfProgram& program, uint32_t protocol_at, uint32_t ports
   program.place(udp);
   program.add(kLoadHalfAfterTags, ports_at + 2);
   program.jump_if(BPF_JEQ, kBfdEchoPort, control);
+  program.jump_if(BPF_JEQ, kMultihopBfdPort, control);
   program.jump_if(BPF_JEQ, kBfdPort, control, data);
 
   program.place(tcp);

@@ -13,6 +13,19 @@ namespace {
 // The leader's receipts know every clear that was answered. These are for the few whose answer was lost.
 constexpr size_t kRecentClears = 64;
 
+forwarding::BgpStanding standing_of(const bgp::Session& session) {
+  forwarding::BgpStanding standing{.is_closing = session.is_closing_for_good()};
+  if (session.established() != nullptr) standing.up_since = session.changed_at();
+  if (const bgp::Ending* ending = session.last_ending()) {
+    const bgp::ErrorCode code = bgp::cause_of(ending->notification);
+    standing.reset_at = ending->at;
+    standing.was_reset_on_purpose =
+        (ending->cause == bgp::Ending::Cause::sent || ending->cause == bgp::Ending::Cause::received) &&
+        code != bgp::ErrorCode::hold_timer_expired && code != bgp::ErrorCode::bfd_down;
+  }
+  return standing;
+}
+
 }  // namespace
 
 // The work of one input. It joins the layers, and digests each frame once its sender has filled it: at the
@@ -205,6 +218,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
         return down(peer, "the peer signalled AdminDown");
       case forwarding::BfdEvent::disabled:
         return down(operations, "no longer configured");
+      case forwarding::BfdEvent::ended_with_bgp:
+        return down(peer, "the peer ended it with the BGP session");
     }
   }
 
@@ -212,9 +227,11 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return plane_.table_.is_third_party_next_hop(adjacency);
   }
 
-  [[nodiscard]] bool is_closing_bgp(const routing::Adjacency& neighbour) const override {
-    if (plane_.border_) return plane_.border_->is_closing(neighbour.address.v4());
-    return speaker_.is_closing({neighbour.circuit, neighbour.address});
+  [[nodiscard]] forwarding::BgpStanding bgp_with(const routing::Adjacency& neighbour) const override {
+    const bgp::Session* session = plane_.border_
+                                      ? plane_.border_->session_with(neighbour.address.v4())
+                                      : speaker_.session_with({neighbour.circuit, neighbour.address});
+    return session != nullptr ? standing_of(*session) : forwarding::BgpStanding{};
   }
 
   MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
@@ -232,8 +249,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     const uint8_t ttl = multihop != nullptr ? multihop->ttl : envelope.ttl;
     Writer frame(add_to(out_.segments, hop->port, frame_size));
     wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
-    wire::write_ip(frame, {envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl},
-                   size);
+    wire::IpHeader header{envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl};
+    // A border's peer may lie beyond a link that is narrower than the core, and no ICMP error reaches TCP.
+    if (plane_.border_ && !on->on_link(envelope.remote)) {
+      header.fragmentation = 0;
+      header.identification = static_cast<uint16_t>(plane_.sent_digest_);
+    }
+    wire::write_ip(frame, header, size);
     return frame.extend(size);
   }
 

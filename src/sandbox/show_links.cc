@@ -89,8 +89,10 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
     row["mac"] = to_string(neighbour.mac);
     row["switch"] = to_string(neighbour.via);
   }
-  if (const auto* session = on.core ? nullptr : links.bfd({on.vni, neighbour.address}))
-    row["bfd"] = bfd_json(*session);
+  const routing::Adjacency adjacency{on.vni, neighbour.address};
+  const forwarding::BfdSession* session = links.bfd(adjacency, wire::kBfdPort);
+  if (session == nullptr) session = links.bfd(adjacency, wire::kMultihopBfdPort);
+  if (session != nullptr && !on.core) row["bfd"] = bfd_json(*session);
   return row;
 }
 

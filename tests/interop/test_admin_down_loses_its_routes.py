@@ -44,12 +44,10 @@ def run(world, is_shut_down, crashes):
             assert is_routed(), site.perch("show routes acme")
 
 
-@pytest.mark.known_bug("CT9", "is_routed")
 def test_admin_down_keeps_the_route_when_bfd_is_added(world):
     run(world, is_shut_down=True, crashes=False)
 
 
-@pytest.mark.known_bug("CT9", "is_routed")
 def test_admin_down_keeps_the_route_when_both_hosts_crash(world):
     run(world, is_shut_down=True, crashes=True)
 

@@ -23,7 +23,6 @@ def marks_of_a_syn(world, **neighbour):
         return syn.tos >> 2, syn.outer_tos >> 2, syn.tags[2] >> 5
 
 
-@pytest.mark.known_bug("CT10", "marks_of_a_syn")
 def test_a_multihop_session_is_cs6(world):
     assert marks_of_a_syn(world, address="10.255.0.2", multihop=2) == (CS6, CS6, 6)
 

@@ -41,7 +41,6 @@ def other_router_has_the_route(world, before, after, clears=False):
 
 
 @pytest.mark.parametrize("before, after", [(0, 2), (2, 0)])
-@pytest.mark.known_bug("DR5", "still false after 20 s")
 def test_the_route_follows_the_change(world, before, after):
     other_router_has_the_route(world, before, after)
 

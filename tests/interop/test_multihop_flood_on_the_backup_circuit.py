@@ -50,7 +50,6 @@ def resets_in_a_flood(world, live_circuit, floods=True):
         return net.site.peers("acme")[THEIRS]["resets"] - before
 
 
-@pytest.mark.known_bug("GD15", "resets_in_a_flood")
 def test_a_session_on_its_backup_circuit_outlasts_a_blind_flood(world):
     assert resets_in_a_flood(world, "b") == 0
 

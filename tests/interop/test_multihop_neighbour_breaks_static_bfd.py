@@ -31,7 +31,6 @@ def add_a_neighbour(world, **neighbour):
         assert client.reaches(OFFICE_SERVER) and router.bfd_is_up(), "the static route is gone"
 
 
-@pytest.mark.known_bug("CT8", "the static route is gone")
 def test_a_multihop_neighbour_leaves_the_static_route_alone(world):
     add_a_neighbour(world, multihop=2, local_address="10.255.0.1")
 

@@ -44,7 +44,6 @@ def send_a_table(world, tunnel_mtu):
             print(site.perch("show peers acme"), site.peers("acme")[LOOPBACK].get("last_reset"))
 
 
-@pytest.mark.known_bug("CT7", "still false after 45 s")
 def test_the_neighbour_gets_the_table_across_a_link_of_1476_bytes(world):
     send_a_table(world, 1476)
 

@@ -24,7 +24,6 @@ def time_to_withdraw_the_fast_route(world, slower):
         return took
 
 
-@pytest.mark.known_bug("CR6", "time_to_withdraw_the_fast_route")
 def test_the_session_runs_at_the_faster_timers(world):
     assert time_to_withdraw_the_fast_route(world, {"interval_ms": 1500, "multiplier": 1}) < 1.5
 

@@ -24,7 +24,6 @@ def withdrawals_after_adding_bfd(world, interval_ms):
         return len(net.branch.router.losses(began))
 
 
-@pytest.mark.known_bug("CR5", "withdrawals_after_adding_bfd")
 def test_adding_bfd_of_10_s_withdraws_nothing(world):
     assert withdrawals_after_adding_bfd(world, 10_000) == 0
 

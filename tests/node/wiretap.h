@@ -11,12 +11,14 @@ struct Wiretap final : runtime::Network {
     Endpoint to;
     Buffer bytes;
     uint8_t flow_port = 0;
+    uint8_t traffic_class = 0;
   };
 
   [[nodiscard]] Time now() const override { return time += tick; }
   void send(runtime::Socket socket, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams)
-      sent.push_back({socket, datagram.peer, copy_of(datagram.bytes), datagram.flow_port});
+      sent.push_back(
+          {socket, datagram.peer, copy_of(datagram.bytes), datagram.flow_port, datagram.traffic_class});
   }
   runtime::StreamId connect(Endpoint /*to*/) override { return runtime::StreamId{++streams}; }
   runtime::StreamId connect_to_router(Endpoint to, std::string_view /*md5_password*/) override {

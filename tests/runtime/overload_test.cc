@@ -70,6 +70,7 @@ TEST_F(Sorter, TellsControlFromData) {
   ASSERT_TRUE(sockets[0]->sort_with(queue_sorter({})));
   for (const bool v6 : {false, true}) {
     EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_UDP, 3784, 100, v6)}), Queue::control);
+    EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_UDP, 4784, 100, v6)}), Queue::control);
     EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_TCP, 179, 100, v6)}), Queue::control);
     EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_TCP, 80, 100, v6)}), Queue::data);
     EXPECT_EQ(queue_of({datagram_of(kLight, IPPROTO_UDP, 179, 100, v6)}), Queue::data);

@@ -1,6 +1,6 @@
 #include "io/datapath/attachment.h"
 
-#include <set>
+#include <map>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -56,13 +56,13 @@ Cost acl_cost_of(const config::Customer& customer) {
   return kRuleCost * (most_in + most_out);
 }
 
-std::vector<IpAddress> multihop_addresses_of(const config::Customer& customer) {
+boost::container::flat_map<IpAddress, Vni> multihop_addresses_of(const config::Customer& customer) {
   if (std::ranges::none_of(customer.neighbours, &config::Neighbour::multihop)) return {};
   const config::Subnets subnets(customer.circuits);
-  std::set<IpAddress> addresses;
+  std::map<IpAddress, Vni> addresses;
   for (const config::Neighbour& neighbour : customer.neighbours) {
     const auto subnet = subnets.of_session(neighbour);
-    if (subnet && neighbour.multihop != 0) addresses.insert(subnet->ours.address);
+    if (subnet && neighbour.multihop != 0) addresses.emplace(subnet->ours.address, subnet->circuit->vni);
   }
   return {addresses.begin(), addresses.end()};
 }

@@ -3,6 +3,7 @@
 // The little that a gate knows of a customer: which frames are its own, coming in and going out.
 
 #include <absl/container/inlined_vector.h>
+#include <boost/container/flat_map.hpp>
 
 #include "base/cost.h"
 #include "base/result.h"
@@ -83,7 +84,13 @@ class Attachment {
 
   // Our end of a multihop session, whose packets may come by any circuit.
   [[nodiscard]] bool is_multihop_address(const IpAddress& address) const {
-    return !multihop_addresses_.empty() && std::ranges::binary_search(multihop_addresses_, address);
+    return !multihop_addresses_.empty() && multihop_addresses_.contains(address);
+  }
+
+  // The circuit by which the sandbox knows the session of a packet that came by `in`, for its address `own`.
+  [[nodiscard]] Vni session_circuit(const Circuit& in, const IpAddress& own) const {
+    const auto found = multihop_addresses_.find(own);
+    return in.is_core || found == multihop_addresses_.end() ? in.vni : found->second;
   }
 
  private:
@@ -96,8 +103,8 @@ class Attachment {
   Revision revision_{};
   bool is_border_ = false;
   std::vector<Ipv4Address> core_neighbours_;
-  std::vector<IpAddress> peers_;               // sorted
-  std::vector<IpAddress> multihop_addresses_;  // sorted
+  std::vector<IpAddress> peers_;                                   // sorted
+  boost::container::flat_map<IpAddress, Vni> multihop_addresses_;  // each with the circuit that has it
 };
 
 }  // namespace perch::io

@@ -31,6 +31,8 @@ bool is_bfd_for(const Attachment& attachment, const wire::Frame& frame) {
   const Circuit* circuit = attachment.find_circuit(frame.port.vni);
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+  if (packet && wire::parse_bfd(*packet, wire::kMultihopBfdPort))
+    return attachment.is_border() || attachment.is_multihop_address(packet->destination);
   return packet && circuit != nullptr && wire::parse_bfd(*packet) &&
          std::ranges::count(circuit->addresses, packet->destination) != 0;
 }
@@ -65,12 +67,14 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
 }
 
 // For a unicast frame that the control plane needs. It is ARP if it has no `packet`.
-std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessions, Vni circuit,
+std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, const Circuit& circuit,
                                                       const std::optional<wire::IpPacket>& packet) {
   using enum ControlPolicer::Unproven;
   if (!packet || wire::is_nd(*packet)) return arp_or_nd;
-  if (packet->protocol == wire::Protocol::udp && !sessions.has_bfd_packet(circuit, *packet)) return bfd;
-  if (is_bgp(*packet) && !sessions.has_segment(circuit, *packet)) return bgp;
+  if (packet->protocol == wire::Protocol::udp && !customer.sessions.has_bfd_packet(circuit.vni, *packet))
+    return bfd;
+  const Vni of_session = customer.attachment.session_circuit(circuit, packet->destination);
+  if (is_bgp(*packet) && !customer.sessions.has_segment(of_session, *packet)) return bgp;
   return std::nullopt;
 }
 
@@ -85,7 +89,7 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const KnownSessions& sessi
   const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
                                 : ethernet && ethernet->type == wire::EtherType::arp;
   if (is_needed && !is_multicast(frame)) {
-    const auto kind = unproven_kind(customer.sessions, circuit.vni, packet);
+    const auto kind = unproven_kind(customer, circuit, packet);
     if (kind == ControlPolicer::Unproven::arp_or_nd && customer.sessions.take_reply(circuit.vni, *ethernet))
       return true;
     if (kind) return policer.admit_unproven(now, customer.attachment, circuit, *kind, size);

@@ -3,6 +3,7 @@
 #include "wire/bfd.h"
 #include "wire/neighbour_reply.h"
 #include "wire/session_digest.h"
+#include "wire/udp.h"
 
 namespace perch::io {
 namespace {
@@ -21,9 +22,10 @@ std::optional<wire::BfdPacket> bfd_in(const wire::IpPacket& packet, bool may_be_
   return single_hop || !may_be_multihop ? single_hop : wire::parse_bfd(packet, wire::kMultihopBfdPort);
 }
 
-// Only a link-local address can be on several circuits, and only a multihop session can use several.
-std::pair<Vni, IpAddress> bfd_key(Vni circuit, const IpAddress& neighbour) {
-  return {neighbour.is_link_local() ? circuit : Vni{}, neighbour};
+// A neighbour may have a session of each kind. The multihop one can use any circuit.
+std::pair<Vni, IpAddress> bfd_key(Vni circuit, const IpAddress& neighbour, const wire::IpPacket& bfd) {
+  const bool is_single_hop = wire::parse_udp(bfd.payload).value().destination_port == wire::kBfdPort;
+  return {is_single_hop ? circuit : Vni{}, neighbour};
 }
 
 }  // namespace
@@ -46,7 +48,7 @@ void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& f
       packet ? bfd_in(*packet, attachment.is_border() || attachment.is_multihop_address(packet->source))
              : std::nullopt;
   if (bfd && attachment.is_peer(packet->destination))
-    discriminators_[bfd_key(frame.port.vni, packet->destination)] = bfd->my_discriminator;
+    discriminators_[bfd_key(frame.port.vni, packet->destination, *packet)] = bfd->my_discriminator;
 }
 
 void KnownSessions::note_border_segment(const wire::Frame& frame) {
@@ -82,8 +84,9 @@ bool KnownSessions::has_segment(Vni circuit, const wire::IpPacket& packet) const
 
 bool KnownSessions::has_bfd_packet(Vni circuit, const wire::IpPacket& packet) const {
   const auto bfd = bfd_in(packet, /*may_be_multihop=*/true);
-  const auto known = discriminators_.find(bfd_key(circuit, packet.source));
-  return bfd && known != discriminators_.end() && known->second == bfd->your_discriminator;
+  if (!bfd) return false;
+  const auto known = discriminators_.find(bfd_key(circuit, packet.source, packet));
+  return known != discriminators_.end() && known->second == bfd->your_discriminator;
 }
 
 }  // namespace perch::io

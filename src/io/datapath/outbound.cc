@@ -221,15 +221,16 @@ void Outbound::send(Time now, const Leaver& leaver, Bytes start, Bytes rest) {
 void Outbound::transmit(const Leaver& leaver, Endpoint to, Bytes start, Bytes rest) {
   const Circuit& circuit = *leaver.circuit;
   const size_t size = start.size() + rest.size();
-  egress_.add_frame(circuit.framing, to, circuit.vni, size, outer_traffic_class(start),
-                    [&](MutableBytes room) {
-                      Writer out(room);
-                      out.bytes(start);
-                      out.bytes(rest);
-                      if (circuit.framing == config::Framing::bundled) return;
-                      if (const auto hash = outer_flow_hash(circuit.vni, room))
-                        egress_.set_flow(flow_of(leaver, *hash));
-                    });
+  // A multihop neighbour's segments do not show by their TTL that they are the sandbox's own.
+  const uint8_t traffic_class =
+      wire::is_segment(leaver.record.header.kind) ? wire::kNetworkControl : outer_traffic_class(start);
+  egress_.add_frame(circuit.framing, to, circuit.vni, size, traffic_class, [&](MutableBytes room) {
+    Writer out(room);
+    out.bytes(start);
+    out.bytes(rest);
+    if (circuit.framing == config::Framing::bundled) return;
+    if (const auto hash = outer_flow_hash(circuit.vni, room)) egress_.set_flow(flow_of(leaver, *hash));
+  });
 }
 
 }  // namespace perch::io
