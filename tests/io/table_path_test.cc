@@ -42,7 +42,7 @@ class TablePath : public testing::Test {
     while (dispatcher.poll(network.time) <= network.time) {
     }
     std::vector<uint16_t> numbers;
-    for (const auto& [socket, to, bytes, flow_port] : std::exchange(network.sent, {})) {
+    for (const auto& [socket, to, bytes, flow_port, traffic_class] : std::exchange(network.sent, {})) {
       if (socket != runtime::Socket::outside) continue;
       const test::Sent frame{{}, copy_of(Bytes(bytes).subspan(wire::kVxlanHeaderBytes))};
       numbers.push_back(wire::parse_udp(frame.packet().payload)->destination_port);
