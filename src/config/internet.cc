@@ -1,5 +1,7 @@
 #include "config/internet.h"
 
+#include "config/route_targets.h"
+
 namespace perch::config {
 
 std::span<const Prefix> private_space() {
@@ -41,7 +43,7 @@ std::vector<ExtendedCommunity> imported_targets(const Site& site, const Customer
 }
 
 std::vector<ExtendedCommunity> exported_targets(const Site& site, const Customer& customer) {
-  std::vector<ExtendedCommunity> targets = customer.vpn.export_targets;
+  std::vector<ExtendedCommunity> targets = targets_sent_by(customer);
   if (!internet_import_target(site, customer)) return targets;
   const InternetTargets& internet = *site.borders->internet_targets;
   if (customer.internet == Internet::gateway) {

@@ -5,10 +5,8 @@
 
 namespace perch::config {
 
-std::vector<SharedTarget> targets_used_by(const Customer& customer) {
-  const Vpn& vpn = customer.vpn;
-  std::set<ExtendedCommunity> targets(vpn.import_targets.begin(), vpn.import_targets.end());
-  targets.insert(vpn.export_targets.begin(), vpn.export_targets.end());
+std::vector<ExtendedCommunity> targets_sent_by(const Customer& customer) {
+  std::set<ExtendedCommunity> targets(customer.vpn.export_targets.begin(), customer.vpn.export_targets.end());
   for (const Policy& policy : customer.policies) {
     for (const Term& term : policy.terms) {
       for (const ExtendedCommunity added : term.set.add_communities.extended) {
@@ -16,6 +14,13 @@ std::vector<SharedTarget> targets_used_by(const Customer& customer) {
       }
     }
   }
+  return {targets.begin(), targets.end()};
+}
+
+std::vector<SharedTarget> targets_used_by(const Customer& customer) {
+  const Vpn& vpn = customer.vpn;
+  std::set<ExtendedCommunity> targets(vpn.import_targets.begin(), vpn.import_targets.end());
+  for (const ExtendedCommunity sent : targets_sent_by(customer)) targets.insert(sent);
   std::vector<SharedTarget> used;
   for (const ExtendedCommunity target : targets) {
     const auto shared = std::ranges::find(vpn.shared_targets, target, &SharedTarget::target);

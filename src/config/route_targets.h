@@ -6,6 +6,9 @@
 
 namespace perch::config {
 
+// All that it exports or adds in a policy, in order of value.
+std::vector<ExtendedCommunity> targets_sent_by(const Customer& customer);
+
 // All that it imports, exports or adds in a policy, in order of value. `with` is empty where it shares none.
 std::vector<SharedTarget> targets_used_by(const Customer& customer);
 

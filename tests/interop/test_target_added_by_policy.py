@@ -38,7 +38,6 @@ def losses_at_the_branch(world, by_policy):
         return branch.router.losses()
 
 
-@pytest.mark.known_bug("BD9", "losses_at_the_branch")
 def test_a_route_whose_target_a_policy_adds_is_kept(world):
     assert losses_at_the_branch(world, by_policy=True) == []
 
