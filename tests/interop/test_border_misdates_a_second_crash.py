@@ -56,7 +56,6 @@ def seconds_that_the_reflector_keeps_the_dead_route(world, crashed_before):
         return time.monotonic() - died_at
 
 
-@pytest.mark.known_bug("BD22", "seconds_that_the_reflector_keeps_the_dead_route")
 def test_it_goes_within_120_s_though_the_customer_had_crashed_80_s_before(world):
     assert seconds_that_the_reflector_keeps_the_dead_route(world, crashed_before=True) <= 120
 

@@ -7,7 +7,8 @@ namespace {
 
 class BehindBorders : public OperationsTest {
  protected:
-  BehindBorders() : OperationsTest(with_borders(equal_customers(1, 500)), {.io_nodes = 4, .hosts = 8}) {}
+  explicit BehindBorders(uint32_t customers = 1)
+      : OperationsTest(with_borders(equal_customers(customers, 500)), {.io_nodes = 4, .hosts = 8}) {}
 
   static lab::Scenario with_borders(lab::Scenario scenario) {
     scenario.fleet.backbone = lab::Backbone::borders;
@@ -104,6 +105,48 @@ TEST_F(BehindBorders, APartitionBetweenASandboxAndBothBordersResetsNothing) {
   cut(side, rest);
   timeline.run_for(90s);
   expect_that_nobody_noticed();
+}
+
+class TwoBehindBorders : public BehindBorders {
+ protected:
+  TwoBehindBorders() : BehindBorders(2) {}
+
+  void lose_power(const Names& nodes) {
+    for (const std::string& node : nodes) machine(node).power_off();
+    timeline.run_for(1s);
+    for (const std::string& node : nodes) machine(node).start();
+  }
+};
+
+// A neighbour that is always away keeps the customer recovering from its first crash.
+TEST_F(TwoBehindBorders, ARestartedBorderDatesItsEndOfRibByACustomersSecondCrash) {
+  outside.shard().stop_load(timeline.now());
+  Json config = call("GET", "customers/c-0").at("config");
+  Json absent = config["neighbours"][0];
+  absent["address"] = "192.168.77.2";
+  config["circuits"][0]["addresses"].push_back("192.168.77.1/24");
+  config["neighbours"].push_back(absent);
+  const Json applied = call("POST", "apply", {{"customers", Json::array({config})}});
+  ASSERT_TRUE(applied.contains("revision")) << applied;
+  timeline.run_for(2s);
+  ASSERT_FALSE(std::ranges::is_permutation(nodes_of("c-0"), nodes_of("border:a")));
+  lose_power(nodes_of("c-0"));
+  timeline.run_for(80s);
+
+  outside.shard().set_running(timeline.now(), {.role = lab::Role::customers}, lab::Running::killed);
+  ASSERT_FALSE(std::ranges::is_permutation(nodes_of("c-0"), nodes_of("border:a")));
+  lose_power(nodes_of("c-0"));
+  timeline.run_for(55s);
+  Names hosts;
+  for (const Machine* host : site.hosts()) hosts.push_back(host->name());
+  lose_power(hosts);
+  const auto has_ended_table = [&] {
+    return call("GET", "customers/border:a/show/peers")["peers"][0]["session"]["end_of_rib_sent"];
+  };
+  timeline.run_for(10s);
+  EXPECT_EQ(has_ended_table(), false);
+  timeline.run_for(15s);
+  EXPECT_EQ(has_ended_table(), true);
 }
 
 }  // namespace

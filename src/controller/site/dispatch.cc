@@ -1,5 +1,6 @@
 #include "controller/site/dispatch.h"
 
+#include "bgp/peer_config.h"
 #include "config/internet.h"
 #include "config/shared.h"
 #include "controller/site/leases.h"
@@ -165,14 +166,20 @@ class Dispatcher {
   // See border/restart.h.
   void list_clients(proto::Assign& assign, const Node& host) const {
     assign.set_outage_at_ns(host.report_sent_at_ns);
+    const config::Site& site = *customer_.committed.site;
+    const auto address = customer_.committed.stored->config.identity.address;
+    const bgp::PeerKey border{site.core.vni, IpAddress::from(address.value_or(Ipv4Address{}))};
     // A deleted customer is among these until that is committed.
     for (const auto& [id, client] : cell_.customers) {
       if (!client.committed.stored || client.keeps_crashing() || client.is_border()) continue;
       const config::Customer& config = client.committed.stored->config;
       proto::Assign::Client& listed = *assign.add_clients();
       listed.set_address(config.identity.address.value_or(Ipv4Address{}).value);
-      listed.set_outage_ms(static_cast<uint32_t>(longest_outage(client, host.heard_at) / 1ms));
-      const config::Site& site = *customer_.committed.site;
+      // A router that stays away keeps a client recovering long after the border has had its table.
+      const auto since_told = outage_of_told_peers(client, host.heard_at);
+      const bool was_told = since_told && std::ranges::count(client.untold, border.digest()) == 0;
+      listed.set_outage_ms(
+          static_cast<uint32_t>((was_told ? *since_told : longest_outage(client, host.heard_at)) / 1ms));
       for (const auto each : config::imported_targets(site, config)) listed.add_import_targets(raw(each));
       for (const auto each : config::exported_targets(site, config)) listed.add_export_targets(raw(each));
     }
