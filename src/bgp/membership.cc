@@ -23,6 +23,19 @@ bool read_list(Bytes value, bool has_next_hop, std::vector<Membership>& list) {
 
 }  // namespace
 
+// Between a notice's kind and its address: a byte of flags, and one of seconds.
+config::ExtendedCommunity AgedPe::as_target() const {
+  const auto left_s = static_cast<uint64_t>(std::clamp<int64_t>(time_left / 1s, 0, UINT8_MAX));
+  return config::ExtendedCommunity{raw(notice(Notice::aged_pe, address)) | uint64_t{is_doubted} << 40 |
+                                   left_s << 32};
+}
+
+std::optional<AgedPe> AgedPe::from(const Membership& membership) {
+  const uint64_t bits = raw(membership.target);
+  if (bits >> 48 != raw(Notice::aged_pe)) return std::nullopt;
+  return AgedPe{subject_of(membership), static_cast<uint8_t>(bits >> 32) * 1s, (bits >> 40 & 1) != 0};
+}
+
 std::optional<MembershipChanges> read_memberships(Bytes attributes) {
   MembershipChanges changes;
   if (!read_list(find_attribute(attributes, AttributeType::mp_unreach), false, changes.withdrawn) ||

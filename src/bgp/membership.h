@@ -20,6 +20,12 @@ enum class Notice : uint16_t {
   stale_pe = 0xc054,  // to a client, after each kRelaysStaleRoutes: this PE's routes are among the stale ones
   lost_peer,          // these two are between a site's borders; see border/sibling.h
   covered_peer,
+  aged_pe,      // to a client, beside stale_pe; see AgedPe
+  dead_routes,  // to a client that has restarted: routes that died so many ms ago were withdrawn meanwhile
+  lost_client,  // the rest are between a site's borders, like lost_peer
+  covered_client,
+  client_covered_inside,
+  joined_border,  // one of a list, which ends with the address zero
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {
@@ -47,6 +53,16 @@ struct Membership {
 inline Ipv4Address subject_of(const Membership& membership) {
   return {static_cast<uint32_t>(membership.target)};
 }
+
+// For how long a border will yet pass on a PE's stale routes, and whether BFD to their sender has failed.
+struct AgedPe {
+  Ipv4Address address;
+  Duration time_left{};
+  bool is_doubted = false;
+
+  [[nodiscard]] config::ExtendedCommunity as_target() const;
+  static std::optional<AgedPe> from(const Membership& membership);
+};
 
 struct MembershipChanges {
   std::vector<Membership> withdrawn;

@@ -17,8 +17,9 @@ constexpr Duration kWithdrawnWithin = 112s;
 constexpr Duration kWaitForReflector = 5s;
 constexpr Duration kLateKeepalive = 2s;
 
-// Sandboxes retry their connections every 5 s at most, so all are back this long after the first.
-constexpr Duration kWaitForLateClients = 10s;
+// By then a router must have dropped a route that has died, unless that leaves no time to send it a table.
+constexpr Duration kDeadRoutesGoAfter = 110s;
+constexpr Duration kLeastTimeForATable = 3s;
 
 }  // namespace
 
@@ -34,9 +35,9 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
                      config.neighbour().shutdown_message);
   // A session that is down has no reset to take with it the routes that its router can no longer send.
   const SessionSettings& settings = session_.settings();
-  if (settings.remote_asn != old_settings.remote_asn) stale_.flush_stale(routes(context));
-  if (settings.families != old_settings.families) stale_.keep_only(routes(context), settings.families);
-  if (config.neighbour().shutdown && !before.neighbour().shutdown) stale_.flush_all(routes(context));
+  if (settings.remote_asn != old_settings.remote_asn) helper_.stale.flush_stale(routes(context));
+  if (settings.families != old_settings.families) helper_.stale.keep_only(routes(context), settings.families);
+  if (config.neighbour().shutdown && !before.neighbour().shutdown) helper_.stale.flush_all(routes(context));
   if (is_reflector() && customer.identity != old_customer.identity) {
     stop(context, {ErrorCode::config_change}, context.now);
   }
@@ -68,26 +69,32 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
   const Channel* channel = session_.established();
   const bool is_in_step =
       channel != nullptr && !retired() && fresh_routes(context.table) == received_routes(context.table);
-  const Time last_heard = is_in_step ? channel->last_heard() : stale_since_;
-  const auto is_heard_since = [&](Time time) {
-    return is_in_step && std::min(last_heard, relayed_until_) >= time;
+  const Time last_heard = is_in_step ? channel->last_heard() : helper_.stale_since;
+  // Another site's border keeps the promise by its own offer, so only a reflector's loss counts here.
+  const auto relayed_until = [&](Ipv4Address pe) {
+    return std::ranges::binary_search(relayed_pes_, pe) ? relayed_until_ : kNever;
   };
   for (const auto& [address, since, was_heard] : context.silent_pes) {
     const Time withdrawn_by = since + kWithdrawnWithin;
+    const Time heard_at =
+        std::min(last_heard, context.now < withdrawn_by ? relayed_until(address) : relayed_until_);
     // It lives, and our probes do not reach it.
-    if (!was_heard && std::min(last_heard, relayed_until_) >= withdrawn_by) continue;
+    if (!was_heard && heard_at >= withdrawn_by) continue;
     const Time due = was_heard ? withdrawn_by : std::min(withdrawn_by, context.now - kWaitForReflector);
-    const bool is_lost = context.now >= due && !is_heard_since(due);
+    const bool is_lost = context.now >= due && !(is_in_step && heard_at >= due);
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
+  }
+  if (aged_pes_) {
+    rules.expired_next_hops = aged_pes_->expired();
+    const std::vector<Ipv4Address> silent = std::exchange(rules.silent_next_hops, {});
+    std::ranges::set_union(silent, aged_pes_->doubted(), std::back_inserter(rules.silent_next_hops));
   }
   // A reflector that was lost soon after another sandbox's restart may have held routes from before that
   // one's fault.
   const bool is_alive =
       is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive;
   for (const auto& [address, first_fault, last_fault] : context.restarted_pes) {
-    const Time lost_at =
-        std::min(is_alive ? kNever : last_heard,
-                 std::ranges::binary_search(relayed_pes_, address) ? relayed_until_ : kNever);
+    const Time lost_at = std::min(is_alive ? kNever : last_heard, relayed_until(address));
     if (context.now >= first_fault + kWithdrawnWithin && lost_at < last_fault + kWithdrawnWithin)
       rules.lost_next_hops.push_back(address);
   }
@@ -123,6 +130,16 @@ void Peer::on_new_recovery(const Recovery& recovery, Time previous_fault) {
   }
 }
 
+void Peer::note_dead_routes(const PeerContext& context) {
+  if (retired() || is_reflector() || told_ || !context.recovery.active()) return;
+  // One that we have sent them again will be sent their withdrawals.
+  if (!context.has_missed_dead_routes && exporting_ && !context.table.is_sweeping(id_)) return;
+  const Time due =
+      std::max(context.dead_routes_since + kDeadRoutesGoAfter, context.now + kLeastTimeForATable);
+  const Duration too_late_by = context.recovery.forced_end_of_rib(earlier_fault_) - due;
+  if (too_late_by > 0s) earlier_fault_ = std::min(context.recovery.fault(), earlier_fault_) - too_late_by;
+}
+
 std::optional<Time> Peer::last_heard_if_told() const {
   const Channel* channel = session_.established();
   if (!told_ || channel == nullptr || !channel->has_delivered_end_of_rib()) return std::nullopt;
@@ -137,18 +154,17 @@ void Peer::restart(PeerContext& context) {
   // Routes that it has not sent again since an earlier fault keep their deadline.
   const Time stale_until =
       std::min(context.recovery.stale_deadline(),
-               stale_.phase() == StaleRoutes::Phase::inherited ? stale_.deadline() : kNever);
+               helper_.stale.phase() == StaleRoutes::Phase::inherited ? helper_.stale.deadline() : kNever);
   if (const Channel* channel = session_.established()) note_stale_since(context, *channel);
   session_.start(context.now, &context.history);
   stop_export(context.table);
-  awaited_ = {};
-  late_clients_until_ = kNever;
+  helper_.on_down();
   refused_ = {};
   has_sent_table_ = told_ = false;
   if (stale_until > context.now) {
-    stale_.inherit(routes(context), stale_until);
+    helper_.stale.inherit(routes(context), stale_until);
   } else {
-    stale_.flush_all(routes(context));
+    helper_.stale.flush_all(routes(context));
   }
 }
 
@@ -157,7 +173,7 @@ void Peer::restart(PeerContext& context) {
 void Peer::resume(Time now, Duration outage) {
   if (session_.established() != nullptr) resumed_after_ = std::min(resumed_after_, now - outage);
   session_.resume(now, outage);
-  last_update_ = now;
+  helper_.last_update = now;
 }
 
 // The BFD of a peer that restarts may fail with its BGP while it goes on forwarding (RFC 5882, 4.3). So
@@ -165,8 +181,9 @@ void Peer::resume(Time now, Duration outage) {
 void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
   if (session_.established() == nullptr) {
     // After a restart of our own, a peer that says Down is only telling us of our outage.
-    const bool is_our_outage = by_packet && stale_.phase() == StaleRoutes::Phase::inherited;
-    if (stale_.phase() != StaleRoutes::Phase::none && !is_our_outage) set_bfd_down_in_restart(context, true);
+    const bool is_our_outage = by_packet && helper_.stale.phase() == StaleRoutes::Phase::inherited;
+    if (helper_.stale.phase() != StaleRoutes::Phase::none && !is_our_outage)
+      set_bfd_down_in_restart(context, true);
     return;
   }
   if (session_.heeds_bfd_down(context.now, by_packet))
@@ -174,7 +191,7 @@ void Peer::on_bfd_down(PeerContext& context, bool by_packet) {
 }
 
 void Peer::on_adjacency_dead(PeerContext& context) {
-  if (bfd_down_in_restart_) stale_.flush_stale(routes(context));
+  if (bfd_down_in_restart_) helper_.stale.flush_stale(routes(context));
 }
 
 void Peer::set_bfd_down_in_restart(PeerContext& context, bool down) {
@@ -207,12 +224,8 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment, uint8_t
 }
 
 void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
-  if (context.now >= stale_.deadline()) {
-    stale_.on_deadline(context.now, routes(context));
-    context.eventful = true;
-  }
-  if (context.now >= late_clients_until_) stop_waiting_for_late_clients(context);
-  if (context.now >= quiet_deadline()) on_quiet(context);
+  on_helper_event(context, helper_.poll(context.now, routes(context), session_));
+  expire_aged_pes(context);
   // From a timer, as long work waits its turn, for an allowance, and for a shadow that is behind.
   if (context.now >= end_of_rib_deadline(context.recovery)) {
     send_end_of_rib(context);
@@ -224,8 +237,9 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
 }
 
 Time Peer::next_deadline(const Recovery& recovery) const {
-  return std::min({session_.next_deadline(), stale_.deadline(), quiet_deadline(), late_clients_until_,
-                   end_of_rib_deadline(recovery), delivery_deadline(recovery)});
+  return std::min({session_.next_deadline(), helper_.next_deadline(session_),
+                   aged_pes_ ? aged_pes_->next_deadline() : kNever, end_of_rib_deadline(recovery),
+                   delivery_deadline(recovery)});
 }
 
 void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) const {
@@ -245,67 +259,60 @@ void Peer::report_to(Recovery::Progress& progress, const routing::Table& table) 
 void Peer::stop(PeerContext& context, const Notification& why, Time until) {
   Listener listener(*this, context);
   session_.stop(listener.lend(), why, until);
-  stale_.flush_all(routes(context));
+  helper_.stale.flush_all(routes(context));
   has_sent_table_ = true;  // all that will count of it
   overstepped_ = false;
   context.eventful = true;
 }
 
 void Peer::on_established(PeerContext& context, const Channel& channel) {
-  stale_.on_established(context.now, routes(context), channel);
-  // After so long an outage, the reflector's first table lacks the live routes of a sandbox whose restart
-  // time has run out there, and which has yet to reconnect.
-  const bool was_long_away =
-      session_.resets() > 0 && context.now - stale_since_ >= Recovery::kShortestRestartTime;
-  if (is_reflector() && was_long_away && stale_.phase() != StaleRoutes::Phase::inherited)
-    late_clients_until_ = context.now + kWaitForLateClients;
+  helper_.on_established(context.now, routes(context), session_, is_reflector());
   set_bfd_down_in_restart(context, false);
-  awaited_ = channel.families() - AfiSafiSet{AfiSafi::rt_constraint};
-  last_update_ = context.now;
   owes_end_of_rib_ = true;
   refused_next_hop_ = false;
   relayed_until_ = kNever;
   relayed_pes_ = {};
+  if (aged_pes_) {
+    aged_pes_->forget_named();
+    context.table.set_import_rules(id_, import_rules(context));
+  }
   is_closed_by_host_ = false;
   if (context.now - kPeersMargin >= stale_there_until_) stale_there_until_ = kNever;
-  // A peer that has restarted has none of our old routes, and chooses its best paths at End-of-RIB. It keeps
-  // the R bit for a while, so it may yet have some from a session since.
-  if (stale_there_until_ != kNever && channel.has_peer_restarted())
-    stale_there_until_ = context.now + kLongestRefresh;
+  stale_there_until_ =
+      end_of_rib_deadline_on_return(context.now, channel, stale_there_until_, kLongestRefresh);
   if (context.now - kPeersMargin - kLongestRefresh >= resumed_after_) resumed_after_ = kNever;
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
   start_export_if_allowed(context);
   context.eventful = true;
 }
 
-// Makes the sweeps that on_end_of_rib() has put off.
-void Peer::stop_waiting_for_late_clients(PeerContext& context) {
-  late_clients_until_ = kNever;
-  for (const Family family : kFamilies) {
-    if (!awaited_.has(vpn(family))) stale_.flush_stale(routes(context), family);
+void Peer::expire_aged_pes(PeerContext& context) {
+  if (aged_pes_ && aged_pes_->poll(context.now, helper_.has_stale_routes()) && !retired()) {
+    context.table.set_import_rules(id_, import_rules(context));
+    context.eventful = true;
   }
-  context.eventful = true;
 }
 
 void Peer::on_down(PeerContext& context, const Channel& channel, bool graceful) {
   stop_export(context.table);
-  awaited_ = {};
-  late_clients_until_ = kNever;
+  helper_.on_down();
   refused_ = {};
   if (graceful && is_reflector())
     stale_there_until_ = std::min(stale_there_until_, context.now + kLongestRefresh);
   if (graceful) {
     note_stale_since(context, channel);
-    stale_.keep(context.now, routes(context), channel,
-                is_reflector() ? channel.last_heard() + kLongestWithoutReflector : kNever);
+    helper_.stale.keep(context.now, routes(context), channel,
+                       is_reflector() ? channel.last_heard() + kLongestWithoutReflector : kNever);
   } else {
-    stale_.flush_all(routes(context));
+    helper_.stale.flush_all(routes(context));
   }
   context.eventful = true;
 }
 
 void Peer::note_stale_since(const PeerContext& context, const Channel& channel) {
-  if (fresh_routes(context.table) == received_routes(context.table)) stale_since_ = channel.last_heard();
+  const bool has_older_routes = fresh_routes(context.table) != received_routes(context.table);
+  helper_.note_loss(channel, has_older_routes);
+  if (aged_pes_) aged_pes_->on_loss(has_older_routes);
 }
 
 void Peer::stop_export(routing::Table& table) {

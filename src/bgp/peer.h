@@ -6,13 +6,14 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "bgp/advertisement.h"
+#include "bgp/aged_pes.h"
 #include "bgp/peer_config.h"
 #include "bgp/public_routes.h"
 #include "bgp/recovery.h"
 #include "bgp/refused_routes.h"
+#include "bgp/restart_helper.h"
 #include "bgp/session_report.h"
 #include "bgp/shed_pes.h"
-#include "bgp/stale_routes.h"
 #include "bgp/update.h"
 #include "bgp/update_slice.h"
 #include "bgp/usage.h"
@@ -41,6 +42,8 @@ struct PeerContext {
   bool eventful = false;            // set by a peer when something has happened that may concern the others
   bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
   bool has_shed = false;            // a PE has joined `shed_pes`, and nobody may read until the table knows
+  Time dead_routes_since = kNever;  // set by a border; see Notice::dead_routes
+  bool has_missed_dead_routes = false;  // they went before it had sent us its table
 
   [[nodiscard]] Usage usage() const { return {table, budget}; }
 };
@@ -68,6 +71,8 @@ class Peer {
   void retire(PeerContext& context);
   // Another recovery has begun. `previous_fault` is that of the one which was under way, if any.
   void on_new_recovery(const Recovery& recovery, Time previous_fault);
+  // The last owner may have passed on routes of other PEs that a border now says are dead.
+  void note_dead_routes(const PeerContext& context);
   // When it was last heard, if it holds no route from before the latest restart.
   [[nodiscard]] std::optional<Time> last_heard_if_told() const;
   void restart(PeerContext& context);
@@ -78,7 +83,9 @@ class Peer {
   void on_adjacency_dead(PeerContext& context);
   std::optional<ClearObstacle> clear(PeerContext& context, const Clear& clear);  // clear.cc
   void retransmit_now() { session_.retransmit_now(); }
-  void flush_stale(PeerContext& context, Family family) { stale_.flush_stale(routes(context), family); }
+  void flush_stale(PeerContext& context, Family family) {
+    helper_.stale.flush_stale(routes(context), family);
+  }
   bool drop_old_connections() { return session_.drop_old_connections(); }
 
   // False if the segment belongs to no connection, and deserves a reset.
@@ -122,10 +129,10 @@ class Peer {
   [[nodiscard]] routing::PeerId id() const { return id_; }
   [[nodiscard]] const Session& session() const { return session_; }
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
-  [[nodiscard]] bool awaits_late_clients() const { return late_clients_until_ != kNever; }
+  [[nodiscard]] bool is_in_step() const { return helper_.is_in_step(session_); }
   [[nodiscard]] bool is_told() const { return told_; }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
-  [[nodiscard]] bool awaits_end_of_rib() const { return !awaited_.empty(); }
+  [[nodiscard]] bool awaits_end_of_rib() const { return !helper_.awaited.empty(); }
   [[nodiscard]] uint32_t fresh_routes(const routing::Table& table) const;      // those that are not stale
   [[nodiscard]] bool is_closed_by_host() const { return is_closed_by_host_; }  // which was full
   [[nodiscard]] const RefusedRoute* refused_route() const { return refused_.oldest(); }
@@ -136,11 +143,12 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(circuit_, id_, session_, stale_, counters_, last_update_, stale_since_, late_clients_until_,
-            stale_there_until_, resumed_after_, earlier_fault_, awaited_, refreshes_, exporting_,
-            owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_, overstepped_,
-            has_sent_table_, told_);
+    archive(circuit_, id_, session_, helper_.stale, counters_, helper_.last_update, helper_.stale_since,
+            helper_.late_clients_until, stale_there_until_, resumed_after_, earlier_fault_, helper_.awaited,
+            refreshes_, exporting_, owes_end_of_rib_, view_changed_, bfd_down_in_restart_, refused_next_hop_,
+            overstepped_, has_sent_table_, told_);
     archive(refused_, public_routes_, relayed_until_, relayed_pes_, rd_choice_);
+    archive.advisory(aged_pes_.pointer());
     archive.require(!exporting_ || session_.established() != nullptr);
   }
 
@@ -153,7 +161,6 @@ class Peer {
   void enrol(PeerContext& context, const PeerConfig& config);
   void stop(PeerContext& context, const Notification& why, Time until);
   void on_established(PeerContext& context, const Channel& channel);
-  void stop_waiting_for_late_clients(PeerContext& context);
   void on_down(PeerContext& context, const Channel& channel, bool graceful);
   void note_stale_since(const PeerContext& context, const Channel& channel);
   void set_bfd_down_in_restart(PeerContext& context, bool down);
@@ -167,11 +174,11 @@ class Peer {
                       std::span<const Prefix> prefixes);
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
-  void note_relayed_staleness(Time now, Bytes body);
+  void read_notices(PeerContext& context, Bytes body);
+  [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
+  void expire_aged_pes(PeerContext& context);
   void renumber(PeerContext& context);
-  void on_end_of_rib(PeerContext& context, AfiSafi kind);
-  [[nodiscard]] Time quiet_deadline() const;
-  void on_quiet(PeerContext& context);
+  void on_helper_event(PeerContext& context, RestartHelper::Event event);
   void enforce_max_prefix(PeerContext& context);
   // It has broken a `max_prefix` that has no retry.
   [[nodiscard]] bool awaits_new_config() const { return session_.idle_until() == kNever; }
@@ -197,20 +204,17 @@ class Peer {
   Vni circuit_{};
   routing::PeerId id_ = routing::kNoPeer;
   Session session_;
-  StaleRoutes stale_;
+  RestartHelper helper_;
+  Boxed<AgedPes> aged_pes_;  // once a border has named any
   PeerCounters counters_;
   RefusedRoutes refused_;  // in this session
   PublicRoutes public_routes_;
   std::vector<Ipv4Address> relayed_pes_;  // in order; a border's routes by these are stale
-  Time last_update_{};
-  Time stale_since_{};  // when it was last heard in the first session that has left stale routes
   Time relayed_until_ =
       kNever;  // a border has heard no withdrawal of some routes since; see kRelaysStaleRoutes
-  Time late_clients_until_ = kNever;   // while a reflector's End-of-RIB sweeps no stale routes
   Time stale_there_until_ = kNever;    // while the peer may hold routes from a session that was reset
   Time resumed_after_ = kNever;        // the fault, while the peer may hold stale routes from before it
   Time earlier_fault_ = kNever;        // than the recovery's, if the peer has not been told since
-  AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   routing::ByFamily<bool> refreshes_;  // that it has asked for, and that have yet to start
   RdChoice rd_choice_ = RdChoice::configured;
   bool exporting_ = false;

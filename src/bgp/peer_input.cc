@@ -16,9 +16,6 @@ constexpr Duration kPauseInATable = 1s;
 constexpr size_t kMessageCost = 3;
 constexpr size_t kBytesForAPrefix = 64;  // to parse this much costs as much as one prefix
 
-// A peer that does not do graceful restart owes us no End-of-RIB. This much silence stands for one.
-constexpr Duration kQuiet = 5s;
-
 size_t unread_bytes(const Session& session) {
   const Channel* channel = session.established();
   return channel != nullptr ? channel->tcp().readable().size() : 0;
@@ -72,7 +69,8 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
   Effort effort;
   Usage usage = context.usage();
   const size_t unread_before = unread_bytes(session_);
-  const bool was_sending = context.now - last_update_ < kPauseInATable;
+  const bool was_sending = context.now - helper_.last_update < kPauseInATable;
+  const std::vector<Ipv4Address> doubted_before = doubted_pes();
   for (size_t messages = 1; effort.cost < budget; ++messages) {
     if (context.table.spent() >= until || context.table.is_congested() || context.has_shed) break;
     // Routes that are on their way out may be all that is over the limit.
@@ -98,6 +96,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
       answer_for_excess(context);
     }
   }
+  if (doubted_pes() != doubted_before) context.table.set_import_rules(id_, import_rules(context));
   return effort;
 }
 
@@ -119,7 +118,7 @@ std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes bo
   if (!update_) update_.emplace();
   const Dialect dialect{channel.families(), channel.received().four_byte_as, peer_.is_reflector()};
   if (auto error = decode_update(body, dialect, *update_)) return error;
-  if (peer_.config_.is_border() && update_->prefixes() == 0) peer_.note_relayed_staleness(context_.now, body);
+  if (peer_.config_.is_border() && update_->prefixes() == 0) peer_.read_notices(context_, body);
   UpdateSlice slice(context_.table, channel.prefixes_read(), until_);
   peer_.import(context_, channel, *update_, slice);
   prefixes_read_ += slice.taken();
@@ -128,17 +127,26 @@ std::optional<Notification> Peer::Listener::on_update(Channel& channel, Bytes bo
 }
 
 // The border noticed its peer's silence a hold time late at most.
-void Peer::note_relayed_staleness(Time now, Bytes body) {
+void Peer::read_notices(PeerContext& context, Bytes body) {
+  const Time now = context.now;
   const MembershipChanges changes = read_memberships(attributes_of(body)).value_or(MembershipChanges{});
   if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0) {
     relayed_until_ = kNever;
     relayed_pes_ = {};
+    if (aged_pes_) aged_pes_->forget_named();
   }
   for (const Membership& membership : changes.announced) {
     const Ipv4Address pe = subject_of(membership);
     if (membership.target == kRelaysStaleRoutes) {
       relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
       relayed_pes_.clear();
+      if (aged_pes_) aged_pes_->forget_named();
+    } else if (membership.target == notice(Notice::dead_routes, pe)) {
+      context.dead_routes_since = std::min(context.dead_routes_since, now - pe.value * 1ms);
+      context.has_missed_dead_routes |= awaits_end_of_rib();
+    } else if (const auto aged = AgedPe::from(membership)) {
+      if (!aged_pes_) aged_pes_ = std::make_unique<AgedPes>();
+      aged_pes_->name(pe, now + aged->time_left, aged->is_doubted);
     } else if (membership.target == notice(Notice::stale_pe, pe) &&
                !std::ranges::binary_search(relayed_pes_, pe)) {
       relayed_pes_.insert(std::ranges::lower_bound(relayed_pes_, pe), pe);
@@ -146,13 +154,18 @@ void Peer::note_relayed_staleness(Time now, Bytes body) {
   }
 }
 
+std::vector<Ipv4Address> Peer::doubted_pes() const {
+  return aged_pes_ ? aged_pes_->doubted() : std::vector<Ipv4Address>();
+}
+
 void Peer::import(PeerContext& context, const Channel& channel, Update& update, UpdateSlice& slice) {
   const bool is_new = channel.prefixes_read() == 0;
   if (is_new) ++counters_.updates_received;
-  last_update_ = context.now;
+  helper_.last_update = context.now;
   if (is_new && update.damage == Damage::attribute_discarded) ++counters_.attributes_discarded;
   if (update.damage != Damage::none) counters_.last_damaged = update.damaged;
-  if (update.end_of_rib) return on_end_of_rib(context, *update.end_of_rib);
+  if (update.end_of_rib)
+    return on_helper_event(context, helper_.on_end_of_rib(routes(context), *update.end_of_rib));
 
   auto& communities = update.attributes.extended_communities;
   routing::Via marks;
@@ -259,35 +272,16 @@ void Peer::renumber(PeerContext& context) {
   }
 }
 
-void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
-  if (!awaited_.has(kind)) return;
-  awaited_.remove(kind);
-  if (!awaits_late_clients()) stale_.flush_stale(routes(context), family_of(kind));
-  if (awaited_.empty()) has_sent_table_ = true;
-  context.eventful = true;
-}
-
-Time Peer::quiet_deadline() const {
-  if (awaited_.empty()) return kNever;
-  const Channel* channel = session_.established();
-  const bool applies = channel != nullptr && !channel->graceful() && channel->tcp().readable().empty();
-  return applies ? last_update_ + kQuiet : kNever;
-}
-
-// A silence through which the host was paused says nothing of the peer.
-void Peer::on_quiet(PeerContext& context) {
-  if (overslept(context.now, quiet_deadline())) {
-    last_update_ = context.now;
-    return;
-  }
-  for (const AfiSafi kind : kAfiSafis) on_end_of_rib(context, kind);
+void Peer::on_helper_event(PeerContext& context, RestartHelper::Event event) {
+  has_sent_table_ |= event == RestartHelper::Event::whole_table;
+  context.eventful |= event != RestartHelper::Event::none;
 }
 
 // Stale routes count, but a router that has restarted may have changed its prefixes in good faith. So they go
 // before the session does.
 void Peer::enforce_max_prefix(PeerContext& context) {
   if (!config_.limits_prefixes() || received_routes(context.table) <= config_.prefix_limit()) return;
-  stale_.flush_stale(routes(context));
+  helper_.stale.flush_stale(routes(context));
   context.eventful = true;
   if (received_routes(context.table) <= config_.prefix_limit()) return;
   const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;

@@ -76,11 +76,11 @@ json Peer::describe(Time now, const routing::Table& table) const {
               {"advertised", ipv4.advertised + ipv6.advertised}});
   if (!is_reflector()) row["options"] = describe_options(config_.router(), config_.neighbour());
   if (session_.established() != nullptr) {
-    row["session"]["end_of_rib_received"] = awaited_.empty();
+    row["session"]["end_of_rib_received"] = helper_.awaited.empty();
     row["session"]["end_of_rib_sent"] = !owes_end_of_rib_;
   }
   if (advertised_rd() != configured_rd()) row["replacement_rd"] = config::to_string(advertised_rd());
-  if (stale_.deadline() != kNever) row["stale_timer_s"] = to_seconds(stale_.deadline() - now);
+  if (helper_.stale.deadline() != kNever) row["stale_timer_s"] = to_seconds(helper_.stale.deadline() - now);
   if (const auto max_prefix = config_.neighbour().max_prefix) {
     row["max_prefix"] = describe_max_prefix(*max_prefix, received_routes(table));
   }

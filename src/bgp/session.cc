@@ -180,10 +180,16 @@ void Session::stop(const SessionContext& context, const Notification& why, Time 
   awaits_bfd_ = why.code == ErrorCode::bfd_down;
 }
 
-void Session::abort(const SessionContext& context, tcp::SegmentSink& out) {
+void Session::abort(const SessionContext& context, tcp::SegmentSink& out, Ending::Cause cause) {
   Channel& channel = *established();
   channel.tcp().abort(out);
-  end(context, channel, {Ending::Cause::timed_out});
+  end(context, channel, {cause});
+}
+
+void Session::suspend_for_bfd(const SessionContext& context) {
+  reject(context, *established(), {ErrorCode::bfd_down});
+  idle_until_ = context.now + kWaitForBfd;
+  awaits_bfd_ = true;
 }
 
 void Session::configure(const SessionContext& context, SessionSettings settings,

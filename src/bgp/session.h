@@ -110,7 +110,10 @@ class Session {
   // Tells the peer why, and not to keep our routes. No connection is made or accepted before `until`.
   void stop(const SessionContext& context, const Notification& why, Time until);
   // Ends the established session by a TCP reset, which does not wait behind what the peer has not read.
-  void abort(const SessionContext& context, tcp::SegmentSink& out);
+  void abort(const SessionContext& context, tcp::SegmentSink& out,
+             Ending::Cause cause = Ending::Cause::timed_out);
+  // Ends the established session for a failure of BFD, but lets both ends keep their routes.
+  void suspend_for_bfd(const SessionContext& context);
   // Resets the session only for what cannot change under it. A new hold time waits for the next OPEN.
   void configure(const SessionContext& context, SessionSettings settings,
                  std::string_view shutdown_message = {});

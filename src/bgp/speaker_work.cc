@@ -80,6 +80,8 @@ void Speaker::read(PeerContext& context) {
   const auto waiting = static_cast<size_t>(std::ranges::count_if(peers_, &Peer::has_input));
   if (waiting > 1) read_each(std::max<size_t>(kReadBudget / waiting, 1));
   if (!context.has_unowned_excess) read_each(kReadBudget);
+  if (context.dead_routes_since == kNever) return;
+  for (Peer& peer : peers_) peer.note_dead_routes(context);
 }
 
 uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
@@ -135,8 +137,8 @@ void Speaker::review(PeerContext& context) {
 void Speaker::flush_stale_reflectors(PeerContext& context) {
   routing::ByFamily<bool> in_step;
   for (const Peer& peer : peers_) {
-    const Channel* channel = peer.is_reflector() ? peer.session().established() : nullptr;
-    if (channel == nullptr || peer.awaits_end_of_rib() || peer.awaits_late_clients()) continue;
+    if (!peer.is_reflector() || !peer.is_in_step()) continue;
+    const Channel* channel = peer.session().established();
     for (const Family family : kFamilies) in_step[family] |= channel->families().has(vpn(family));
   }
   for (Peer& peer : peers_) {

@@ -42,9 +42,10 @@ PeerContext Border::context_at(Time now) {
           restart_,
           random_,
           history_,
-          stale_reflectors_,
+          named_senders_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
-          relays_stale_routes_};
+          relays_stale_routes_,
+          !sibling_.is_settled(now) && (awaited_clients_ != 0 || relays_stale_routes_)};
 }
 
 // Null for a client, and for a peer that has been removed.
@@ -92,6 +93,7 @@ void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes) {
       return refusals_.add(envelope, *segment, password);
     peer = &add_peer(context, envelope.remote.v4());
     restart_.await_client(peer->address());
+    departed_.erase(peer->address());
   }
   if (!peer->on_segment(context, *segment))
     refusals_.add(envelope, *segment, *peer->session().settings().md5_password);
@@ -102,28 +104,10 @@ void Border::on_segment(Time now, const bgp::Envelope& envelope, Bytes bytes) {
 
 void Border::configure(Time now, std::shared_ptr<const config::Packed> config) {
   config_ = std::move(config);
-  const std::vector<Ipv4Address> clusters_before = site_clusters_;
-  list_clusters();
   PeerContext context = context_at(now);
   if (running_) apply_config(context);
-  if (site_clusters_ != clusters_before) {
-    for_each_peer([&](Peer& peer) {
-      if (peer.is_reflector()) peer.ask_for_routes(context);
-    });
-  }
+  review_joined_sites(now);
   conclude(now);
-}
-
-void Border::list_clusters() {
-  own_clusters_.clear();
-  site_clusters_.clear();
-  if (!site().borders) return;
-  own_clusters_ = site_clusters_ = site().borders->addresses;
-  for (const config::BorderPeer& peer : site().borders->peers) {
-    if (peer.role == config::PeerRole::site && !peer.shutdown) site_clusters_.push_back(peer.address);
-  }
-  std::ranges::sort(own_clusters_);
-  std::ranges::sort(site_clusters_);
 }
 
 void Border::apply_config(PeerContext& context) {
@@ -178,7 +162,9 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
        cost += kPolledPeerCost) {
     const Ipv4Address address = timers_.begin()->second;
     PeerContext context = context_at(now);
-    peers_.at(address).peer.poll(context, sink);
+    Peer& peer = peers_.at(address).peer;
+    peer.poll(context, sink);
+    if (peer.take_question(now)) sibling_.ask_about_client(now, address);
     update_status(address);
     forget_if_gone(context, address);
   }
@@ -188,10 +174,18 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
 Time Border::next_deadline() const {
   if (!refusals_.empty()) return Time{};
   return std::min({restart_.next_deadline(), sibling_.session().next_deadline(), paused_until_,
-                   timers_.empty() ? kNever : timers_.begin()->first});
+                   refresh_reflectors_at_, timers_.empty() ? kNever : timers_.begin()->first});
 }
 
 void Border::resume(Time now, Duration outage) {
+  // After a silence that has ended every session, the table is as old as that of a copy that is behind.
+  Duration silence = Duration::max();
+  for (const auto& [address, entry] : peers_) {
+    const bgp::Session& session = entry.peer.session();
+    if (session.established() != nullptr) silence = std::min(silence, session.overdue_silence(now));
+    if (silence == 0s) break;
+  }
+  if (silence != Duration::max() && silence > kLongestHold) return restart(now, silence);
   sibling_.resume(now, outage);
   for_each_peer([&](Peer& peer) {
     PeerContext context = context_at(now);
@@ -203,7 +197,8 @@ void Border::resume(Time now, Duration outage) {
 // A border forwards no packets, so the routes of a copy that is behind are of no use. Sent again, they could
 // bring back what has been withdrawn. But the copy knows the clients better than the leader does.
 void Border::restart(Time now, std::optional<Duration> outage, const std::optional<bgp::ToldPeers>& told) {
-  const Time fault = std::min(outage ? now - *outage : kNever, restart_.fault());
+  const Faults faults = date_faults(now, outage, told);
+  const Time fault = faults.of_most;
   std::optional<std::vector<bgp::KnownClient>> clients;
   if (running_ && restart_.stage() != Restart::Stage::clients_unknown) {
     clients = known_clients(now, std::min(now, fault));
@@ -234,13 +229,44 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
     if (!restart_.active() || peer.session().settings().shutdown) return;
     restart_.await_outside(peer.address());
     peer.note_fault(restart_.fault());
+    if (faults.of_untold.contains(peer.address())) peer.note_fault(faults.of_untold.at(peer.address()));
+    peer.presume_joined(now);
   });
   for (const bgp::KnownClient& client : std::move(clients).value_or(std::vector<bgp::KnownClient>())) {
     if (!restart_.active() || client.imports.empty() || peers_.contains(client.address)) continue;
     add_peer(context, client.address).expect(context, client.imports);
     update_status(client.address);
   }
+  review_joined_sites(now);
   conclude(now);
+}
+
+// One peer that stays away keeps a restart going, and until it is over the gate dates every fault by the
+// first. That is too early for the peers which have had End-of-RIB since.
+Border::Faults Border::date_faults(Time now, std::optional<Duration> outage,
+                                   const std::optional<bgp::ToldPeers>& told) const {
+  const Time first = std::min(outage ? now - *outage : kNever, restart_.fault());
+  Faults faults{first};
+  if (first == kNever) return faults;
+  if (running_) {
+    Time last_heard = first;
+    for (const Ipv4Address address : outside_) {
+      const Peer& peer = peers_.at(address).peer;
+      if (peer.may_hold_stale_routes()) {
+        faults.of_untold[address] = peer.fault();
+      } else if (const bgp::Channel* channel = peer.session().established()) {
+        last_heard = std::max(last_heard, channel->last_heard());
+      }
+    }
+    if (restart_.active()) faults.of_most = last_heard;
+  } else if (told && !told->but_for.empty() && site().borders) {
+    faults.of_most = std::clamp(now - told->outage, std::min(first, now), now);
+    for (const config::BorderPeer& peer : site().borders->peers) {
+      if (std::ranges::count(told->but_for, key_of(peer.address).digest()) != 0)
+        faults.of_untold[peer.address] = first;
+    }
+  }
+  return faults;
 }
 
 std::vector<bgp::KnownClient> Border::known_clients(Time now, Time fault) const {
@@ -291,6 +317,7 @@ bool Border::finish_loading(bool is_sound) {
     peers_.clear();
     return false;
   }
+  list_clusters();
   for_each_peer([](Peer& /*peer*/) {});
   has_outside_changed_ = false;
   return true;
@@ -313,6 +340,7 @@ void Border::forget_if_gone(PeerContext& context, Ipv4Address address) {
   if (!entry.peer.is_gone()) return;
   const bool is_configured = config_of(address) != nullptr;
   if (is_configured && !entry.peer.is_client()) return;
+  if (entry.peer.has_left()) note_departure(context.now, address);
   set_status(address, entry, {});
   outside_.erase(address);
   rib_.remove_peer(address);
@@ -330,85 +358,17 @@ void Border::conclude(Time now) {
     }
   }
   for (const Ipv4Address address : news.peers) update_status(address);
+  pass_on_deaths(now, news.dead);
   consult_sibling(now);
+  if (sibling_.take_joined_change() || has_outside_changed_) review_joined_sites(now);
+  if (now >= refresh_reflectors_at_) refresh_reflectors(now);
   if (has_outside_changed_) {
     has_outside_changed_ = false;
     flush_outvoted_reflectors();
     review_stale_routes();
   }
+  release_held_peers();
   if (restart_.active()) advance_restart(now);
-}
-
-// Reflectors that carry an RD all carry the same routes of it. So once one has sent its table, the stale
-// routes of another could only outvote its withdrawals.
-void Border::flush_outvoted_reflectors() {
-  for (const Ipv4Address lost : outside_) {
-    const Peer& peer = peers_.at(lost).peer;
-    if (!peer.is_reflector() || !peer.has_stale_routes()) continue;
-    for (const Ipv4Address live : outside_) {
-      const Peer& other = peers_.at(live).peer;
-      if (live != lost && other.is_reflector() && other.is_in_step()) rib_.flush_stale_beside(lost, live);
-    }
-    update_status(lost);
-  }
-}
-
-void Border::consult_sibling(Time now) {
-  sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
-  for (const Ipv4Address address : sibling_.take_covered()) {
-    if (!outside_.contains(address)) continue;
-    peers_.at(address).peer.flush_stale(rib_);
-    update_status(address);
-  }
-  if (!has_outside_changed_) return;
-  Sibling::Peers lost;
-  std::ranges::copy_if(outside_, std::inserter(lost, lost.end()),
-                       [&](Ipv4Address each) { return peers_.at(each).peer.is_lost(); });
-  sibling_.ask(now, std::move(lost));
-}
-
-// A peer that only the other border has is stood in for by those of its role that only we have. The config
-// does not say by which of them, so all must be in step. They may have been lost together with it, so each
-// must have spoken since.
-bool Border::is_covered(Ipv4Address lost, Time since) const {
-  if (!running_ || !site().borders) return false;
-  const std::vector<config::BorderPeer>& peers = site().borders->peers;
-  const auto theirs = std::ranges::find(peers, lost, &config::BorderPeer::address);
-  if (theirs == peers.end() || theirs->is_peer_of(id_)) return false;
-  bool has_any = false;
-  for (const config::BorderPeer& ours : peers) {
-    if (ours.border != id_ || ours.role != theirs->role) continue;
-    const Peer& peer = peers_.at(ours.address).peer;
-    if (!peer.is_in_step() || peer.session().established()->last_heard() <= since) return false;
-    has_any = true;
-  }
-  return has_any;
-}
-
-void Border::review_stale_routes() {
-  bool relays = false;
-  std::vector<Ipv4Address> reflectors;
-  for (const Ipv4Address address : outside_) {
-    const Peer& peer = peers_.at(address).peer;
-    relays |= peer.has_stale_routes();
-    if (peer.has_stale_routes() && peer.is_reflector()) reflectors.push_back(address);
-  }
-  if (relays == relays_stale_routes_ && reflectors == stale_reflectors_) return;
-  relays_stale_routes_ = relays;
-  stale_reflectors_ = std::move(reflectors);
-  next_to_tell_ = Ipv4Address{};
-}
-
-void Border::tell_clients_of_stale_routes(Time now) {
-  constexpr int kToldInASlice = 64;
-  for (int told = 0; next_to_tell_ && told < kToldInASlice; ++told) {
-    const auto next = peers_.lower_bound(*next_to_tell_);
-    if (next == peers_.end()) return next_to_tell_.reset();
-    const Ipv4Address address = (*next).first;
-    next_to_tell_ = Ipv4Address{address.value + 1};
-    if (Peer& peer = peers_.at(address).peer; peer.is_client()) peer.tell_of_stale_routes(context_at(now));
-    update_status(address);
-  }
 }
 
 void Border::update_status(Ipv4Address address) {
@@ -417,16 +377,20 @@ void Border::update_status(Ipv4Address address) {
   const bgp::Session& session = peer.session();
   set_status(address, entry,
              {.deadline = peer.next_deadline(rib_),
-              .stale_since = peer.is_client() ? peer.stale_since() : kNever,
+              .stale_since = peer.is_client() ? peer.stale_outside_since() : kNever,
               .buffered_bytes = static_cast<uint32_t>(peer.allocated_bytes()),
               .is_up = !peer.is_client() && session.established() != nullptr,
               .is_in_step = !peer.is_client() && peer.is_in_step(),
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = peer.can_read(rib_),
               .is_backlogged = peer.is_client() && is_half_unread(session),
-              .can_write =
-                  can_send_updates(peer) || peer.owes_stale_pes() || peer.can_send_end_of_rib(rib_, restart_),
-              .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address)});
+              .can_write = can_send_updates(peer) || peer.owes_stale_pes(rib_) ||
+                           peer.can_send_end_of_rib(rib_, restart_),
+              .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address),
+              .is_joined = peer.is_joined(),
+              .is_held = peer.is_held(),
+              .is_doubted = peer.is_doubted(),
+              .is_awaited = peer.is_client() && !peer.is_in_step()});
 }
 
 void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& status) {
@@ -443,10 +407,13 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
   keep_in(backlogged_, address, before.is_backlogged, status.is_backlogged);
   keep_in(writers_, address, before.can_write, status.can_write);
   keep_in(incomplete_, address, before.is_incomplete, status.is_incomplete);
+  keep_in(held_, address, before.is_held, status.is_held);
+  awaited_clients_ = awaited_clients_ + status.is_awaited - before.is_awaited;
   buffered_bytes_ += uint64_t{status.buffered_bytes} - before.buffered_bytes;
   established_ = established_ + status.is_up - before.is_up;
   if (before.is_up && !status.is_up) ++sessions_lost_;
-  has_outside_changed_ |= before.is_stale != status.is_stale || before.is_in_step != status.is_in_step;
+  has_outside_changed_ |= before.is_stale != status.is_stale || before.is_in_step != status.is_in_step ||
+                          before.is_joined != status.is_joined || before.is_doubted != status.is_doubted;
 }
 
 }  // namespace perch::border

@@ -27,6 +27,10 @@ class Border {
     bool is_backlogged = false;  // a client, over half of whose receive buffer is unread
     bool can_write = false;
     bool is_incomplete = false;
+    bool is_joined = false;
+    bool is_held = false;
+    bool is_doubted = false;
+    bool is_awaited = false;  // a client that is not in step
   };
 
   struct Entry {
@@ -129,12 +133,19 @@ class Border {
     Ipv4Address any;
   };
 
+  // Since when peers outside may hold dead routes of the last owner.
+  struct Faults {
+    Time of_most = kNever;
+    std::map<Ipv4Address, Time> of_untold;
+  };
+
   template <class Archive>
   void saved_fields(Archive& archive) {
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
-            last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, stale_reflectors_,
+            last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, named_senders_,
             reviewed_targets_, history_);
-    archive.advisory(next_to_tell_);
+    archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
+                     reflectors_refreshed_at_);
   }
 
   bool finish_loading(bool is_sound);
@@ -146,7 +157,11 @@ class Border {
   [[nodiscard]] bool may_be_client(const IpAddress& address) const;
   Peer* find(const IpAddress& address);
   Peer& add_peer(PeerContext& context, Ipv4Address address);
-  void list_clusters();
+  [[nodiscard]] bgp::PeerKey key_of(Ipv4Address peer) const {
+    return {site().core.vni, IpAddress::from(peer)};
+  }
+  [[nodiscard]] Faults date_faults(Time now, std::optional<Duration> outage,
+                                   const std::optional<bgp::ToldPeers>& told) const;
   void apply_config(PeerContext& context);
   [[nodiscard]] std::vector<bgp::KnownClient> known_clients(Time now, Time fault) const;
   void for_each_peer(absl::FunctionRef<void(Peer&)> action);
@@ -154,13 +169,23 @@ class Border {
 
   // Each input ends with this, which passes on what it has changed.
   void conclude(Time now);
-  void flush_outvoted_reflectors();
-  void consult_sibling(Time now);
-  [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;
-  void review_stale_routes();
-  void tell_clients_of_stale_routes(Time now);
   void update_status(Ipv4Address address);
   void set_status(Ipv4Address address, Entry& entry, const PeerStatus& status);
+
+  // border_losses.cc
+  void flush_outvoted_reflectors();
+  void consult_sibling(Time now);
+  void answer_about_client(Time now, Ipv4Address address);
+  [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;
+  [[nodiscard]] bool reaches_all_of_siblings_peers() const;
+  void note_departure(Time now, Ipv4Address client);
+  void release_held_peers();
+  void pass_on_deaths(Time now, std::span<const RibNews::Dead> deaths);
+  void list_clusters();
+  void review_joined_sites(Time now);
+  void refresh_reflectors(Time now);
+  void review_stale_routes();
+  void tell_clients_of_stale_routes(Time now);
 
   // border_work.cc
   void take_turns(const std::set<Ipv4Address>& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
@@ -184,12 +209,18 @@ class Border {
   Random random_;
   Turns last_reader_;
   Turns last_writer_;
-  uint32_t earlier_resets_ = 0;                // before the last restart
-  std::vector<Ipv4Address> stale_reflectors_;  // these two, as the clients were last told
+  uint32_t earlier_resets_ = 0;             // before the last restart
+  std::vector<Ipv4Address> named_senders_;  // these three, as the clients were last told
+  std::vector<Ipv4Address> doubted_senders_;
   bool relays_stale_routes_ = false;
   std::optional<Ipv4Address> next_to_tell_;  // while some have yet to be
   bool running_ = false;
   bgp::SessionHistory history_;
+  std::map<Ipv4Address, Time> departed_;  // the clients that have lately taken their leave, and when
+  std::set<Ipv4Address>
+      apart_;  // other sites' borders that are configured, but whose routes neither of ours has
+  Time refresh_reflectors_at_ = kNever;  // after a change of those
+  Time reflectors_refreshed_at_{};
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;
@@ -200,6 +231,8 @@ class Border {
   std::set<Ipv4Address> backlogged_;
   std::set<Ipv4Address> writers_;
   std::set<Ipv4Address> incomplete_;  // peers that are up, and some of whose wanted routes were not kept
+  std::set<Ipv4Address> held_;
+  uint32_t awaited_clients_ = 0;
   uint64_t buffered_bytes_ = 0;
   uint32_t established_ = 0;
   bool has_outside_changed_ = false;  // false between inputs

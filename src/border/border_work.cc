@@ -70,7 +70,7 @@ void Border::write(PeerContext& context, Peer& peer, Cost allowance) {
     peer.send_updates(context, allowance, SIZE_MAX);
   }
   peer.send_end_of_rib(context);
-  peer.name_stale_pes(context);
+  peer.name_stale_pes(context, [this](Ipv4Address each) -> const Peer& { return peers_.at(each).peer; });
 }
 
 bool Border::can_send_updates(const Peer& peer) const {

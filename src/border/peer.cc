@@ -15,8 +15,9 @@ constexpr uint16_t kBufferKb = 128;
 constexpr uint64_t kBeats = 32;
 constexpr Duration kBetweenBeats = 70ms;
 
-// Another vendor's router may leave out End-of-RIB for RT constraint (RFC 4684, 6).
-constexpr Duration kMembershipsWithin = 5s;
+// By then a client that lives has connected again, and the sibling has lost one that is dead.
+constexpr Duration kAskSiblingAfter = 5s;
+constexpr Duration kBetweenQuestions = 2s;
 
 }  // namespace
 
@@ -64,7 +65,7 @@ Buffer Peer::Listener::missing_capability(const bgp::Open& received) const {
 }
 
 Peer::Peer(PeerContext& context, Ipv4Address address, const config::BorderPeer* config)
-    : session_(settings_for(context.config, address, config), context.now) {
+    : session_(settings_for(context.config, address, config), context.now), is_apart_(true) {
   context.rib.add_peer(address, config == nullptr);
   session_.start(context.now);
   configure(context, config);
@@ -83,9 +84,10 @@ void Peer::configure(PeerContext& context, const config::BorderPeer* config) {
 void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until, std::string_view message) {
   Listener listener(*this, context);
   session_.stop(listener.lend(), bgp::with_message(why, message), until);
-  stale_.flush_all(routes(context.rib));
+  helper_.stale.flush_all(routes(context.rib));
   end_memberships(context.rib);
   context.restart.on_table(address());
+  is_apart_ = true;
 }
 
 // A peer that has ended its session meanwhile holds stale routes, as after a restart.
@@ -96,10 +98,41 @@ void Peer::resume(PeerContext& context, Duration outage) {
   session_.start(context.now, is_client() ? nullptr : &context.history);
 }
 
+// The BFD of a peer that restarts may fail with its BGP while it goes on forwarding (RFC 5882, 4.3), so
+// routes that are stale already become a last resort. No packet crosses another site's border, so its gates
+// may forward on, and the same goes for its routes.
 void Peer::on_bfd(PeerContext& context, bool up, bool by_packet) {
   if (up) return session_.on_bfd_up(context.now);
-  if (session_.heeds_bfd_down(context.now, by_packet))
-    stop(context, bgp::ErrorCode::bfd_down, context.now + bgp::kWaitForBfd);
+  is_doubted_ |= session_.established() == nullptr && has_stale_routes();
+  if (!session_.heeds_bfd_down(context.now, by_packet)) return;
+  if (role_ != config::PeerRole::site)
+    return stop(context, bgp::ErrorCode::bfd_down, context.now + bgp::kWaitForBfd);
+  Listener listener(*this, context);
+  session_.suspend_for_bfd(listener.lend());
+  has_fallen_silent_ = is_doubted_ = true;
+}
+
+void Peer::presume_joined(Time now) {
+  is_apart_ = false;
+  apart_at_ = now + bgp::kWaitForLateClients;
+}
+
+void Peer::release(Rib& rib) {
+  held_until_ = kNever;
+  start_export(rib);
+}
+
+bool Peer::take_question(Time now) {
+  if (now < ask_at_) return false;
+  ask_at_ = has_stale_routes() ? now + kBetweenQuestions : kNever;
+  return has_stale_routes();
+}
+
+bool Peer::has_left() const {
+  const bgp::Ending* ending = session_.last_ending();
+  return is_client() && session_.established() == nullptr && ending != nullptr &&
+         ending->cause == bgp::Ending::Cause::received &&
+         cause_of(ending->notification) == bgp::ErrorCode::deconfigured;
 }
 
 void Peer::note_fault(Time fault) {
@@ -116,6 +149,10 @@ void Peer::expect(PeerContext& context, std::span<const Target> imports) {
 
 bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
   Listener listener(*this, context);
+  const auto unacknowledged = [this] {
+    return session_.established() != nullptr ? session_.established()->tcp().unacknowledged() : 0;
+  };
+  const size_t unacknowledged_before = unacknowledged();
   const auto reception = session_.on_segment(listener.lend(), segment);
   if (reception == bgp::Session::Reception::bad_signature) {
     ++counters_.bad_signatures;
@@ -123,19 +160,38 @@ bool Peer::on_segment(PeerContext& context, const tcp::Segment& segment) {
   }
   // An End-of-RIB counts once it has arrived: the connection may yet be lost with it.
   const bgp::Channel* channel = session_.established();
-  if (channel != nullptr && channel->has_delivered_end_of_rib()) end_of_rib_by_ = kNever;
+  if (channel != nullptr && channel->has_delivered_end_of_rib()) {
+    end_of_rib_by_ = kNever;
+    is_told_ = true;
+  }
+  due_withdrawals_.on_acknowledged(unacknowledged_before - std::min(unacknowledged_before, unacknowledged()));
   session_.drop_old_connections();
   return reception != bgp::Session::Reception::unwanted;
 }
 
 void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   const Time now = context.now;
-  if (now >= stale_.deadline()) stale_.on_deadline(now, routes(context.rib));
+  on_helper_event(context, helper_.poll(now, routes(context.rib), session_));
+  if (now >= keep_inside_at_) {
+    keep_inside_at_ = stale_outside_since_ = kNever;
+    if (has_stale_routes()) context.rib.keep_stale_inside(address());
+  }
+  if (now >= apart_at_) {
+    apart_at_ = kNever;
+    is_apart_ = true;
+  }
+  if (now >= held_until_) release(context.rib);
+  if (now >= targets_awaited_until_) targets_awaited_until_ = kNever;
   if (now >= memberships_by_ && memberships_by_ != kOverdue) end_memberships(context.rib);
   refresh_if_due(context);
 
   Listener listener(*this, context);
-  if (renews_offer_) session_.abort(listener.lend(), out);
+  if (renews_offer_) session_.abort(listener.lend(), out, bgp::Ending::Cause::restarted);
+  if (now >= due_withdrawals_.next_deadline()) {
+    due_withdrawals_.poll(now, context.rib, address(), *session_.established());
+    // The next session has its F bits clear, and begins with End-of-RIB.
+    if (now >= due_withdrawals_.due_by()) session_.abort(listener.lend(), out);
+  }
   if (now >= end_of_rib_deadline()) {
     if (owes_end_of_rib_) {
       write_end_of_routes(now);
@@ -160,9 +216,10 @@ Time Peer::next_deadline(const Rib& rib) const {
   Time refresh_at = kNever;
   if (session_.established() != nullptr && rib.lacks_routes_of(address()))
     refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
-  return std::min({session_.next_deadline(), stale_.deadline(),
-                   memberships_by_ != kOverdue ? memberships_by_ : kNever, end_of_rib_deadline(),
-                   refresh_at});
+  return std::min({session_.next_deadline(), helper_.next_deadline(session_),
+                   due_withdrawals_.next_deadline(), targets_awaited_until_, held_until_, ask_at_,
+                   keep_inside_at_, apart_at_, memberships_by_ != kOverdue ? memberships_by_ : kNever,
+                   end_of_rib_deadline(), refresh_at});
 }
 
 bool Peer::continues_predecessor(const PeerContext& context) const {
@@ -177,7 +234,7 @@ bgp::Open Peer::offer(const PeerContext& context) const {
                  .families = settings.families,
                  .four_byte_as = true,
                  .route_refresh = true};
-  const bool restarted = context.restart.active();
+  const bool restarted = context.restart.active() && !is_told_;
   if (is_client()) {
     bgp::offer_restart(open, kOfferToClients, restarted, true);
   } else {
@@ -191,10 +248,16 @@ bgp::Open Peer::offer(const PeerContext& context) const {
 
 void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   Rib& rib = context.rib;
-  stale_.on_established(context.now, routes(rib), channel);
+  helper_.on_established(context.now, routes(rib), session_, is_reflector());
+  end_of_rib_by_ = bgp::end_of_rib_deadline_on_return(context.now, channel, end_of_rib_by_, kEndOfRibAfter);
+  // If it was we who were out of reach, our table has routes that were withdrawn meanwhile, and lacks those
+  // that we have given up on. The others are back within moments, and this peer has the sibling's routes.
+  if (has_fallen_silent_ && context.may_have_been_cut_off && !context.restart.active())
+    held_until_ = std::min(context.now + bgp::kWaitForLateClients, end_of_rib_by_ - kDeliveryTime);
+  ask_at_ = apart_at_ = kNever;
+  is_doubted_ = false;
   rib.forget_discarded(address());
   refresh_at_ = kNever;
-  awaited_ = channel.families() - bgp::AfiSafiSet{AfiSafi::rt_constraint};
   owes_end_of_rib_ = true;
   awaits_restart_ = context.restart.active();
   fed_targets_ = ended_targets_ = 0;
@@ -202,7 +265,9 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   has_short_offer_ = channel.graceful() && continues_predecessor(context);
   // Until End-of-RIB for them, the memberships of its last session count too.
   if (channel.families().has(AfiSafi::rt_constraint)) {
-    memberships_by_ = context.now + (is_reflector() ? kMembershipsWithin : kEndOfRibAfter);
+    memberships_by_ = context.now + (is_reflector() ? kOfferToClients : kEndOfRibAfter);
+    if (is_reflector()) targets_awaited_until_ = context.now + kMembershipsWithin;
+    tell_of_dead_routes(context.now);
     send_all_memberships(context);
   } else {
     add_membership(context, {});
@@ -214,25 +279,40 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
 // What it has asked for stays, so the routes that it imports stay too.
 void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool graceful) {
   Rib& rib = context.rib;
+  const bool has_older_routes =
+      has_stale_routes() && (rib.counts(address()).stale != 0 || rib.has_walks(address()));
+  helper_.note_loss(channel, has_older_routes);
+  helper_.on_down();
+  forget_dead_routes(channel.last_heard());
+  end_of_rib_by_ = std::min(end_of_rib_by_, std::exchange(due_withdrawals_, {}).due_by());
+  held_until_ = targets_awaited_until_ = kNever;
+  // A reflector's copy of that site's routes may be as stale as ours, so it is taken only just before ours
+  // go.
+  if (is_joined())
+    apart_at_ = graceful ? channel.last_heard() + offer_of(context.id) - channel.hold_time() - kDeliveryTime
+                         : context.now;
   rib.stop_export(address());
   mark_memberships_stale();
   memberships_by_ = channel.last_heard() + kOfferToClients;
   owes_end_of_rib_ = owes_end_of_memberships_ = has_short_offer_ = renews_offer_ = false;
   has_fallen_silent_ = context.now >= channel.last_heard() + channel.hold_time();
-  awaited_ = {};
-  if (!has_stale_routes()) stale_since_ = channel.last_heard();
 
   if (!graceful) {
     end_of_rib_by_ = kNever;
-    stale_.flush_all(routes(rib));
+    helper_.stale.flush_all(routes(rib));
     end_memberships(rib);
     context.restart.on_table(address());
   } else if (is_client()) {
     // Whatever it has offered: a sandbox's own 110 s leave nothing for the loss of its border.
-    stale_.inherit(routes(rib), stale_since_ + patience_of(context.id));
+    helper_.stale.inherit(routes(rib), helper_.stale_since + kPatienceInside);
+    if (!has_older_routes || stale_outside_since_ == kNever) stale_outside_since_ = channel.last_heard();
+    if (patience_of(context.id) < kPatienceInside)
+      keep_inside_at_ = stale_outside_since() + patience_of(context.id);
+    ask_at_ = context.now + kAskSiblingAfter;
   } else {
     note_fault(std::min(channel.last_heard(), context.oldest_stale));
-    stale_.keep(context.now, routes(rib), channel, channel.last_heard() + bgp::kLongestWithoutReflector);
+    helper_.stale.keep(context.now, routes(rib), channel,
+                       channel.last_heard() + bgp::kLongestWithoutReflector);
   }
 }
 

@@ -3,9 +3,10 @@
 // One session of a border, joined to its RIB: with a client, or with a peer outside the site.
 
 #include "bgp/membership.h"
+#include "bgp/restart_helper.h"
 #include "bgp/session_report.h"
-#include "bgp/stale_routes.h"
 #include "bgp/update.h"
+#include "border/due_withdrawals.h"
 #include "border/restart.h"
 #include "border/rib.h"
 #include "config/site.h"
@@ -25,9 +26,10 @@ struct PeerContext {
   Restart& restart;
   Random& random;
   bgp::SessionHistory& history;
-  std::span<const Ipv4Address> stale_reflectors;  // in order
-  Time oldest_stale = kNever;        // since when a client has been gone whose routes are still passed on
-  bool relays_stale_routes = false;  // of a peer outside
+  std::span<const Ipv4Address> named_senders;  // in order; clients are told the PEs of their stale routes
+  Time oldest_stale = kNever;          // since when a client has been gone whose routes are still passed on
+  bool relays_stale_routes = false;    // of a peer outside
+  bool may_have_been_cut_off = false;  // and not all whose routes it has are back
 };
 
 // Without `outside`, for a session inside the site.
@@ -54,7 +56,15 @@ class Peer {
   void note_fault(Time fault);
   // For a client of the last owner. The routes that it imports are gathered before it is back.
   void expect(PeerContext& context, std::span<const Target> imports);
-  void flush_stale(Rib& rib) { stale_.flush_stale(routes(rib)); }
+  void flush_stale(Rib& rib) { helper_.stale.flush_stale(routes(rib)); }
+  // It is about to be sent the withdrawals of routes that can have died at `died_at`.
+  void note_dead_routes(Time now, TableKey table, Time died_at);
+  // Another site's border, which had a session with our last owner, if at all, until just now.
+  void presume_joined(Time now);
+  // Ends the wait that on_established() began.
+  void release(Rib& rib);
+  // Whether it is time to ask the sibling about this client.
+  bool take_question(Time now);
   // Has the session opened again, gracefully, if it offers the peer less than a new one would.
   void renew_offer() { renews_offer_ = has_short_offer_; }
 
@@ -76,8 +86,11 @@ class Peer {
     border::send_membership(now, session_, target, is_announced);
   }
   void tell_of_stale_routes(const PeerContext& context);  // see bgp::kRelaysStaleRoutes
-  [[nodiscard]] bool owes_stale_pes() const { return stale_pes_from_.has_value(); }
-  void name_stale_pes(const PeerContext& context);  // a slice of them
+  [[nodiscard]] bool owes_stale_pes(const Rib& rib) const {
+    return stale_pes_from_ && !rib.has_walks(address());
+  }
+  // A slice of them.
+  void name_stale_pes(const PeerContext& context, absl::FunctionRef<const Peer&(Ipv4Address)> peer_at);
   void ask_for_routes(PeerContext& context);
 
   [[nodiscard]] nlohmann::json describe(Time now, const Rib& rib) const;  // report.cc
@@ -88,13 +101,27 @@ class Peer {
   [[nodiscard]] bool is_client() const { return !role_; }
   [[nodiscard]] bool is_reflector() const { return role_ == config::PeerRole::reflector; }
   // It is up, and has sent its whole table.
-  [[nodiscard]] bool is_in_step() const { return session_.established() != nullptr && awaited_.empty(); }
-  [[nodiscard]] bool has_stale_routes() const { return stale_.phase() != bgp::StaleRoutes::Phase::none; }
+  [[nodiscard]] bool is_in_step() const { return helper_.is_in_step(session_); }
+  [[nodiscard]] bool has_stale_routes() const { return helper_.has_stale_routes(); }
   // Its stale routes are of no use if the other border has a peer in its place. Another site's border that
   // has restarted is not lost: it keeps the routes of slow sandboxes for longer than its sibling may.
   [[nodiscard]] bool is_lost() const { return has_stale_routes() && (is_reflector() || has_fallen_silent_); }
   [[nodiscard]] bool may_hold_stale_routes() const { return end_of_rib_by_ != kNever; }
-  [[nodiscard]] Time stale_since() const { return has_stale_routes() ? stale_since_ : kNever; }
+  [[nodiscard]] Time stale_since() const { return has_stale_routes() ? helper_.stale_since : kNever; }
+  // The same for those of a client's stale routes that still leave the site.
+  [[nodiscard]] Time stale_outside_since() const { return std::max(stale_since(), stale_outside_since_); }
+  // This outlasts its stale routes.
+  [[nodiscard]] Time last_lost_at() const { return helper_.stale_since; }
+  // Since when it may hold dead routes of ours.
+  [[nodiscard]] Time fault() const {
+    return may_hold_stale_routes() ? end_of_rib_by_ - kEndOfRibAfter : kNever;
+  }
+  [[nodiscard]] bool is_doubted() const { return is_doubted_ && has_stale_routes(); }
+  [[nodiscard]] bool is_held() const { return held_until_ != kNever; }
+  // A client whose customer has been deleted.
+  [[nodiscard]] bool has_left() const;
+  // Another site's border whose routes we have, or can expect at once.
+  [[nodiscard]] bool is_joined() const { return role_ == config::PeerRole::site && !is_apart_; }
   // It has no connection, no routes and no memberships, so nothing is lost by forgetting it.
   [[nodiscard]] bool is_gone() const {
     return !session_.has_connections() && !has_stale_routes() && memberships_.empty();
@@ -109,18 +136,27 @@ class Peer {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(session_, stale_, memberships_, counters_, stale_since_, end_of_rib_by_, memberships_by_,
-            refresh_at_, may_refresh_at_, role_, awaited_, only_external_, owes_end_of_rib_,
-            owes_end_of_memberships_);
+    archive(session_, helper_.stale, memberships_, counters_, helper_.stale_since, end_of_rib_by_,
+            memberships_by_, refresh_at_, may_refresh_at_, role_, helper_.awaited, only_external_,
+            owes_end_of_rib_, owes_end_of_memberships_);
     archive(fed_targets_, ended_targets_, awaits_restart_, has_fallen_silent_, has_short_offer_,
             renews_offer_);
-    archive.advisory(stale_pes_from_);
+    archive.advisory(stale_pes_from_, helper_.last_update, helper_.late_clients_until, due_withdrawals_,
+                     targets_awaited_until_, held_until_, ask_at_, stale_outside_since_, keep_inside_at_,
+                     apart_at_, dead_routes_, is_apart_, is_doubted_, is_told_);
     archive.require(session_.established() != nullptr ||
-                    (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_));
+                    (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ &&
+                     !is_held() && due_withdrawals_.next_deadline() == kNever));
   }
 
  private:
   class Listener;
+
+  // Whose withdrawal a client may not have passed on to its routers.
+  struct DeadRoutes {
+    Time died_at{};
+    Time withdrawn_at{};
+  };
 
   // As `memberships_by_`, while those of earlier sessions are being removed.
   static constexpr Time kOverdue{};
@@ -137,6 +173,7 @@ class Peer {
   std::optional<Path> path_in(const PeerContext& context, const bgp::Channel& channel,
                               const bgp::Update& update, Bytes body);
   void on_end_of_rib(PeerContext& context, bgp::AfiSafi kind);
+  void on_helper_event(PeerContext& context, bgp::RestartHelper::Event event);
   void add_membership(const PeerContext& context, const Membership& membership);
   void remove_membership(Rib& rib, const Membership& membership);
   void mark_memberships_stale();
@@ -144,6 +181,9 @@ class Peer {
 
   // peer_output.cc
   void start_export(Rib& rib) const;
+  void tell_of_dead_routes(Time now);
+  void forget_dead_routes(Time heard_at);
+  [[nodiscard]] bool has_named_targets() const;
   [[nodiscard]] bool can_end_memberships(const Restart& restart) const;
   [[nodiscard]] bool has_all_its_routes(const Restart& restart) const;
   [[nodiscard]] bool can_end_routes(const Rib& rib, const Restart& restart) const;
@@ -156,21 +196,30 @@ class Peer {
   [[nodiscard]] bgp::AdjRibInOf<Rib, Ipv4Address> routes(Rib& rib) const { return {rib, address()}; }
 
   bgp::Session session_;
-  bgp::StaleRoutes stale_;
+  bgp::RestartHelper helper_;
+  DueWithdrawals due_withdrawals_;
   PagedMap<Membership, bool> memberships_;  // and whether each is from an earlier session
   bgp::PeerCounters counters_;
-  Time stale_since_ = kNever;     // when it was last heard in the first session that has left stale routes
   Time end_of_rib_by_ = kNever;   // while a peer outside may hold routes from an earlier session
   Time memberships_by_ = kNever;  // while it has yet to say that it has named all its targets
   Time refresh_at_ = kNever;      // while the RIB lacks routes of this peer
   Time may_refresh_at_{};
+  Time targets_awaited_until_ = kNever;  // while a reflector's End-of-RIB waits for it to name its targets
+  Time held_until_ = kNever;             // while it is sent nothing; see on_established()
+  Time ask_at_ = kNever;                 // these three, while a client is lost
+  Time stale_outside_since_{};
+  Time keep_inside_at_ = kNever;
+  Time apart_at_ = kNever;  // while a site's border is joined, but not in step
+  std::optional<DeadRoutes> dead_routes_;
   std::optional<TableKey> stale_pes_from_;  // the next table whose stale routes' PEs it is to be told
   std::optional<config::PeerRole> role_;    // none for a client
-  bgp::AfiSafiSet awaited_;                 // the End-of-RIBs that have yet to come in this session
   uint32_t fed_targets_ = 0;        // of Restart::whole_targets(): those whose routes are part of its feed
   uint32_t ended_targets_ = 0;      // and those for which it has had End-of-RIB
   bool awaits_restart_ = false;     // routes that we have got back since its session began are not yet so
   bool has_fallen_silent_ = false;  // for its hold time, and has not come back
+  bool is_apart_ = false;
+  bool is_doubted_ = false;  // BFD has failed since it was last established
+  bool is_told_ = false;     // it has acknowledged an End-of-RIB since our restart
   bool has_short_offer_ = false;
   bool renews_offer_ = false;
   bool only_external_ = false;

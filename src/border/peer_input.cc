@@ -81,10 +81,15 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
   Rib& rib = context.rib;
   if (channel.prefixes_read() == 0) {
     ++counters_.updates_received;
+    helper_.last_update = context.now;
     if (channel.families().has(AfiSafi::rt_constraint)) {
       const auto changes = bgp::read_memberships(attributes_of(body));
       if (!changes) return bgp::Notification{bgp::ErrorCode::optional_attribute_error};
       rib.charge(kMembershipCost * (changes->withdrawn.size() + changes->announced.size()));
+      if (!changes->announced.empty()) {
+        if (targets_awaited_until_ != kNever) targets_awaited_until_ = context.now + kMembershipsWithin;
+        if (is_client() && !context.named_senders.empty()) stale_pes_from_ = TableKey{};
+      }
       for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
       for (const Membership& membership : changes->announced) {
         if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
@@ -137,10 +142,13 @@ std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel
 
 void Peer::on_end_of_rib(PeerContext& context, AfiSafi kind) {
   if (kind == AfiSafi::rt_constraint) return end_memberships(context.rib);
-  if (!awaited_.has(kind)) return;
-  awaited_.remove(kind);
-  stale_.flush_stale(routes(context.rib), bgp::family_of(kind));
-  if (awaited_.empty()) context.restart.on_table(address());
+  on_helper_event(context, helper_.on_end_of_rib(routes(context.rib), kind));
+}
+
+void Peer::on_helper_event(PeerContext& context, bgp::RestartHelper::Event event) {
+  if (event != bgp::RestartHelper::Event::whole_table) return;
+  context.restart.on_table(address());
+  is_apart_ = false;
 }
 
 // A client is sent only what it names, whatever else it may ask for.

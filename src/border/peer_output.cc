@@ -12,9 +12,14 @@ using Stage = Restart::Stage;
 // A refresh costs a reflector its whole table, so the two borders also take turns.
 constexpr Duration kBetweenRefreshes = 60s;
 
+// A client passes a withdrawal on to its routers within kDeliveryTime, but after a restart it can defer that
+// for half of its recovery.
+constexpr Duration kLongestDeferral = kEndOfRibAfter / 2;
+
 }  // namespace
 
 void Peer::start_export(Rib& rib) const {
+  if (is_held()) return;
   const bgp::Channel& channel = *session_.established();
   rib.start_export(address(),
                    {channel.families(), channel.received().long_lived.has_value(), only_external_});
@@ -34,7 +39,40 @@ size_t Peer::send_updates(PeerContext& context, Cost allowance, size_t most_pref
   return prefixes;
 }
 
+// ---- Dead routes
+
+void Peer::note_dead_routes(Time now, TableKey table, Time died_at) {
+  const bgp::Channel* channel = session_.established();
+  if (!is_client()) {
+    if (channel != nullptr)
+      due_withdrawals_.add(now, table, std::max(died_at + kRetention, now + kDeliveryTime));
+    return;
+  }
+  if (channel != nullptr) forget_dead_routes(channel->last_heard());
+  const bool is_older = !dead_routes_ || died_at < dead_routes_->died_at;
+  dead_routes_ = {is_older ? died_at : dead_routes_->died_at, now};
+  if (is_older) tell_of_dead_routes(now);
+}
+
+void Peer::forget_dead_routes(Time heard_at) {
+  if (dead_routes_ && heard_at >= dead_routes_->withdrawn_at + kDeliveryTime) dead_routes_.reset();
+}
+
+// Its routers hold them until its End-of-RIB, which it would otherwise date by its own fault.
+void Peer::tell_of_dead_routes(Time now) {
+  const bgp::Channel* channel = session_.established();
+  if (!dead_routes_ || channel == nullptr || !channel->has_peer_restarted() ||
+      now >= session_.changed_at() + kLongestDeferral)
+    return;
+  const auto age_ms = static_cast<uint32_t>((now - dead_routes_->died_at) / 1ms);
+  send_membership(now, bgp::notice(bgp::Notice::dead_routes, {age_ms}), true);
+}
+
 // ---- End-of-RIB
+
+bool Peer::has_named_targets() const {
+  return memberships_by_ == kNever || (is_reflector() && targets_awaited_until_ == kNever);
+}
 
 bool Peer::can_end_memberships(const Restart& restart) const {
   return owes_end_of_memberships_ && restart.stage() != Stage::clients_unknown;
@@ -49,7 +87,7 @@ bool Peer::has_all_its_routes(const Restart& restart) const {
 
 // It removes whatever the peer still has from an earlier session, so all that we know must go first.
 bool Peer::can_end_routes(const Rib& rib, const Restart& restart) const {
-  return owes_end_of_rib_ && memberships_by_ == kNever && !rib.is_feeding(address()) &&
+  return owes_end_of_rib_ && !is_held() && has_named_targets() && !rib.is_feeding(address()) &&
          (!awaits_restart_ || has_all_its_routes(restart));
 }
 
@@ -118,14 +156,18 @@ void send_membership(Time now, bgp::Session& session, Target target, bool is_ann
 
 void Peer::tell_of_stale_routes(const PeerContext& context) {
   send_membership(context.now, bgp::kRelaysStaleRoutes, context.relays_stale_routes);
-  stale_pes_from_ = context.stale_reflectors.empty() ? std::nullopt : std::optional(TableKey{});
+  stale_pes_from_ = context.named_senders.empty() ? std::nullopt : std::optional(TableKey{});
 }
 
-void Peer::name_stale_pes(const PeerContext& context) {
-  if (!owes_stale_pes()) return;
-  for (const Ipv4Address pe :
-       context.rib.stale_next_hops(address(), context.stale_reflectors, stale_pes_from_))
-    send_membership(context.now, bgp::notice(bgp::Notice::stale_pe, pe), true);
+void Peer::name_stale_pes(const PeerContext& context, absl::FunctionRef<const Peer&(Ipv4Address)> peer_at) {
+  if (!owes_stale_pes(context.rib)) return;
+  for (const auto& [pe, sender] :
+       context.rib.stale_next_hops(address(), context.named_senders, stale_pes_from_)) {
+    const Peer& lost = peer_at(sender);
+    const Duration time_left = lost.last_lost_at() + bgp::kLongestWithoutReflector - context.now;
+    if (lost.is_reflector()) send_membership(context.now, bgp::notice(bgp::Notice::stale_pe, pe), true);
+    send_membership(context.now, bgp::AgedPe{pe, time_left, lost.is_doubted_}.as_target(), true);
+  }
 }
 
 // Clients send all their routes whatever they are told, so only peers outside hear what the site imports.

@@ -25,7 +25,7 @@ inline Bytes take_packed(Reader& in) { return in.take(1 + routing::leading_bytes
 // What a group of paths has in common.
 struct Source {
   // What a sweep of the table is to do with them.
-  enum class Action : uint8_t { keep, tag_stale, flush };
+  enum class Action : uint8_t { keep, tag_stale, flush, keep_inside, keep_outside };
 
   struct Kind {
     Ipv4Address peer;
@@ -35,6 +35,8 @@ struct Source {
     bool long_lived_stale = false;  // they carry LLGR_STALE
     Action action = Action::keep;
     Targets targets;
+    bool only_inside = false;   // these two, of a lost client's routes: for the other clients alone,
+    bool only_outside = false;  // or for all other peers
 
     bool operator==(const Kind&) const = default;
   };

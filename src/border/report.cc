@@ -20,12 +20,12 @@ nlohmann::json Peer::describe(Time now, const Rib& rib) const {
   if (session_.settings().shutdown) row["options"]["shutdown"] = true;
   if (!session_.settings().md5_password->empty()) row["options"]["md5"] = true;
   if (const bgp::Channel* channel = session_.established()) {
-    row["session"]["end_of_rib_received"] = awaited_.empty();
+    row["session"]["end_of_rib_received"] = helper_.awaited.empty();
     row["session"]["end_of_rib_sent"] = !owes_end_of_rib_;
     if (channel->families().has(bgp::AfiSafi::rt_constraint))
       row["session"]["targets_wanted"] = memberships_.size();
   }
-  if (stale_.deadline() != kNever) row["stale_timer_s"] = to_seconds(stale_.deadline() - now);
+  if (helper_.stale.deadline() != kNever) row["stale_timer_s"] = to_seconds(helper_.stale.deadline() - now);
   constexpr size_t kMostListed = 16;
   for (const Target target : rib.lacking_targets(address())) {
     row["incomplete_targets"].push_back(config::to_string(target));
@@ -68,6 +68,12 @@ bgp::SessionStates Border::session_states() const {
     } else if (!session.settings().shutdown && config_of(address) != nullptr) {
       states.reflectors_down.push_back(address);
       states.has_reflector_fallen |= session.resets() > 0;
+    }
+  }
+  if (restart_.active() && restart_.stage() >= Restart::Stage::awaiting_outside) {
+    states.untold.emplace();
+    for (const Ipv4Address address : outside_) {
+      if (peers_.at(address).peer.may_hold_stale_routes()) states.untold->push_back(key_of(address).digest());
     }
   }
   for (const Ipv4Address address : incomplete_) {

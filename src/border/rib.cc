@@ -304,11 +304,12 @@ void Rib::settle(TableKey key, Table& table) {
 
 // ---- Stale routes
 
-// Only other sandboxes' matter to a client, and each of those has an RD and so a source of its own.
-std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders,
-                                           std::optional<TableKey>& from) {
+// A PE is taken to have an RD, and so a source, of its own.
+std::set<std::pair<Ipv4Address, Ipv4Address>> Rib::stale_next_hops(Ipv4Address client,
+                                                                   std::span<const Ipv4Address> senders,
+                                                                   std::optional<TableKey>& from) {
   constexpr Cost kSliceCost = 100 * kMicrosecond;
-  std::set<Ipv4Address> next_hops;
+  std::set<std::pair<Ipv4Address, Ipv4Address>> next_hops;
   const PagedSet<TableKey>& subscribed = peers_.at(client).subscribed;
   auto next = subscribed.lower_bound(from.value_or(TableKey{}));
   for (const Cost until = spent_ + kSliceCost; next != subscribed.end() && spent_ < until; ++next) {
@@ -318,7 +319,7 @@ std::set<Ipv4Address> Rib::stale_next_hops(Ipv4Address client, std::span<const I
       if (source.best_routes != 0 && kind.action != Action::flush &&
           std::ranges::binary_search(senders, kind.peer) &&
           (kind.stale || is_to_be_marked_stale(kind.peer, *next)))
-        next_hops.insert(source.first.next_hop);
+        next_hops.emplace(source.first.next_hop, kind.peer);
     }
   }
   from = next != subscribed.end() ? std::optional(*next) : std::nullopt;
@@ -364,11 +365,14 @@ void Rib::sweep_record(TableKey key, Table& table) {
   if (!found) return;
 
   Source::Kind kind = table.routes.source(found->source).kind;
-  const auto tagged =
-      kind.action == Action::tag_stale ? as_long_lived_stale(table.routes.path_of(*found)) : std::nullopt;
+  std::optional<Path> kept;
+  if (kind.action != Action::flush) kept = table.routes.path_of(*found);
+  if (kind.action == Action::tag_stale) kept = as_long_lived_stale(*std::move(kept));
+  kind.long_lived_stale |= kind.action == Action::tag_stale;
+  kind.only_inside |= kind.action == Action::keep_inside;
+  kind.only_outside |= kind.action == Action::keep_outside;
   kind.action = Action::keep;
-  kind.long_lived_stale = true;
-  change(key, table, kind, tagged ? &*tagged : nullptr, Bytes(copy_of(found->prefixes)));
+  change(key, table, kind, kept ? &*kept : nullptr, Bytes(copy_of(found->prefixes)));
 }
 
 // ---- Reading

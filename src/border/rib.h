@@ -39,6 +39,16 @@ struct RouteCounts {
 struct RibNews {
   std::set<Ipv4Address> peers;  // that have updates now, or must be asked for their routes again
   std::vector<std::pair<Target, bool>> imports;  // that the first client has asked for, or the last given up
+
+  // Stale routes that some peers are about to be sent withdrawals of.
+  struct Dead {
+    Ipv4Address sender;
+    TableKey table;
+    Targets targets;
+    bool concerns_clients = false;
+    bool concerns_outside = false;
+  };
+  std::vector<Dead> dead;
 };
 
 class Rib {
@@ -83,10 +93,14 @@ class Rib {
   void flush_stale_beside(Ipv4Address peer, Ipv4Address other);
 
   void flush_stale_with(Ipv4Address peer, Target target);
-  // The next hops of the stale routes of those `senders`, which are in order, that a client is sent.
-  // It reads a slice of the client's tables, and leaves `from` at the next, if there is one.
-  std::set<Ipv4Address> stale_next_hops(Ipv4Address client, std::span<const Ipv4Address> senders,
-                                        std::optional<TableKey>& from);
+  // Each withdraws a client's stale routes from all other peers than those inside, or outside, the site.
+  void keep_stale_inside(Ipv4Address client);
+  void keep_stale_outside(Ipv4Address client);
+  // The next hop and sender of the stale routes of those `senders`, which are in order, that a client is
+  // sent. It reads a slice of the client's tables, and leaves `from` at the next, if there is one.
+  std::set<std::pair<Ipv4Address, Ipv4Address>> stale_next_hops(Ipv4Address client,
+                                                                std::span<const Ipv4Address> senders,
+                                                                std::optional<TableKey>& from);
 
   // Whether routes that are wanted, and that this peer has sent, were not kept; and whether they would be
   // now.
@@ -100,6 +114,7 @@ class Rib {
 
   [[nodiscard]] bool has_walks() const { return !walks_.empty(); }
   [[nodiscard]] bool has_sweeps() const { return !sweeps_.empty() || has_walks(); }
+  [[nodiscard]] bool has_walks(Ipv4Address peer) const { return walks_.contains(peer); }
   void sweep(Cost allowance);
 
   // --- Routes out (rib_export.cc)
@@ -126,6 +141,7 @@ class Rib {
   [[nodiscard]] bool is_feeding(Ipv4Address peer) const {
     return !peers_.at(peer).feeding.empty() || walks_.contains(peer);
   }
+  [[nodiscard]] bool has_yet_to_withdraw(Ipv4Address peer, TableKey key) const;
   // The peer is feeding until it has been sent all that is pending for it now.
   void count_pending_as_feed(Ipv4Address peer);
 
@@ -242,6 +258,8 @@ class Rib {
     review,  // these three, for its subscriptions
     refresh,
     unsubscribe,
+    keep_stale_inside,  // these two, for its own routes again
+    keep_stale_outside,
   };
 
   struct Walk {
@@ -296,6 +314,7 @@ class Rib {
   void catch_up(Ipv4Address peer, TableKey key);
   void visit(Ipv4Address peer, Walk& walk, TableKey key);
   void discard_if_unimported(Source::Kind& kind);
+  void note_if_dead(TableKey key, const Source::Kind& kind);
   [[nodiscard]] bool is_to_be_marked_stale(Ipv4Address peer, TableKey key) const;
 
   // rib_copy.cc

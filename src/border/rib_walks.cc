@@ -39,6 +39,19 @@ void Rib::flush_stale_with(Ipv4Address peer, Target target) {
   add_walk(peer, {.task = Task::flush_stale_with, .tables = tables_with(target), .target = target});
 }
 
+void Rib::keep_stale_inside(Ipv4Address client) {
+  add_walk(client, {.task = Task::keep_stale_inside, .tables = peers_.at(client).sourced});
+}
+
+void Rib::keep_stale_outside(Ipv4Address client) {
+  add_walk(client, {.task = Task::keep_stale_outside, .tables = peers_.at(client).sourced});
+}
+
+bool Rib::has_yet_to_withdraw(Ipv4Address peer, TableKey key) const {
+  return is_subscribed(peer, key) &&
+         (sweeps_.contains(key) || tables_.at(key).subscribers.at(peer).owes_withdrawals());
+}
+
 void Rib::walk_routes(Ipv4Address peer, Task task, Family family) {
   add_walk(peer, {.task = task, .tables = peers_.at(peer).sourced, .family = family});
 }
@@ -96,7 +109,7 @@ void Rib::catch_up(Ipv4Address peer, TableKey key) {
   if (walks == nullptr) return;
   for (uint64_t number = walks->first_key(); number <= walks->last_key(); ++number) {
     Walk& walk = walks->at(number);
-    if (walk.task > Task::flush_stale_with) continue;
+    if (walk.task > Task::flush_stale_with && walk.task < Task::keep_stale_inside) continue;
     spent_ += kStepCost;
     visit(peer, walk, key);
   }
@@ -116,7 +129,9 @@ void Rib::visit(Ipv4Address peer, Walk& walk, TableKey key) {
     table->routes.edit_kinds([&](Source::Kind& kind) {
       if (kind.action == Action::flush) return;
       if (walk.task == Task::discard_unimported) discard_if_unimported(kind);
+      const Action before = kind.action;
       if (kind.peer == peer) walk.edit(kind);
+      if (kind.action != before && walk.task != Task::flush_stale_beside) note_if_dead(key, kind);
       if (kind.action != Action::keep) sweeps_.insert(key);
     });
   });
@@ -127,9 +142,22 @@ void Rib::Walk::edit(Source::Kind& kind) const {
   if (task == Task::mark_stale) kind.stale = true;
   if (!kind.stale) return;
   if (task == Task::retain_stale && !kind.long_lived_stale) kind.action = Action::tag_stale;
+  if (task == Task::keep_stale_inside && !kind.only_inside)
+    kind.action =
+        kind.only_outside || kind.action == Action::keep_outside ? Action::flush : Action::keep_inside;
+  if (task == Task::keep_stale_outside && !kind.only_outside)
+    kind.action =
+        kind.only_inside || kind.action == Action::keep_inside ? Action::flush : Action::keep_outside;
   if (task == Task::flush_stale || task == Task::flush_stale_beside ||
       (task == Task::flush_stale_with && std::ranges::binary_search(kind.targets, target)))
     kind.action = Action::flush;
+}
+
+void Rib::note_if_dead(TableKey key, const Source::Kind& kind) {
+  if (!kind.stale || (kind.action != Action::flush && kind.action != Action::keep_inside)) return;
+  news_.dead.push_back({kind.peer, key, kind.targets, kind.action == Action::flush && !kind.only_outside,
+                        kind.from_client && !kind.only_inside});
+  for (const Target target : kind.targets) spent_ += kStepCost * peers_that_want(target).size();
 }
 
 void Rib::discard_if_unimported(Source::Kind& kind) {

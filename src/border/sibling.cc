@@ -23,6 +23,8 @@ class Sibling::Listener final : public bgp::SessionListener {
 
   void on_established(const bgp::Channel& /*channel*/) override {
     for (const Ipv4Address peer : sibling_.lost_) sibling_.send(now_, Notice::lost_peer, peer, true);
+    sibling_.named_joined_.clear();
+    sibling_.send_joined(now_);
   }
 
   void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override { sibling_.questions_.clear(); }
@@ -37,6 +39,15 @@ class Sibling::Listener final : public bgp::SessionListener {
       if (each.target == notice(Notice::lost_peer, peer)) sibling_.questions_[peer] = now_;
       if (each.target == notice(Notice::covered_peer, peer) && sibling_.lost_.contains(peer))
         sibling_.covered_.insert(peer);
+      if (each.target == notice(Notice::lost_client, peer)) sibling_.asked_clients_.insert(peer);
+      if (each.target == notice(Notice::covered_client, peer)) sibling_.covered_clients_[peer] = true;
+      if (each.target == notice(Notice::client_covered_inside, peer)) sibling_.covered_clients_[peer] = false;
+      if (each.target == notice(Notice::joined_border, {})) {
+        sibling_.its_joined_ = std::exchange(sibling_.named_joined_, {});
+        sibling_.has_joined_changed_ = true;
+      } else if (each.target == notice(Notice::joined_border, peer)) {
+        sibling_.named_joined_.insert(peer);
+      }
     }
     return std::nullopt;
   }
@@ -85,6 +96,30 @@ void Sibling::answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time)> is_cov
     send(now, Notice::covered_peer, peer, true);
     questions_.erase(peer);
   }
+}
+
+void Sibling::ask_about_client(Time now, Ipv4Address client) {
+  const bgp::Channel* channel = session_.established();
+  if (channel != nullptr && channel->tcp().writable() != 0) send(now, Notice::lost_client, client, true);
+}
+
+void Sibling::cover_client(Time now, Ipv4Address client, bool also_outside) {
+  send(now, also_outside ? Notice::covered_client : Notice::client_covered_inside, client, true);
+}
+
+void Sibling::name_joined(Time now, Peers joined) {
+  if (joined == own_joined_) return;
+  own_joined_ = std::move(joined);
+  send_joined(now);
+}
+
+void Sibling::send_joined(Time now) {
+  for (const Ipv4Address border : own_joined_) send(now, Notice::joined_border, border, true);
+  send(now, Notice::joined_border, {}, true);
+}
+
+bool Sibling::is_settled(Time now) const {
+  return session_.established() != nullptr && now >= session_.changed_at() + bgp::kWaitForLateClients;
 }
 
 void Sibling::send(Time now, Notice kind, Ipv4Address peer, bool is_announced) {

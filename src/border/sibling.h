@@ -5,6 +5,12 @@
 // A sandbox has each route from both borders. So the stale routes that one keeps for a lost peer would
 // outvote the withdrawals that the other still hears. The first therefore names that peer here, and flushes
 // its routes if the other answers that it is *covered*: it has a living peer in its place.
+//
+// The same goes for a lost client that the other still hears, or has seen leave. Clients are many, so such a
+// question is answered at once or not at all, and is repeated.
+//
+// Each also names the other sites' borders whose routes it has first-hand, so that neither takes a
+// reflector's copy of those.
 
 #include <map>
 #include <set>
@@ -38,21 +44,46 @@ class Sibling {
   // `is_covered(peer, since)`: ours in that peer's place have been heard since the question came.
   void answer(Time now, absl::FunctionRef<bool(Ipv4Address, Time)> is_covered);
 
+  void ask_about_client(Time now, Ipv4Address client);
+  Peers take_asked_clients() { return std::exchange(asked_clients_, {}); }
+  // Without `also_outside`, only its other clients get that client's routes from us.
+  void cover_client(Time now, Ipv4Address client, bool also_outside);
+  // Each with that flag.
+  std::map<Ipv4Address, bool> take_covered_clients() { return std::exchange(covered_clients_, {}); }
+
+  void name_joined(Time now, Peers joined);
+  // Nothing until it has said.
+  [[nodiscard]] const std::optional<Peers>& joined() const { return its_joined_; }
+  bool take_joined_change() { return std::exchange(has_joined_changed_, false); }
+
+  // It has been up for so long that every peer which reaches both borders has had time to connect.
+  [[nodiscard]] bool is_settled(Time now) const;
+
   template <class Archive>
   void fields(Archive& archive) {
     archive(session_, lost_, covered_, questions_, random_);
+    archive.advisory(own_joined_, its_joined_, named_joined_);
   }
 
  private:
   class Listener;
 
   void send(Time now, bgp::Notice kind, Ipv4Address peer, bool is_announced);
+  void send_joined(Time now);
 
   bgp::Session session_;
   Peers lost_;
   Peers covered_;
   std::map<Ipv4Address, Time> questions_;  // that we have yet to answer
   Random random_;
+  Peers own_joined_;
+  std::optional<Peers> its_joined_;
+  Peers named_joined_;  // of a list that has yet to end
+
+  // These are empty between inputs.
+  Peers asked_clients_;
+  std::map<Ipv4Address, bool> covered_clients_;
+  bool has_joined_changed_ = false;
 };
 
 }  // namespace perch::border

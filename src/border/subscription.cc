@@ -64,6 +64,7 @@ class UpdatePacker {
 // Routes go from a client to all other peers, and from any other peer to clients (RFC 4456, 6).
 bool Filter::passes(const Source::Kind& kind) const {
   if (kind.peer == peer || (!kind.from_client && !is_client) || targets.empty()) return false;
+  if (is_client ? kind.only_outside : kind.only_inside) return false;
   if ((only_external && !kind.external) || (kind.long_lived_stale && !takes_long_lived_stale)) return false;
   return targets.front() == kEveryTarget || std::ranges::any_of(kind.targets, [&](Target target) {
            return std::ranges::binary_search(targets, target);

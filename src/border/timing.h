@@ -21,6 +21,9 @@ inline constexpr std::chrono::seconds kRetention = 110s;
 // The hold time and the restart time together, toward peers outside the site.
 constexpr std::chrono::seconds offer_of(config::BorderId id) { return id == config::BorderId::a ? 40s : 85s; }
 constexpr Duration patience_of(config::BorderId id) { return kRetention - offer_of(id); }
+// Toward its other clients, to which no offer is added. The borders must agree on it, as a sandbox lets one
+// stand in for the other.
+inline constexpr Duration kPatienceInside = patience_of(config::BorderId::a);
 
 // What a replacement offers while the peer holds its predecessor's routes: its own loss would start the
 // peer's timers again.
@@ -35,6 +38,10 @@ inline constexpr std::chrono::seconds kOfferToClients = 120s;
 // oldest of them can have died, and has kDeliveryTime to get past what was queued before it.
 inline constexpr Duration kEndOfRibAfter = kRetention - kReplacementsOffer;
 inline constexpr Duration kDeliveryTime = 5s;
+
+// Another vendor's router may leave out End-of-RIB for RT constraint (RFC 4684, 6), and one that restarts
+// names no target before it has our End-of-RIB. So that waits for no longer than this pause.
+inline constexpr Duration kMembershipsWithin = 5s;
 
 static_assert(patience_of(config::BorderId::b) > kLongestHold &&
               offer_of(config::BorderId::a) > kLongestHold);

@@ -28,6 +28,7 @@ struct ImportRules {
   std::vector<Prefix> validated_prefixes;   // if there are any, routes outside them are not validated
   std::optional<Asn> public_origin;         // what the Internet sees in place of a path of private AS numbers
   std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
+  std::vector<Ipv4Address> expired_next_hops;  // in order; stale routes by these are flushed
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {

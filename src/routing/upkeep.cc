@@ -146,6 +146,11 @@ Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
   if (!peer.addresses.empty() && !paths[path.source].via.indirect &&
       !is_on_circuit(peer.addresses, paths[path.source].via.next_hop.address))
     return {};
+  if (const Source& source = paths[path.source];
+      source.generation != peer.in[prefix.family()].generation &&
+      source.via.next_hop.address.family == Family::ipv4 &&
+      std::ranges::binary_search(peer.rules->expired_next_hops, source.via.next_hop.address.v4()))
+    return {};
   Attributes attributes = paths.received(id);
   if (peer.rules->discards(paths[path.source].via, attributes)) return {};
   Held<AttributesId> received = paths.hold(path.received);

@@ -25,10 +25,13 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     [[nodiscard]] bgp::Open offer() const override {
       const bgp::SessionSettings& own = session.settings();
       bgp::Open open{own.local_asn, own.hold_s, own.router_id, own.families, true, true};
-      bgp::offer_restart(open, 110s, false, true);
+      if (has_graceful_restart) bgp::offer_restart(open, 110s, has_restarted, true);
       return open;
     }
-    void on_established(const bgp::Channel& /*channel*/) override {}
+    void on_established(const bgp::Channel& /*channel*/) override {
+      announced = withdrawn = 0;
+      announced_by_end_of_rib.reset();
+    }
     void on_down(const bgp::Channel& /*channel*/, bool /*graceful*/) override {}
     void on_route_refresh(bgp::AfiSafi kind) override { refreshes += kind == bgp::AfiSafi::vpnv4 ? 1 : 0; }
     std::optional<bgp::Notification> on_update(bgp::Channel& channel, Bytes body) override {
@@ -36,12 +39,24 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
       PERCH_CHECK(!decode_update(body, {channel.families(), true, true}, update));
       PERCH_CHECK(update.damage != bgp::Damage::treat_as_withdraw);
       prefixes += update.prefixes();
+      (update.announced[1].nlri.empty() ? withdrawn : announced) += update.prefixes();
+      if (update.end_of_rib == bgp::AfiSafi::vpnv4) announced_by_end_of_rib = announced;
+      const bgp::MembershipChanges changes = bgp::read_memberships(attributes_of(body)).value();
+      std::ranges::copy(changes.announced, std::back_inserter(memberships));
       return std::nullopt;
     }
 
     bgp::Session session;
     size_t prefixes = 0;
     size_t refreshes = 0;
+    size_t announced = 0;  // these three, in the latest session
+    size_t withdrawn = 0;
+    std::optional<size_t> announced_by_end_of_rib;
+    std::vector<Membership> memberships;
+    bool has_graceful_restart = true;
+    bool has_restarted = false;
+    bool is_cut_off = false;
+    bool reads = true;
   };
 
   explicit Crowd(config::BorderId id = config::BorderId::a, uint32_t memory_mb = 1024)
@@ -51,11 +66,11 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
 
   static Ipv4Address client(uint32_t number) { return {0x64408000 + number}; }
 
-  // It connects in the next round. The reflector has no RT constraint.
-  Router& add(Ipv4Address address) {
+  // It connects in the next round. All but the reflector always have RT constraint.
+  Router& add(Ipv4Address address, bool has_rt_constraint = false) {
     const bool is_client = address != kReflector;
     const bgp::AfiSafiSet constraint =
-        is_client ? bgp::AfiSafiSet{bgp::AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
+        is_client || has_rt_constraint ? bgp::AfiSafiSet{bgp::AfiSafi::rt_constraint} : bgp::AfiSafiSet{};
     bgp::SessionSettings settings{
         .local = IpAddress::from(address),
         .remote = IpAddress::from(*config_->outline().customer.identity.address),
@@ -96,6 +111,12 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     send(from, messages);
   }
 
+  void end_table(Ipv4Address from) {
+    Buffer messages;
+    bgp::encode_ends_of_rib(messages, kVpnFamilies);
+    send(from, messages);
+  }
+
   // Within each step of time, all that can be done is.
   void run_for(Duration duration, Duration step = 100ms) {
     for (const Time end = now_ + duration; now_ < end; now_ += step) {
@@ -124,7 +145,15 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     return state.size();
   }
 
+  // As after the loss of both its hosts.
+  void replace(Duration outage, const bgp::ToldPeers& told) {
+    border_ = std::make_unique<Border>(config_, 3);
+    border_->restart(now_, outage, told);
+  }
+
   [[nodiscard]] const Border& border() const { return *border_; }
+  [[nodiscard]] Border& border() { return *border_; }
+  [[nodiscard]] Time now() const { return now_; }
   [[nodiscard]] size_t segments_sent() const { return segments_sent_; }
 
  private:
@@ -149,7 +178,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
   bool run_round() {
     for (auto& [address, router] : routers_) {
       const bgp::SessionContext context{now_, router, random_, address.value % 2000 * 1ms};
-      while (router.session.read(context)) continue;
+      while (router.reads && router.session.read(context)) continue;
       if (router.session.next_deadline() <= now_) router.session.poll(context, *this);
     }
     const bool is_busy = !in_flight_.empty();
@@ -160,6 +189,9 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
   }
 
   void deliver(const Segment& segment) {
+    for (const IpAddress& end : {segment.from, segment.to}) {
+      if (routers_.contains(end.v4()) && at(end.v4()).is_cut_off) return;
+    }
     if (segment.to.v4() == config_->outline().customer.identity.address)
       return border_->on_segment(now_, {Vni{1}, segment.to, segment.from}, segment.bytes);
     const auto found = routers_.find(segment.to.v4());

@@ -50,8 +50,11 @@ TEST(Crowd, AClientWhoseWindowHasClosedDoesNotWaitForARoundOfAllTheOthers) {
 
 TEST(Crowd, AReflectorsCopyOfAPeerSitesRouteIsDiscarded) {
   Crowd crowd;
-  for (const Ipv4Address address : {Crowd::kReflector, Crowd::client(1)}) crowd.add(address);
+  for (const Ipv4Address address : {Crowd::kReflector, Crowd::kOtherSite, Crowd::client(1)})
+    crowd.add(address);
   crowd.run_for(1s);
+  crowd.end_table(Crowd::kOtherSite);
+  crowd.run_for(100ms);
   crowd.import(Crowd::client(1), target(1));
   crowd.announce(Crowd::kReflector, 1, {.targets = {target(1)}, .cluster = Crowd::kOtherSite}, 1, 10);
   crowd.announce(Crowd::kReflector, 2, {.targets = {target(1)}, .cluster = Ipv4Address{7}}, 1, 3);

@@ -33,7 +33,6 @@ def losses_at_the_other_site(world, options):
         return [(round(at - lost_at, 1), prefix) for at, _, prefix in branch.router.losses(lost_at)]
 
 
-@pytest.mark.known_bug("BD12", "losses_at_the_other_site")
 def test_the_other_site_keeps_the_routes_with_bfd(world):
     assert losses_at_the_other_site(world, {"bfd": {}}) == []
 

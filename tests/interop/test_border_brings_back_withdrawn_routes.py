@@ -44,7 +44,6 @@ def announcements_after_the_withdrawals(net, rules):
     return sorted({prefix for link in remaining for _, _, prefix in link.router.events("announce", since=mended_at)})
 
 
-@pytest.mark.known_bug("BD7", "announcements_after_the_withdrawals")
 def test_withdrawn_routes_stay_withdrawn_when_the_border_is_back(net):
     assert announcements_after_the_withdrawals(net, f"ip saddr {A} drop; ip daddr {A} drop;") == []
 
@@ -53,7 +52,6 @@ def test_control_they_do_if_it_was_never_away(net):
     assert announcements_after_the_withdrawals(net, "") == []
 
 
-@pytest.mark.known_bug("BD7", r"time\.monotonic\(\) - withdrawn_at < 10")
 def test_a_withdrawal_by_the_other_border_counts_while_one_session_is_down(net):
     first, second, *_ = net.links
     own = first.customer.address

@@ -41,7 +41,6 @@ def routes_lost_at_the_other_pe(world, away_s):
         return len(pe.losses())
 
 
-@pytest.mark.known_bug("BD10", "routes_lost_at_the_other_pe")
 def test_the_other_pe_loses_no_route_if_the_reflector_is_back_after_85_s(world):
     assert routes_lost_at_the_other_pe(world, 85) == 0
 

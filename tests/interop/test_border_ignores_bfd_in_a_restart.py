@@ -54,7 +54,6 @@ def seconds_until_all_flows_arrive(world, daemon_ends_first, within_s=130):
             return time.monotonic() - lost_at
 
 
-@pytest.mark.known_bug("BD3", "seconds_until_all_flows_arrive")
 def test_a_gateway_whose_daemon_ends_before_its_machine_is_left_within_seconds(world):
     assert seconds_until_all_flows_arrive(world, daemon_ends_first=True) < 5
 

@@ -38,7 +38,6 @@ def cut(seconds):
 
 
 @pytest.mark.parametrize("seconds", [30, 50])
-@pytest.mark.known_bug("RV3", "losses_at_the_other_site")
 def test_no_route_is_withdrawn_as_the_cut_heals(world, seconds):
     assert losses_at_the_other_site(world, cut(seconds)) == (0, 0)
 

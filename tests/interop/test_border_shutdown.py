@@ -57,7 +57,6 @@ def test_a_customers_router_with_bfd_drops_its_routes_too(world, change):
         eventually(lambda: not link.router.routes(), within_s=20)
 
 
-@pytest.mark.known_bug("G550", "blamed on the path")
 def test_a_session_that_border_b_renews_is_not_the_paths_fault(world):
     with closing(BehindBorders(world)) as net:
         start_vpn(net)

@@ -42,7 +42,6 @@ def losses_at_the_first_site(world, through_borders):
         return losses(head.router, stream.began), len(stream.lost)
 
 
-@pytest.mark.known_bug("RV13", "losses_at_the_first_site")
 def test_the_other_sites_routes_are_kept_as_the_cut_heals(world):
     assert losses_at_the_first_site(world, through_borders=True) == (0, 0)
 

@@ -39,7 +39,6 @@ def losses(world, new_peers):
         return head.router.losses() + branch.router.losses(), lost_packets
 
 
-@pytest.mark.known_bug("BD5", r"losses\(world, site_peers\) == \(\[\], 0\)")
 def test_joining_two_sites_loses_no_route_and_no_packet(world):
     assert losses(world, site_peers) == ([], 0)
 

@@ -38,7 +38,6 @@ def seconds_that_the_router_keeps_the_route(world, borders_restart):
         return time.monotonic() - died_at
 
 
-@pytest.mark.known_bug("RV10", "seconds_that_the_router_keeps_the_route")
 def test_its_routes_go_within_120_s_though_the_borders_restart(world):
     assert seconds_that_the_router_keeps_the_route(world, borders_restart=True) <= 120
 

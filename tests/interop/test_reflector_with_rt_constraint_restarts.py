@@ -44,7 +44,6 @@ def routes_lost_at_the_other_pe(world, rt_constraint):
         return len(pe.losses(lost_at))
 
 
-@pytest.mark.known_bug("BD11", "routes_lost_at_the_other_pe")
 def test_the_other_pe_loses_no_route_with_rt_constraint(world):
     assert routes_lost_at_the_other_pe(world, rt_constraint=True) == 0
 

@@ -52,7 +52,6 @@ def seconds_until_the_withdrawal_arrives(world, kind_of_second):
         return time.monotonic() - withdrawn_at
 
 
-@pytest.mark.known_bug("RV12", "seconds_until_the_withdrawal_arrives")
 def test_the_living_reflectors_withdrawal_counts(world):
     assert seconds_until_the_withdrawal_arrives(world, PlainRouter) < 10
 

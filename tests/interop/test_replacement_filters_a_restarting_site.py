@@ -33,7 +33,6 @@ def losses_at_the_branch(world, branch_crashes):
         return losses(branch.router, stream.began), len(stream.lost)
 
 
-@pytest.mark.known_bug("RV5", "losses_at_the_branch")
 def test_a_replacement_keeps_the_routes_of_a_site_that_is_restarting(world):
     assert losses_at_the_branch(world, branch_crashes=True) == (0, 0)
 

@@ -26,7 +26,6 @@ def losses_at_the_branch(world, *lost):
         return losses(branch.router, stream.began), len(stream.lost)
 
 
-@pytest.mark.known_bug("RV14", "losses_at_the_branch")
 def test_the_route_is_kept_though_border_a_restarts_too(world):
     assert losses_at_the_branch(world, "head", "border:a") == (0, 0)
 

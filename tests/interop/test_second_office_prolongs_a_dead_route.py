@@ -39,7 +39,6 @@ def seconds_that_the_branch_keeps_the_dead_route(world, branch_crashes):
         return time.monotonic() - died_at
 
 
-@pytest.mark.known_bug("RV8", "seconds_that_the_branch_keeps_the_dead_route")
 def test_it_goes_within_120_s_though_the_branch_crashes_too(world):
     assert seconds_that_the_branch_keeps_the_dead_route(world, branch_crashes=True) <= 120
 

@@ -35,7 +35,6 @@ def routes_that_another_pe_loses(world, peers):
         return losses(pe, second)
 
 
-@pytest.mark.known_bug("RV2", "routes_that_another_pe_loses")
 def test_routes_are_kept_though_a_second_reflector_is_down(world):
     assert routes_that_another_pe_loses(world, [REFLECTOR, SECOND_REFLECTOR]) == 0
 

@@ -53,7 +53,6 @@ def dead_routes_after_120_s(world, through_borders):
         return count
 
 
-@pytest.mark.known_bug("BD6", "dead_routes_after_120_s")
 def test_the_reflector_has_no_dead_route_after_120_s(world):
     assert dead_routes_after_120_s(world, through_borders=True) == 0
 

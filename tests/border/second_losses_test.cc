@@ -1,0 +1,161 @@
+// What happens to routes when a border returns, or when one loss meets another.
+
+#include "border/timing.h"
+#include "sites.h"
+
+namespace perch::test {
+namespace {
+
+class SecondLosses : public Sites {
+ protected:
+  static Ipv4Address address_of(const Router* router) { return *router->config().customer.identity.address; }
+
+  // With no `other`, from everybody.
+  void cut_sessions(const Router* one, const Router* other = nullptr) {
+    cuts = [=](const Sent& frame) {
+      const auto packet = wire::parse_ip(frame.ethernet());
+      const auto is_end = [&](const Router* end) {
+        return end == nullptr || packet->source.v4() == address_of(end) ||
+               packet->destination.v4() == address_of(end);
+      };
+      return packet && packet->protocol == wire::Protocol::tcp && is_end(one) && is_end(other);
+    };
+  }
+
+  uint64_t most_routes_at(Router* office, Duration duration) {
+    uint64_t most = 0;
+    for (const Time end = now + duration; now < end; run_for(10ms)) most = std::max(most, routes_at(office));
+    return most;
+  }
+
+  Router& give_the_east_a_reflector() {
+    Router& reflector = add_reflector(1);
+    for (Router* border : {borders[2], borders[3]})
+      border->configure_site(
+          now, [&](config::Site& site) { site.borders->peers.push_back(peering_with(reflector)); });
+    run_for(15s);
+    return reflector;
+  }
+};
+
+TEST_F(SecondLosses, BordersThatResumeAfterALongSilenceWaitForTheirClients) {
+  const std::array lost{borders[0], borders[1], west, west_annex, stranger};
+  for (Router* each : lost) give_shadow(each);
+  for (Router* each : lost) each->crash();
+  run_for(50s);
+  for (Router* each : {borders[0], borders[1]}) each->resume_shadow(now);
+  EXPECT_EQ(watch(east, 15s), 2 * kRoutes);
+  for (Router* each : {west, west_annex, stranger}) each->resume_shadow(now);
+  EXPECT_EQ(watch(east, 15s), 2 * kRoutes);
+  EXPECT_TRUE(is_whole());
+}
+
+TEST_F(SecondLosses, ASandboxThatIsLostWithBorderAHas70SecondsAllTheSame) {
+  for (Router* lost : {borders[0], west}) lost->crash();
+  replace_border(borders[0], 0s);
+  EXPECT_EQ(watch(west_annex, 67s), 2 * kRoutes);
+  EXPECT_EQ(seen_outside(1)["received"], kRoutes);
+  EXPECT_EQ(watch(west_annex, 4s), kRoutes);
+}
+
+TEST_F(SecondLosses, AReplacementKeepsTheRoutesOfASiteThatIsRestarting) {
+  for (Router* lost : {borders[0], borders[1], west, west_annex, stranger, east}) lost->crash();
+  east->start_replacement(now, 0s);
+  run_for(1s);
+  EXPECT_EQ(watch(east, 80s), 2 * kRoutes);
+  EXPECT_EQ(watch(east, 5s), 0);
+}
+
+TEST_F(SecondLosses, ABorderThatWasOutOfReachBringsBackNoRouteAndWithdrawsNoLiveOne) {
+  cut_sessions(borders[0]);
+  run_for(12s);
+  set_routes(west, 100);
+  west_annex->shut_down(now);
+  run_for(3s);
+  ASSERT_EQ(routes_at(east), 100);
+  cut_sessions(borders[0], west);
+  borders[2]->configure_site(now, [](config::Site& site) { site.borders->peers[0].shutdown = true; });
+  borders[2]->configure_site(now, [](config::Site& site) { site.borders->peers[0].shutdown = false; });
+  EXPECT_EQ(most_routes_at(east, 3s), 100);
+  ASSERT_EQ(seen_outside()["state"], "Established");
+  cuts = nullptr;
+  for (const Time end = now + 20s; now < end; run_for(10ms)) {
+    ASSERT_EQ(routes_at(east), 100);
+    ASSERT_EQ(routes_at(west), kRoutes);
+  }
+  EXPECT_EQ(seen_outside()["received"], 100);
+}
+
+TEST_F(SecondLosses, ABorderThatLacksOneSessionOutvotesNoWithdrawal) {
+  cut_sessions(borders[0], west);
+  run_for(12s);
+  set_routes(west, 100);
+  EXPECT_EQ(watch(west_annex, 5s), kRoutes + 100);
+  EXPECT_EQ(routes_at(east), kRoutes + 100);
+}
+
+TEST_F(SecondLosses, ButItKeepsThoseRoutesForAPeerThatTheOtherBorderLacks) {
+  borders[3]->crash();
+  cut_sessions(borders[0], west);
+  run_for(12s);
+  set_routes(west, 100);
+  run_for(5s);
+  EXPECT_EQ(peer_of(west_annex, address(0, 1))["received"], kRoutes) << "the east's";
+  EXPECT_EQ(peer_of(west_annex, address(0, 2))["received"], 100);
+  EXPECT_EQ(watch(east, 30s), 2 * kRoutes);
+  cuts = nullptr;
+  EXPECT_EQ(watch(east, 10s), kRoutes + 100);
+  EXPECT_EQ(peer_of(west_annex, address(0, 1))["received"], kRoutes + 100);
+}
+
+TEST_F(SecondLosses, ALostReflectorsRoutesGetNoMoreTimeWhenTheBordersRestart) {
+  give_the_east_a_reflector().crash();
+  run_for(85s);
+  for (Router* lost : {borders[2], borders[3]}) {
+    lost->crash();
+    lost->start_replacement(now, 0s, {{.clients = {as_client(east)}}});
+  }
+  EXPECT_EQ(watch(east, 20s), 3 * kRoutes);
+  give_shadow(east);
+  east->hand_over(now);
+  EXPECT_EQ(watch(east, 11s), 2 * kRoutes);
+  for (const uint32_t border : {1, 2}) EXPECT_EQ(peer_of(east, address(1, border))["received"], 2 * kRoutes);
+}
+
+TEST_F(SecondLosses, ARouterDropsADeadRouteThoughItsSandboxIsReplacedJustBeforeTheWithdrawal) {
+  const auto attach = [&](config::Customer& customer, const char* own, const char* other, config::Asn asn) {
+    customer.circuits = {{.name = "lan",
+                          .vni = Vni{100},
+                          .switches = site_config(0).core.switches,
+                          .addresses = {prefix(own)}}};
+    customer.policies = {{.name = "all", .terms = {{.action = config::Action::accept}}}};
+    for (const char* address : {other, "192.168.0.9"})  // which is always away
+      customer.neighbours.push_back(
+          {.address = ip(address), .asn = asn, .import_policy = "all", .export_policy = "all"});
+  };
+  config::Router router_config{
+      CustomerId{99},
+      Revision{1},
+      site_config(0),
+      {.name = "router",
+       .identity = {address(3, 99), mac(99), config::RouteDistinguisher{99}, config::Label{99}}}};
+  router_config.site.borders.reset();
+  router_config.site.asn = 65001;
+  attach(router_config.customer, "192.168.0.2/24", "192.168.0.1", 64500);
+  Router& router = add(router_config);
+  west_annex->configure(
+      now, [&](config::Customer& customer) { attach(customer, "192.168.0.1/24", "192.168.0.2", 65001); });
+  run_for(10s);
+  const uint64_t routes = routes_at(&router);
+  ASSERT_GE(routes, 3 * kRoutes);
+
+  west->crash();
+  run_for(66s);
+  west_annex->crash();
+  west_annex->start_replacement(now, 0s);
+  EXPECT_EQ(watch(&router, 40s), routes);
+  EXPECT_EQ(watch(&router, 10s), routes - kRoutes);
+}
+
+}  // namespace
+}  // namespace perch::test
