@@ -10,6 +10,12 @@
 //                <------------  Ack, with a page of the neighbours from before a restart if the owner wants
 //                one
 //                <------------  Reset: the node has lost the table, or has no room for it
+//
+// A node that joins in a recovery first copies the last routes, which no owner has:
+//
+//   I/O node                    gate
+//   PageRequest  ------------>
+//                <------------  Page
 
 #include <variant>
 
@@ -43,8 +49,9 @@ struct Version {
 struct Answer {
   Version version;
   bool is_in_use = false;
-  bool is_overlaid = false;    // it has entries that are from before a restart, and yet to be swept
-  bool heeds_awaited = false;  // otherwise it applies every entry of an overlay at once; see Awaited
+  bool is_overlaid = false;         // it has entries that are from before a restart, and yet to be swept
+  bool heeds_awaited = false;       // otherwise it applies every entry of an overlay at once; see Awaited
+  bool shares_last_routes = false;  // it knows of PageRequest and Page
 };
 
 // What holds once a chunk has been applied.
@@ -66,7 +73,8 @@ struct Chunk {
   uint64_t sequence = 0;  // from one
   Start start = Start::none;
   TableState state;
-  Buffer update;  // by encode(); it is decoded only when its turn comes
+  Buffer update;              // by encode(); it is decoded only when its turn comes
+  bool follows_copy = false;  // this overlay is of the gate's last routes, which the node must copy first
 };
 
 // Some of the neighbours that the node has from before a restart. It forwards to them without asking, so the
@@ -87,9 +95,22 @@ static_assert(kWindowChunks <= 8 * sizeof(Ack::waiting));
 
 struct Reset {};
 
+// These two have the epoch and the number of the stream that waits for the copy.
+struct PageRequest {
+  Bookmark from;
+  Position position;    // the stream has no withdrawal from before this, so the gate must have applied those
+  Revision revision{};  // the entries must have been through this config
+};
+
+struct Page {
+  Bookmark from;
+  Bookmark next;
+  Buffer update;  // by encode()
+};
+
 struct Message {
   StreamNumber stream{};
-  std::variant<Offer, Answer, Chunk, Ack, Reset> body;
+  std::variant<Offer, Answer, Chunk, Ack, Reset, PageRequest, Page> body;
 };
 
 // An update must release no groups, or all from one up to some number. A sorted route takes about three

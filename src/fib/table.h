@@ -9,6 +9,10 @@
 
 namespace perch::fib {
 
+// What the records were written from.
+NextHop to_next_hop(Memory memory, Hop hop);
+Group to_group(Memory memory, Ref group);
+
 class Table {
  public:
   // One entry of an update allocates no more.
@@ -44,6 +48,9 @@ class Table {
   [[nodiscard]] std::vector<Neighbour> last_neighbours(const Neighbour& after, size_t limit) const {
     return adjacencies_.older_neighbours(generation_, after, limit);
   }
+
+  // As in Vrf.
+  [[nodiscard]] Update read_last_entries(Time now, Bookmark& at);
 
   [[nodiscard]] size_t bytes() const { return account_.bytes(); }
   [[nodiscard]] size_t routes() const { return routes_; }
@@ -81,6 +88,11 @@ class Table {
   void write_or_defer(Family family, const KeyPrefix& prefix, Ref group);
   void review_from(Reviewing part);
   bool review_part(size_t& budget);
+
+  // table_reading.cc; each returns whether it is done.
+  bool read_last_neighbours(Bookmark& at, Update& page) const;
+  bool read_last_pes(Time now, Bookmark& at, Update& page);
+  bool read_last_routes(Family family, Bookmark& at, Update& page);
 
   Account account_;
   const Circuits& circuits_;

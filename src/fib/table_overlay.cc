@@ -45,15 +45,6 @@ bool are_the_same_paths(Memory memory, Hop a, Hop b) {
   return true;
 }
 
-NextHop to_next_hop(Memory memory, Hop hop) {
-  if (hop.kind() == Hop::discard) return {};
-  const Adjacency& adjacency = memory.at<Adjacency>(hop.ref());
-  return {.kind = static_cast<NextHop::Kind>(hop.kind() - Hop::discard),
-          .address = address_of(adjacency),
-          .circuit = Vni{adjacency.vni},
-          .is_internet = is_internet(hop)};
-}
-
 }  // namespace
 
 void Table::set_awaited(const Awaited& awaited) {

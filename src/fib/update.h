@@ -126,4 +126,15 @@ struct Update {
   bool operator==(const Update&) const = default;
 };
 
+// Where the reading of a gate's table goes on.
+struct Bookmark {
+  enum class Part : uint8_t { neighbours, pes, ipv4, ipv6, end };
+
+  Part part = Part::neighbours;
+  Vni circuit{};  // of the last neighbour that was read
+  Prefix key;     // its address; in the other parts, the next PE or route
+
+  bool operator==(const Bookmark&) const = default;
+};
+
 }  // namespace perch::fib

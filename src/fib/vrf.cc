@@ -130,6 +130,10 @@ std::vector<Neighbour> Vrf::last_neighbours(const Neighbour& after, size_t limit
   return table_ ? table_->last_neighbours(after, limit) : std::vector<Neighbour>();
 }
 
+Update Vrf::read_last_entries(Time now, Bookmark& at) const {
+  return table_ ? table_->read_last_entries(now, at) : Update{};
+}
+
 size_t Vrf::routes() const { return table_ ? table_->routes() : 0; }
 
 size_t Vrf::bytes() const {

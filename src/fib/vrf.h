@@ -70,6 +70,9 @@ class Vrf {
   // Up to `limit` of the neighbours that are stale, in order.
   [[nodiscard]] std::vector<Neighbour> last_neighbours(const Neighbour& after, size_t limit) const;
 
+  // A page of the entries that are stale, as an update for another node's table. Moves `at` beyond them.
+  [[nodiscard]] Update read_last_entries(Time now, Bookmark& at) const;
+
   [[nodiscard]] size_t routes() const;
   [[nodiscard]] size_t bytes() const;
 

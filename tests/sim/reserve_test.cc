@@ -1,6 +1,7 @@
 // A customer loses its owner and its shadow together, and its routers are slow to come back. Its last routes
 // are in a reserve if hosts forward, and otherwise at its gate.
 
+#include "fib/stream.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
@@ -147,10 +148,19 @@ class LostHostsOfAGatesTable : public LostHosts {
   LostHostsOfAGatesTable() : LostHosts("gate") {}
 
   // In place of the filter on the fabric, which makes the owner's link look lossy.
-  void block_sessions_at_the_switches(std::optional<Vni> only_on = {}) {
-    underlay.set_filter([only_on](Ipv4Address /*from*/, const Datagram& datagram) {
+  void block_sessions_at_the_switches(
+      std::optional<Vni> only_on = {},
+      const std::function<bool(Ipv4Address, const wire::Record&)>& is_lost_too = {}) {
+    underlay.set_filter([only_on, is_lost_too](Ipv4Address from, const Datagram& datagram) {
       bool has_segment = false;
-      if (datagram.peer.port == kFabricPort) return false;
+      if (datagram.peer.port == kFabricPort) {
+        bool is_lost = false;
+        for_each_record(datagram.bytes,
+                        [&](const wire::FabricHeader& /*header*/, const wire::Record& record) {
+                          is_lost |= is_lost_too && is_lost_too(from, record);
+                        });
+        return is_lost;
+      }
       std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
         if (only_on && vni != only_on) return;
         const auto packet = wire::parse_ip(wire::parse_ethernet(frame).value());
@@ -203,6 +213,68 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesWithTheStandbyToo) {
   timeline.run_for(6s);
   holder_of("gate").power_off();
   EXPECT_TRUE(forwards_after(500ms));
+}
+
+// The third I/O node has never had the customer's table.
+class LastRoutes : public LostHostsOfAGatesTable {
+ protected:
+  void SetUp() override {
+    LostHostsOfAGatesTable::SetUp();
+    kill_both_hosts();
+    block_sessions_at_the_switches();
+    timeline.run_for(6s);
+    third = spare(site.io_nodes()).name();
+  }
+
+  std::string third;
+};
+
+TEST_F(LastRoutes, PassToANewStandby) {
+  call("POST", "drain", {{"nodes", {holder_of("standby").name()}}});
+  ASSERT_TRUE(becomes(customer, "/standby", third));
+  ASSERT_TRUE(becomes(customer, "/protected", true));
+  holder_of("gate").power_off();
+  EXPECT_TRUE(forwards_after(200ms));
+}
+
+TEST_F(LastRoutes, PassToANewGate) {
+  call("POST", customer + "/move", {{"to", third}});
+  EXPECT_GT(packets_in_a_second(), 950);
+  ASSERT_TRUE(becomes(customer, "/gate", third));
+  EXPECT_TRUE(forwards_after(0s));
+}
+
+TEST_F(LastRoutes, OutliveEveryNodeThatHadThem) {
+  for (int failovers = 0; failovers < 4; ++failovers) {
+    ASSERT_TRUE(becomes(customer, "/protected", true));
+    Machine& gate = holder_of("gate");
+    gate.kill();
+    EXPECT_TRUE(forwards_after(200ms)) << failovers;
+    gate.start();
+    timeline.run_for(3s);
+  }
+}
+
+TEST_F(LastRoutes, MustReachTheStandbyBeforeTheCustomerIsProtected) {
+  const Ipv4Address gate = holder_of("gate").address();
+  block_sessions_at_the_switches({}, [gate](Ipv4Address from, const wire::Record& record) {
+    return from == gate && record.header.kind == wire::RecordKind::table &&
+           std::holds_alternative<fib::Page>(load<fib::Message>(record.payload).value().body);
+  });
+  call("POST", "drain", {{"nodes", {holder_of("standby").name()}}});
+  ASSERT_TRUE(becomes(customer, "/standby", third));
+  EXPECT_FALSE(becomes(customer, "/protected", true));
+}
+
+TEST_F(LastRoutes, KeepTheirDeadlineAtANewGate) {
+  timeline.run_for(40s);
+  call("POST", customer + "/move", {{"to", third}});
+  ASSERT_TRUE(becomes(customer, "/gate", third));
+  for (Machine* host : site.hosts()) {
+    if (host->is_up()) host->kill();
+  }
+  EXPECT_TRUE(forwards_after(50s));
+  EXPECT_FALSE(forwards_after(15s));
 }
 
 TEST_F(LostHostsOfAGatesTable, LeaveTheirStationsToTheReplacement) {

@@ -23,7 +23,8 @@ def assert_caught(options, weakening):
 
 @pytest.mark.parametrize("options", [
     "-DSTANDBYS=0" + LEASES, THREE_TERMS + LEASES, WITH_STANDBY + LEASES, WITH_CONFIG,
-    "-DCONFIG=1 -DTERMS=1 -DGATES=2 -DHOSTS=2", "lease", "lease -DLEADER=1", "table", "table -DEPOCHS=2 -DBATCHES=2"])
+    "-DCONFIG=1 -DTERMS=1 -DGATES=2 -DHOSTS=2", "lease", "lease -DLEADER=1", "table", "table -DEPOCHS=2 -DBATCHES=2",
+    "last_routes"])
 def test_the_protocol_keeps_its_promises(options):
     done = check(options)
     assert done.returncode == 0, done.stdout + done.stderr
@@ -44,3 +45,8 @@ def test_every_rule_of_a_lease_is_needed(weakening):
 @pytest.mark.parametrize("weakening", range(1, 9))
 def test_every_rule_of_a_table_is_needed(weakening):
     assert_caught("table", weakening)
+
+
+@pytest.mark.parametrize("weakening", range(1, 4))
+def test_every_rule_of_a_copy_is_needed(weakening):
+    assert_caught("last_routes", weakening)

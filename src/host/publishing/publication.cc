@@ -27,8 +27,7 @@ void Publication::on_message(Time now, Incarnation from, const fib::Message& mes
 Time Publication::poll(Time now, const TableSource& source, Cost& spent) {
   const TableStream& to_gate = streams_.front();
   Time poll_at = kNever;
-  for (TableStream& stream : streams_)
-    poll_at = std::min(poll_at, stream.poll(now, source, to_gate.first_answer(), spent));
+  for (TableStream& stream : streams_) poll_at = std::min(poll_at, stream.poll(now, source, to_gate, spent));
   applied_through_ = std::max(applied_through_, to_gate.applied_through(source));
   const uint64_t end = source.entries.log.end();
   is_gate_far_behind_ = to_gate.may_be_in_use() && !to_gate.is_walking() &&

@@ -28,6 +28,7 @@ void TableStream::on_message(Time now, const fib::Message& message) {
     on_page(*ack);
     const std::optional<SendWindow::Receipt> receipt = window_.on_ack(now, *ack);
     if (!receipt) return;
+    awaits_copy_ = false;
     may_be_in_use_ = receipt->is_synchronous || window_.has_synchronous_chunk();
     if (receipt->through > applied_through_) behind_since_ = receipt->sent_at;
     applied_through_ = std::max(applied_through_, receipt->through);
@@ -53,12 +54,12 @@ std::vector<fib::Neighbour> TableStream::take_last_neighbours() {
   return std::exchange(last_neighbours_, {});
 }
 
-Time TableStream::poll(Time now, const TableSource& source, const std::optional<fib::Answer>& gates_table,
-                       Cost& spent) {
+Time TableStream::poll(Time now, const TableSource& source, const TableStream& to_gate, Cost& spent) {
   if (state_ == State::closed && now < offer_at_) return offer_at_;
-  if (state_ == State::closed || (publisher_ && publisher_->has_gap(source.entries))) offer(now, source);
-  if (state_ == State::answered && (gates_table || !source.is_recovering))
-    open(source, gates_table.value_or(fib::Answer{}));
+  if (state_ == State::closed || (publisher_ && publisher_->has_gap(source.entries)) ||
+      (awaits_copy_ && !to_gate.shares_last_routes()))
+    offer(now, source);
+  if (state_ == State::answered && (to_gate.first_answer_ || !source.is_recovering)) open(source, to_gate);
 
   // A gate that is not heard lets no segment out anyway.
   const bool is_behind = applied_through(source) < source.head.index && window_.hears_node();
@@ -76,29 +77,42 @@ uint64_t TableStream::applied_through(const TableSource& source) const {
 
 void TableStream::offer(Time now, const TableSource& source) {
   state_ = State::offered;
+  awaits_copy_ = false;
   publisher_.reset();
   window_.offer(now, {source.entries.table.prefixes()});
 }
 
 // A sandbox that has restarted overlays the table that its gate forwards by, and any other that is as recent.
-// After a gap it must replace even those, or the routes that it withdrew in the gap would stay.
-void TableStream::open(const TableSource& source, const fib::Answer& gates_table) {
+// After a gap it must replace even those, or the routes that it withdrew in the gap would stay. A node that
+// would be left without the gate's last routes copies them.
+void TableStream::open(const TableSource& source, const TableStream& to_gate) {
+  const fib::Answer gates_table = to_gate.first_answer_.value_or(fib::Answer{});
   const std::optional<uint64_t> cursor = source.history.cursor_for(answer_.version);
   if (cursor && *cursor >= source.entries.log.begin()) {
     start_ = Start::resume;
-    publisher_.emplace(*cursor, answer_.is_overlaid);
   } else {
     const bool has_last_routes =
         gates_table.is_in_use && (is_to_gate_ || answer_.version.complete >= gates_table.version.newest);
     start_ = source.is_recovering && has_last_routes && !has_opened_ ? Start::overlay : Start::replace;
-    publisher_.emplace(source.entries, start_ == Start::overlay, answer_.heeds_awaited);
   }
-  const bool is_overlaid = start_ == Start::overlay || (start_ == Start::resume && answer_.is_overlaid);
-  wants_neighbours_after_ = is_to_gate_ && is_overlaid ? std::optional(fib::Neighbour{}) : std::nullopt;
+  awaits_copy_ = !is_to_gate_ && to_gate.shares_last_routes() && answer_.shares_last_routes &&
+                 (start_ == Start::replace || (gates_table.is_overlaid && !answer_.is_overlaid));
+  if (awaits_copy_) start_ = Start::overlay;
+  is_overlay_ = start_ == Start::overlay || (start_ == Start::resume && answer_.is_overlaid);
+  if (start_ == Start::resume) {
+    publisher_.emplace(*cursor, is_overlay_);
+  } else {
+    publisher_.emplace(source.entries, is_overlay_, answer_.heeds_awaited);
+  }
+  wants_neighbours_after_ = is_to_gate_ && is_overlay_ ? std::optional(fib::Neighbour{}) : std::nullopt;
   last_neighbours_.clear();
   state_ = State::open;
   has_opened_ = true;
   sent_ = {.is_synchronous = may_be_in_use_};
+}
+
+bool TableStream::shares_last_routes() const {
+  return state_ == State::open && is_overlay_ && answer_.shares_last_routes;
 }
 
 // As it is once the node has all that the publisher has given so far.
@@ -122,6 +136,7 @@ fib::TableState TableStream::table_state(Time now, const TableSource& source) co
 // Nothing waits for a standby, so it gets the changes of all customers together, once in a heartbeat's time.
 Time TableStream::next_chunk_at(Time now, const TableSource& source) const {
   if (state_ != State::open || !window_.has_room()) return kNever;
+  if (awaits_copy_) return window_.empty() ? now : kNever;
   if (start_ != Start::none || publisher_->is_walking()) return now;
   if (!publisher_->has_updates(source.entries) && table_state(now, source) == sent_) return kNever;
   const bool fills_chunk = source.entries.log.end() - publisher_->cursor() >= kChangesInChunk;
@@ -134,8 +149,10 @@ Cost TableStream::send_chunk(Time now, const TableSource& source) {
   const fib::Update update = publisher_->take(source.entries, kChunkBytes);
   sent_ = table_state(now, source);
   may_be_in_use_ |= sent_.is_synchronous;
+  is_overlay_ &= sent_.is_recovering || publisher_->is_walking();
   const bool has_all = !publisher_->has_updates(source.entries);
-  window_.send(now, {.start = start_, .state = sent_, .update = fib::encode(update)},
+  window_.send(now,
+               {.start = start_, .state = sent_, .update = fib::encode(update), .follows_copy = awaits_copy_},
                has_all ? source.head.index : sent_.version.complete.index);
   start_ = Start::none;
   return kRouteCost * update.routes.size();

@@ -31,8 +31,8 @@ class TableStream {
   void on_message(Time now, const fib::Message& message);
 
   // Sends what is due, a few chunks at most, and adds their cost to `spent`. Returns when to call it again.
-  // `gates_table` is the first_answer() of the stream to the gate.
-  Time poll(Time now, const TableSource& source, const std::optional<fib::Answer>& gates_table, Cost& spent);
+  // `to_gate` may be this stream. Otherwise it must have been polled first.
+  Time poll(Time now, const TableSource& source, const TableStream& to_gate, Cost& spent);
 
   // The last batch whose segments may leave, as the node forwards by nothing older (rule 9).
   [[nodiscard]] uint64_t applied_through(const TableSource& source) const;
@@ -44,14 +44,14 @@ class TableStream {
   [[nodiscard]] bool may_be_in_use() const { return may_be_in_use_; }
   [[nodiscard]] bool is_walking() const { return publisher_ && publisher_->is_walking(); }
   [[nodiscard]] uint64_t cursor() const { return publisher_ ? publisher_->cursor() : UINT64_MAX; }
-  [[nodiscard]] const std::optional<fib::Answer>& first_answer() const { return first_answer_; }
 
  private:
   enum class State : uint8_t { closed, offered, answered, open };
 
   void on_page(const fib::Ack& ack);
   void offer(Time now, const TableSource& source);
-  void open(const TableSource& source, const fib::Answer& gates_table);
+  void open(const TableSource& source, const TableStream& to_gate);
+  [[nodiscard]] bool shares_last_routes() const;
   [[nodiscard]] fib::TableState table_state(Time now, const TableSource& source) const;
   [[nodiscard]] Time next_chunk_at(Time now, const TableSource& source) const;
   Cost send_chunk(Time now, const TableSource& source);
@@ -61,6 +61,8 @@ class TableStream {
   bool is_to_gate_;
   bool may_be_in_use_;  // the node has not said otherwise since it could last have begun to forward
   bool has_opened_ = false;
+  bool is_overlay_ = false;   // the node has last routes, and has not been told to sweep them
+  bool awaits_copy_ = false;  // of the gate's last routes, before which the node applies no chunk
   fib::Chunk::Start start_ = fib::Chunk::Start::none;  // of the next chunk
   Time offer_at_{};
   fib::Answer answer_;

@@ -4,12 +4,19 @@
 
 #include "fib/stream.h"
 #include "io/tables/route_sources.h"
+#include "node/link.h"
 #include "ownership/term.h"
 
 namespace perch::io {
 
 // What an I/O node knows of the table in a customer's fib::Vrf, and of the stream that writes it.
 struct ReceivedTable {
+  // Of the gate's last routes; see last_routes_copier.h.
+  struct Copy {
+    node::Watch gate;
+    fib::PageRequest request;  // for the next page
+  };
+
   struct Stream {
     enum class State : uint8_t {
       open,
@@ -25,8 +32,10 @@ struct ReceivedTable {
     uint64_t applied = 0;
     std::map<uint64_t, fib::Chunk> waiting;  // by sequence
     std::optional<fib::Neighbour> wants_neighbours_after;
+    std::optional<Copy> copy;  // that the first chunk waits for
+    bool has_swept = false;    // it has ended an overlay
 
-    [[nodiscard]] bool has_next_chunk() const { return waiting.contains(applied + 1); }
+    [[nodiscard]] bool has_next_chunk() const { return !copy && waiting.contains(applied + 1); }
   };
 
   // When the table last did not fit.
@@ -44,6 +53,7 @@ struct ReceivedTable {
   Revision revision{};         // every entry has been through this config, those from before a restart too
   RouteSources route_sources;  // of this node's config
   Revision last_routes_checked{};  // this overlay's last routes have been checked against that config
+  bool is_owner_behind = false;    // a copy has set `revision`, which the owner's entries have yet to reach
   bool is_queued = false;
   bool owes_ack = false;
   std::optional<Overflow> overflow;
@@ -52,10 +62,12 @@ struct ReceivedTable {
   Epoch term{};                     // the latest that this node was seen to run
 
   [[nodiscard]] bool is_complete() const { return version.complete != Position{}; }
+  [[nodiscard]] bool is_copying() const { return stream && stream->copy; }
 
   void configure(const config::Router& config) {
     route_sources.configure(config);
-    route_sources.forget_details_through(is_complete() || is_overlaid ? revision : config.revision);
+    route_sources.forget_details_through(is_complete() || is_overlaid || is_copying() ? revision
+                                                                                      : config.revision);
   }
 };
 

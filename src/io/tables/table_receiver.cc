@@ -21,16 +21,22 @@ void set_usable(Customer& customer, bool is_usable) {
   if (customer.vrf && customer.vrf->is_usable() != is_usable) customer.vrf->set_usable(is_usable);
 }
 
-void drop_table(Customer& customer) {
+void clear_table(Customer& customer) {
   ReceivedTable& table = customer.table;
   set_usable(customer, false);
   if (customer.vrf) customer.vrf->clear();
   table.version = {};
   table.groups = 0;
   table.is_overlaid = false;
+}
+
+void drop_table(Customer& customer) {
+  ReceivedTable& table = customer.table;
+  clear_table(customer);
   if (!table.stream || table.stream->state != Stream::State::open) return;
   table.stream->state = Stream::State::lost;
   table.stream->waiting.clear();
+  table.stream->copy.reset();
 }
 
 // An owner revises its own entries for a new config, but it cannot revise those from before a restart.
@@ -51,8 +57,10 @@ void enter(Customer& customer, const fib::TableState& state) {
   if (table.is_complete()) customer.vrf->commit_table();
   if (table.is_complete() && table.is_overlaid && !state.is_recovering) {
     table.is_overlaid = false;
+    table.stream->has_swept = true;
     customer.vrf->sweep();
   }
+  if (state.revision >= table.revision) table.is_owner_behind = false;
   const bool is_all_the_owners = table.is_complete() && !table.is_overlaid;
   if (is_all_the_owners && state.revision != Revision{}) table.revision = state.revision;
   if (is_all_the_owners && !state.is_recovering) customer.gate.on_table_relearned(table.stream->epoch);
@@ -64,6 +72,8 @@ void enter(Customer& customer, const fib::TableState& state) {
 
 void TableReceiver::on_record(Time now, const node::Link& from, Customer& customer,
                               const wire::Record& record) {
+  if (std::ranges::count(customer.io_nodes, from.incarnation()) != 0)
+    return on_record_of_io_node(now, from, customer, record);
   const Epoch epoch = record.header.epoch;
   // An owner repeats its offer until this node has been given the customer, and the term.
   if (customer.state == Customer::State::dropped ||
@@ -84,11 +94,46 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
   if (stream->state != Stream::State::open) {
     send(customer, fib::Reset{});
   } else if (offer != nullptr) {
-    send(customer, fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable(),
-                               customer.table.is_overlaid, /*heeds_awaited=*/true});
+    send(customer,
+         fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable(),
+                     customer.table.is_overlaid, /*heeds_awaited=*/true, /*shares_last_routes=*/true});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
   }
+}
+
+void TableReceiver::on_record_of_io_node(Time now, const node::Link& from, Customer& customer,
+                                         const wire::Record& record) {
+  const std::optional<fib::Message> message = load<fib::Message>(record.payload);
+  if (!message) return drops_.count(Drop::malformed);
+  if (const auto* request = std::get_if<fib::PageRequest>(&message->body))
+    return copier_.on_request(now, from, customer, record.header.epoch, message->stream, *request);
+  const auto* page = std::get_if<fib::Page>(&message->body);
+  if (page == nullptr || !customer.table.is_copying()) return;
+  const Stream& stream = *customer.table.stream;
+  if (stream.copy->gate.get() != &from || stream.epoch != record.header.epoch ||
+      stream.number != message->stream || stream.copy->request.from != page->from)
+    return;
+  if (const Result<> applied = copier_.on_page(now, customer, *page); !applied) {
+    agenda_.wake(customer.id);
+    return refuse(customer, applied.error());
+  }
+  customer.table.progress_at = now;
+  if (!stream.has_next_chunk()) return;
+  apply_next(now, customer);
+  owe_ack(customer);
+  enqueue(customer);
+}
+
+void TableReceiver::begin_copy(Customer& customer, Position position) {
+  ReceivedTable& table = customer.table;
+  agenda_.wake(customer.id);
+  const auto gate = customer.gate.other_gate_of(ownership::term_of(table.stream->epoch));
+  if (!gate) return drop_table(customer);
+  clear_table(customer);
+  customer.vrf->begin_table();
+  table.revision = customer.attachment.revision();
+  table.stream->copy = {fabric_.watch(*gate), {.position = position, .revision = table.revision}};
 }
 
 void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const fib::Offer& offer) {
@@ -136,8 +181,10 @@ void TableReceiver::on_chunk(Time now, Customer& customer, fib::Chunk chunk) {
   if (sequence <= stream.applied || sequence > stream.applied + fib::kWindowChunks) return;
   const bool is_quick = sequence == stream.applied + 1 && chunk.update.size() <= kSmallChunkBytes &&
                         spent_at_once_ < kSliceCost;
-  stream.waiting.try_emplace(sequence, std::move(chunk));
-  if (is_quick) spent_at_once_ += apply_next(now, customer);
+  const auto [added, is_new] = stream.waiting.try_emplace(sequence, std::move(chunk));
+  if (is_new && sequence == 1 && added->second.follows_copy)
+    begin_copy(customer, added->second.state.version.newest);
+  if (is_quick && stream.has_next_chunk()) spent_at_once_ += apply_next(now, customer);
   enqueue(customer);
 }
 
@@ -192,6 +239,9 @@ Cost TableReceiver::apply_next(Time now, Customer& customer) {
     return kChunkCost;
   }
 
+  // The last owner's entries become last routes, and nobody can tell which config they have been through.
+  if (chunk.start == Start::overlay && !chunk.follows_copy && table.is_owner_behind) table.revision = {};
+  if (chunk.start > Start::resume) table.is_owner_behind = chunk.follows_copy;
   Result<> applied = start(now, customer, chunk.start);
   if (applied) applied = customer.vrf->apply(now, *update);
   if (applied) {
@@ -234,9 +284,7 @@ Result<> TableReceiver::start(Time now, Customer& customer, Start how) {
 
 void TableReceiver::send(const Customer& customer, decltype(fib::Message::body) body) {
   const Stream& stream = *customer.table.stream;
-  const Buffer message = save(fib::Message{stream.number, std::move(body)});
-  const wire::RecordHeader header{wire::RecordKind::table, customer.id, stream.epoch};
-  Writer(fabric_.add(*fabric_.watch(stream.owner), header, message.size())).bytes(message);
+  send_table_message(fabric_, stream.owner, customer.id, stream.epoch, {stream.number, std::move(body)});
 }
 
 // An owner that publishes sends no segment before its offer has been answered. This one has a config by which
@@ -272,6 +320,7 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
 
   Time call_at = deadline > now ? deadline : kNever;
   if (const Time until = awaited_until(now, customer); until > now) call_at = std::min(call_at, until);
+  if (table.is_copying()) call_at = std::min(call_at, copier_.fetch(now, customer));
   const bool owes_reset =
       table.stream && table.stream->state == Stream::State::lost &&
       std::ranges::count(customer.watches, table.stream->owner.incarnation, &node::Link::incarnation) != 0;
@@ -290,6 +339,7 @@ Time TableReceiver::awaited_until(Time now, const Customer& customer) {
 void TableReceiver::forget(Customer& customer) {
   if (customer.table.is_queued) std::erase(queue_, &customer);
   if (customer.table.owes_ack) std::erase(unacknowledged_, &customer);
+  copier_.forget(customer);
   customer.table = {};
 }
 

@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "io/customer.h"
+#include "io/tables/last_routes_copier.h"
 #include "node/agenda.h"
 
 namespace perch::io {
@@ -42,6 +43,8 @@ class TableReceiver {
   void measure(Metrics& metrics) const;
 
  private:
+  void on_record_of_io_node(Time now, const node::Link& from, Customer& customer, const wire::Record& record);
+  void begin_copy(Customer& customer, Position position);
   void on_offer(Time now, Customer& customer, ReceivedTable::Stream stream, const fib::Offer& offer);
   void on_chunk(Time now, Customer& customer, fib::Chunk chunk);
   [[nodiscard]] bool may_fit(const Customer& customer, const ReceivedTable::Stream& offered) const;
@@ -58,6 +61,7 @@ class TableReceiver {
   const fib::Fib& fib_;
   Drops& drops_;
   node::Agenda& agenda_;
+  LastRoutesCopier copier_{fabric_};
   std::deque<Customer*> queue_;
   std::vector<Customer*> unacknowledged_;
   Cost spent_at_once_ = 0;            // on small chunks, in this round
