@@ -41,7 +41,6 @@ def play(world, others):
             f"{site.perch('nodes')}{site.perch('status', check=False)}"
 
 
-@pytest.mark.known_bug("GT6", "the only customer left is still forwarded on its host")
 def test_the_table_returns_when_the_others_have_gone(world):
     play(world, others=24)
 

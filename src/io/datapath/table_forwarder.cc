@@ -65,11 +65,27 @@ void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& conf
     collect_counts(customer);
     customer.remove_vrf();
   }
+  customer.table.refused.reset();
   if (customer.vrf) {
     customer.attachment.link_to(*customer.vrf);
   } else if (is_wanted) {
     spdlog::warn("event=fib_full customer={} used_bytes={}", raw(customer.id), fib.used_bytes());
+    customer.table.refused = std::make_unique<ReceivedTable::Refused>(
+        ReceivedTable::Refused{config, fib.capacity_bytes() - fib.used_bytes()});
   }
+}
+
+bool retry_vrf(fib::Fib& fib, Customer& customer) {
+  std::unique_ptr<ReceivedTable::Refused>& refused = customer.table.refused;
+  const size_t free_bytes = fib.capacity_bytes() - fib.used_bytes();
+  if (!refused || free_bytes <= refused->free_bytes) return false;
+  refused->free_bytes = free_bytes;
+  customer.vrf = fib::Vrf::create(fib, refused->config);
+  if (!customer.vrf) return false;
+  refused.reset();
+  customer.attachment.link_to(*customer.vrf);
+  customer.lease->follow_vrf(customer.gate);
+  return true;
 }
 
 void collect_counts(Customer& customer) {

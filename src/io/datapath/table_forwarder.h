@@ -43,6 +43,9 @@ class TableForwarder {
 // room. Its attachment and counters must have the config already.
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config);
 
+// Makes the Vrf for which there was no room, if there is more now. Returns whether it has.
+bool retry_vrf(fib::Fib& fib, Customer& customer);
+
 // Brings the customer's counters up to date with what its Vrf has counted.
 void collect_counts(Customer& customer);
 

@@ -45,6 +45,12 @@ struct ReceivedTable {
     size_t room_bytes = 0;  // that the other customers left
   };
 
+  // A config for which no fib::Vrf could be made.
+  struct Refused {
+    config::Router config;
+    size_t free_bytes = 0;  // at the last try
+  };
+
   bool is_wanted = false;  // by the site's config
   std::optional<Stream> stream;
   fib::Version version;
@@ -57,6 +63,7 @@ struct ReceivedTable {
   bool is_queued = false;
   bool owes_ack = false;
   std::optional<Overflow> overflow;
+  std::unique_ptr<Refused> refused;
   std::optional<Time> progress_at;  // of loading it
   Time expired_at{};                // the last deadline of stale routes at which it was dropped
   Epoch term{};                     // the latest that this node was seen to run

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "io/datapath/table_forwarder.h"
 
 namespace perch::io {
 namespace {
@@ -139,6 +140,7 @@ void TableReceiver::begin_copy(Customer& customer, Position position) {
 void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const fib::Offer& offer) {
   // No later owner may overlay routes whose time is up.
   if (now >= customer.gate.routes_deadline()) drop_table(customer);
+  if (retry_vrf(fib_, customer)) agenda_.wake(customer.id);
   stream.offered_routes = offer.prefixes;
   if (may_fit(customer, stream)) {
     customer.table.progress_at = now;

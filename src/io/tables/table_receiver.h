@@ -18,7 +18,7 @@ namespace perch::io {
 class TableReceiver {
  public:
   // A customer whose state_of() changes is put on the agenda.
-  TableReceiver(node::Fabric& fabric, runtime::Network& network, const fib::Fib& fib, Drops& drops,
+  TableReceiver(node::Fabric& fabric, runtime::Network& network, fib::Fib& fib, Drops& drops,
                 node::Agenda& agenda)
       : fabric_(fabric), network_(network), fib_(fib), drops_(drops), agenda_(agenda) {}
 
@@ -58,7 +58,7 @@ class TableReceiver {
 
   node::Fabric& fabric_;
   runtime::Network& network_;
-  const fib::Fib& fib_;
+  fib::Fib& fib_;
   Drops& drops_;
   node::Agenda& agenda_;
   LastRoutesCopier copier_{fabric_};
