@@ -1,6 +1,6 @@
 # In a recovery, disabling one neighbour ends the IPv6 last routes of another router on its circuit
 
-Bug XC5. Open. Effect: routing.
+Bug XC5. Fixed. Effect: routing.
 
 **Found by** an independent test of the fixes to last routes, XC5.
 
@@ -8,6 +8,8 @@ Bug XC5. Open. Effect: routing.
 
 **Cause.** `LostRoutes` spares a next hop on that circuit only if it is the address of a kept neighbour's session.
 
-**Until it is fixed.** Let a recovery end before you disable, change or remove a neighbour that shares its circuit.
+**Fix.** It also spares a next hop that has the MAC of a kept neighbour, and of no lost one. A next hop that was never resolved has carried no packet, and its routes still go.
 
-**Test.** `tests/interop/test_disabling_a_neighbour_ends_anothers_ipv6.py`. No fix has been tried.
+**Test.** `ChangeInARecovery.OfANeighbourSparesAnotherRoutersSecondAddress`, and `tests/interop/test_disabling_a_neighbour_ends_anothers_ipv6.py`.
+
+**Cost.** None.

@@ -14,6 +14,12 @@ MacAddress mac_of(const Adjacency& neighbour) {
   return mac;
 }
 
+Neighbour to_neighbour(const Adjacency& each) {
+  const auto state =
+      (each.mac & Adjacency::kSilent) != 0 ? Neighbour::State::silent : Neighbour::State::reachable;
+  return {Vni{each.vni}, address_of(each), state, mac_of(each), {each.heard_via}};
+}
+
 }  // namespace
 
 IpAddress to_address(Family family, Key key) {
@@ -94,17 +100,20 @@ void Adjacencies::count_station(const Adjacency& neighbour, int change, Ref& sta
   }
 }
 
+std::optional<Neighbour> Adjacencies::find_resolved(Vni circuit, const IpAddress& address) const {
+  const auto found = by_name_.find(name_of_neighbour(circuit, address));
+  if (found == by_name_.end() || at(found->second).mac == 0) return std::nullopt;
+  return to_neighbour(at(found->second));
+}
+
 std::vector<Neighbour> Adjacencies::older_neighbours(uint32_t generation, const Neighbour& after,
                                                      size_t limit) const {
-  const Key key = KeyPrefix::of(after.address).key;
   std::vector<Neighbour> found;
-  for (auto next = by_name_.upper_bound(
-           {Hop::neighbour, after.circuit, after.address.family == Family::ipv6, key.high, key.low});
+  for (auto next = by_name_.upper_bound(name_of_neighbour(after.circuit, after.address));
        next != by_name_.end() && next->first.kind == Hop::neighbour && found.size() < limit; ++next) {
     const Adjacency& each = at(next->second);
     if (each.mac == 0 || each.generation >= generation) continue;
-    found.push_back(
-        {Vni{each.vni}, address_of(each), Neighbour::State::reachable, mac_of(each), {each.heard_via}});
+    found.push_back(to_neighbour(each));
   }
   return found;
 }

@@ -21,6 +21,8 @@ class Adjacencies {
   // `stations` is the root of TableRecord::stations.
   void set_neighbour(const Neighbour& neighbour, uint32_t generation, Ref& stations);
 
+  [[nodiscard]] std::optional<Neighbour> find_resolved(Vni circuit, const IpAddress& address) const;
+
   // Up to `limit` resolved neighbours of generations before that, in order.
   [[nodiscard]] std::vector<Neighbour> older_neighbours(uint32_t generation, const Neighbour& after,
                                                         size_t limit) const;
@@ -51,6 +53,11 @@ class Adjacencies {
   static Name name_of(const Adjacency& adjacency) {
     return {adjacency.kind, Vni{adjacency.vni}, adjacency.is_ipv6 != 0, adjacency.address.high,
             adjacency.address.low};
+  }
+
+  static Name name_of_neighbour(Vni circuit, const IpAddress& address) {
+    const Key key = KeyPrefix::of(address).key;
+    return {Hop::neighbour, circuit, address.family == Family::ipv6, key.high, key.low};
   }
 
   [[nodiscard]] Adjacency& at(Ref ref) const { return account_.at<Adjacency>(ref); }

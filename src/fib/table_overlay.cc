@@ -123,8 +123,12 @@ void Table::write_or_defer(Family family, const KeyPrefix& prefix, Ref group) {
 
 bool Table::is_forbidden(Family family, const KeyPrefix& prefix, Ref group) const {
   const Prefix route{to_address(family, prefix.key), static_cast<uint8_t>(prefix.length)};
+  const auto mac_of = [this](Vni circuit, const IpAddress& address) {
+    const std::optional<Neighbour> neighbour = adjacencies_.find_resolved(circuit, address);
+    return neighbour ? std::optional(neighbour->mac) : std::nullopt;
+  };
   return group != 0 && forbidden_.has_route && is_last_route(group) && any_hop(account_, group, [&](Hop hop) {
-           return forbidden_.has_route(route, to_next_hop(account_, hop));
+           return forbidden_.has_route(route, to_next_hop(account_, hop), mac_of);
          });
 }
 

@@ -38,7 +38,6 @@ def servers_reached(world, disables):
         return reached()
 
 
-@pytest.mark.known_bug("XC5", "servers_reached")
 def test_the_other_routers_last_routes_forward_in_both_families(world):
     assert servers_reached(world, disables=True) == SERVERS
 

@@ -71,6 +71,7 @@ class ChangeInARecovery : public testing::Test {
     fib::RestartedGate gate;
     for (size_t i = 0; i < routes.size(); ++i)
       gate.publish(fmt::format("10.{}.0.0/16", i), {routes[i].second});
+    gate.apply({.neighbours = resolved});
     gate.vrf().begin_overlay();
 
     config.revision = Revision{raw(config.revision) + 1};
@@ -87,6 +88,12 @@ class ChangeInARecovery : public testing::Test {
     return taken;
   }
 
+  void resolve(std::string_view address, uint8_t station) {
+    resolved.push_back(
+        {fib::kWest, ip(address), fib::Neighbour::State::reachable, {{2, 0, 0, 0, 7, station}}});
+  }
+
+  std::vector<fib::Neighbour> resolved;
   config::Router config = fib::config_of(1);
   config::Customer& customer = config.customer;
   RouteSources sources;
@@ -99,6 +106,19 @@ TEST_F(ChangeInARecovery, ThatOnlyAddsTakesNothing) {
   customer.neighbours.push_back({ip("192.0.2.4"), 65004});
   customer.static_routes.push_back({prefix("10.99.0.0/16")});
   EXPECT_EQ(takes(), "");
+}
+
+TEST_F(ChangeInARecovery, OfANeighbourSparesAnotherRoutersSecondAddress) {
+  resolve("192.0.2.2", 1);
+  resolve("192.0.2.9", 1);
+  customer.neighbours[1].shutdown = true;
+  EXPECT_EQ(takes(), "beside");
+}
+
+TEST_F(ChangeInARecovery, OfOneOfARoutersSessionsTakesItsSecondAddress) {
+  for (const char* address : {"192.0.2.2", "192.0.2.3", "192.0.2.9"}) resolve(address, 1);
+  customer.neighbours[1].shutdown = true;
+  EXPECT_EQ(takes(), "beside third-party");
 }
 
 TEST_F(ChangeInARecovery, OfAPartnerTakesTheVpnsRoutes) {

@@ -148,8 +148,9 @@ class SourceFinder {
 struct LostRoutes {
   std::vector<RouteScope> lost;  // in order
   std::vector<RouteScope> kept;  // in order; the neighbours and static routes that are as they were
+  std::map<fib::NextHop, bool> of_kept_routers;  // as found so far
 
-  bool operator()(const Prefix& prefix, const fib::NextHop& hop) const {
+  bool operator()(const Prefix& prefix, const fib::NextHop& hop, fib::Forbidden::MacOf mac_of) {
     using enum fib::NextHop::Kind;
     if (hop.kind == backbone) return has_lost({hop.is_internet ? Kind::internet : Kind::vpn});
     if (hop.kind == connected) return has_lost({Kind::subnet, hop.circuit, {}, prefix});
@@ -159,9 +160,19 @@ struct LostRoutes {
     if (hop.kind == discard) return has_lost({Kind::blackholes});
     const auto has_next_hop = [&](const RouteScope& subnet) { return subnet.prefix.contains(hop.address); };
     return has_lost({Kind::next_hop, hop.circuit, hop.address}) ||
-           std::ranges::any_of(lost_on(Kind::subnet, hop.circuit), has_next_hop) ||
-           (!lost_on(Kind::neighbour, hop.circuit).empty() &&
-            !has_kept({Kind::neighbour, hop.circuit, hop.address}));
+           std::ranges::any_of(on(lost, Kind::subnet, hop.circuit), has_next_hop) ||
+           (!on(lost, Kind::neighbour, hop.circuit).empty() && !leads_to_kept_router(hop, mac_of));
+  }
+
+  // A router is known by its MAC, as its next hops need not be the addresses of its sessions.
+  bool leads_to_kept_router(const fib::NextHop& hop, fib::Forbidden::MacOf mac_of) {
+    if (has_kept({Kind::neighbour, hop.circuit, hop.address})) return true;
+    const auto [known, is_new] = of_kept_routers.try_emplace(hop);
+    if (!is_new) return known->second;
+    const std::optional<MacAddress> mac = mac_of(hop.circuit, hop.address);
+    const auto has_it = [&](const RouteScope& peer) { return mac_of(peer.circuit, peer.address) == mac; };
+    return known->second = mac && std::ranges::any_of(on(kept, Kind::neighbour, hop.circuit), has_it) &&
+                           std::ranges::none_of(on(lost, Kind::neighbour, hop.circuit), has_it);
   }
 
   [[nodiscard]] bool has_lost(const RouteScope& scope) const {
@@ -170,8 +181,8 @@ struct LostRoutes {
   [[nodiscard]] bool has_kept(const RouteScope& scope) const {
     return std::ranges::binary_search(kept, scope);
   }
-  [[nodiscard]] std::span<const RouteScope> lost_on(Kind kind, Vni circuit) const {
-    return std::ranges::equal_range(lost, std::pair(kind, circuit), {}, [](const RouteScope& scope) {
+  static std::span<const RouteScope> on(std::span<const RouteScope> scopes, Kind kind, Vni circuit) {
+    return std::ranges::equal_range(scopes, std::pair(kind, circuit), {}, [](const RouteScope& scope) {
       return std::pair(scope.kind, scope.circuit);
     });
   }
