@@ -105,6 +105,7 @@ PERCH_FIB_INLINE Verdict refuse(const Memory& memory, Packet& p, Drop reason) {
 template <class Memory>
 PERCH_FIB_INLINE Verdict ask_for_neighbour(const Memory& memory, Packet& p, CircuitRecord& out) {
   VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
+  p.drop = Drop::unresolved;  // also says why it is punted
   const u32 bucket = scramble(p.destination.high + p.destination.low) % kResolutionBuckets;
   const Ref by_destination = p.vrf + __builtin_offsetof(VrfRecord, resolutions) + bucket * sizeof(PuntBucket);
   if (take(memory.template at<PuntBucket>(by_destination), p, kUnusualPunts) ||

@@ -49,6 +49,10 @@ class Table {
     return adjacencies_.older_neighbours(generation_, after, limit);
   }
 
+  [[nodiscard]] std::optional<Neighbour> find_neighbour(Vni circuit, const IpAddress& address) const {
+    return adjacencies_.find_resolved(circuit, address);
+  }
+
   // As in Vrf.
   [[nodiscard]] Update read_last_entries(Time now, Bookmark& at);
 

@@ -130,6 +130,10 @@ std::vector<Neighbour> Vrf::last_neighbours(const Neighbour& after, size_t limit
   return table_ ? table_->last_neighbours(after, limit) : std::vector<Neighbour>();
 }
 
+std::optional<Neighbour> Vrf::find_neighbour(Vni circuit, const IpAddress& address) const {
+  return table_ ? table_->find_neighbour(circuit, address) : std::nullopt;
+}
+
 Update Vrf::read_last_entries(Time now, Bookmark& at) const {
   return table_ ? table_->read_last_entries(now, at) : Update{};
 }

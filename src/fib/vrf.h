@@ -67,6 +67,9 @@ class Vrf {
   // For Packet::in. It lasts until the next configure().
   [[nodiscard]] Ref find_circuit(Vni vni) const { return circuits_.find(vni); }
 
+  // Nothing unless it is resolved.
+  [[nodiscard]] std::optional<Neighbour> find_neighbour(Vni circuit, const IpAddress& address) const;
+
   // Up to `limit` of the neighbours that are stale, in order.
   [[nodiscard]] std::vector<Neighbour> last_neighbours(const Neighbour& after, size_t limit) const;
 

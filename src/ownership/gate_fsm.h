@@ -158,6 +158,7 @@ class GateFsm {
   [[nodiscard]] bool lacks_pledge() const { return active_ && active_->lacks_pledge(); }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
+  [[nodiscard]] bool all_hosts_are(Liveness least) const { return active_ && active_->all_hosts_are(least); }
   [[nodiscard]] bool has_ready_shadow() const { return active_ && active_->has_ready_shadow(); }
   [[nodiscard]] bool is_awaiting_term() const { return pending_.has_value(); }
   [[nodiscard]] bool is_pursuing_term(Time now) const { return pending_ && pending_->is_wanted(now); }

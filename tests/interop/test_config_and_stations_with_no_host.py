@@ -54,7 +54,6 @@ def offices(world):
         yield Offices(net)
 
 
-@pytest.mark.known_bug("RV15", r"\[offices\.arrivals\(.10\.9\.0.\), offices\.arrivals\(.10\.1\.0.\)\] ==")
 def test_a_removed_static_route_stops_forwarding_with_no_host(offices):
     offices.site.kill(*offices.site.names("host"))
     offices.remove_static_route("10.9.0.0/16")
@@ -71,7 +70,6 @@ def test_a_removed_discard_route_stops_discarding_once_a_replacement_runs(office
     assert offices.arrivals("10.1.5") == FLOWS
 
 
-@pytest.mark.known_bug("RV15", r"offices\.reaches_a_new_station\(\)")
 def test_a_new_station_is_reached_with_no_host(offices):
     offices.site.kill(*offices.site.names("host"))
     time.sleep(2)

@@ -5,6 +5,8 @@
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
+#include "wire/neighbour_reply.h"
+#include "wire/udp.h"
 #include "wire/vxlan.h"
 
 namespace perch::sim {
@@ -305,6 +307,54 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheirStationsToTheReplacement) {
   EXPECT_EQ(stations(), kStations);
 }
 
+TEST_F(LostHostsOfAGatesTable, LeaveItToTheGateToFindANewStation) {
+  const Json circuit = lab_config()["circuits"][0];
+  const Vni vni{circuit["vni"].get<uint32_t>()};
+  const Ipv4Address sandbox = Prefix::parse(circuit["addresses"][0].get<std::string>()).value().address.v4();
+  const Ipv4Address station{sandbox.value + 100};
+  const MacAddress its_mac{{2, 0x77, 0, 0, 0, 1}};
+  Machine& gate = holder_of("gate");
+  const auto send = [&](size_t size, const auto& write) {
+    Buffer datagram(wire::kVxlanHeaderBytes + size);
+    Writer out(datagram);
+    wire::write_vxlan(out, vni);
+    write(out);
+    underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort},
+                  {{gate.address(), kOutsidePort}, datagram});
+  };
+  MacAddress own;
+  bool was_asked = false;
+  int arrivals = 0;
+  gate.set_tap([&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::outside || !sent) return;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni on, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      if (on == vni && ethernet.type == wire::EtherType::ipv4) own = ethernet.source;
+      was_asked |= wire::target_of_request(ethernet) == IpAddress::from(station);
+      arrivals += ethernet.destination == its_mac ? 1 : 0;
+    });
+  });
+  for (Machine* host : site.hosts()) host->kill();
+  timeline.run_for(2s);
+  for (int packets = 0; packets < 10; ++packets) {
+    send(wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes + wire::kUdpHeaderBytes, [&](Writer& out) {
+      wire::write_ethernet(out, {own, {{2, 0x77, 0, 0, 0, 2}}, wire::EtherType::ipv4});
+      wire::write_ip(out,
+                     {IpAddress::from({station.value + 1}), IpAddress::from(station), wire::Protocol::udp},
+                     wire::kUdpHeaderBytes);
+    });
+    timeline.run_for(10ms);
+    if (std::exchange(was_asked, false)) {
+      send(wire::kArpFrameBytes, [&](Writer& out) {
+        wire::write_arp_frame(out, own, {wire::ArpOperation::reply, its_mac, station, own, sandbox});
+      });
+    }
+    timeline.run_for(10ms);
+  }
+  gate.set_tap({});
+  EXPECT_EQ(arrivals, 9);
+}
+
 // One router opens no session with the replacement, which waits 75 s for it. Only the gate has its routes.
 class LostHostsAndRouter : public LostHostsOfAGatesTable {
  protected:
@@ -349,11 +399,27 @@ TEST_F(LostHostsAndRouter, LeaveNoRoutesThatWereForbiddenWhileNoHostRan) {
   lose_them();
   changed["neighbours"][0]["shutdown"] = true;
   changed["neighbours"][1]["md5_password"] = "so that the replacement waits for this one";
-  apply(changed);
   ASSERT_GT(packets_to_the_router(), 0);
+  apply(changed);
+  timeline.run_for(200ms);
+  EXPECT_EQ(packets_to_the_router(), 0);
+  EXPECT_GT(packets_in_a_second(), 100);
   for (Machine* host : others) host->start();
   ASSERT_TRUE(becomes(customer, "/state", "recovering"));
   EXPECT_EQ(packets_to_the_router(), 0);
+}
+
+TEST_F(LostHostsAndRouter, ThatReturnPutBackWhatTheGateRemovedMeanwhile) {
+  for (Machine* host : site.hosts()) host->pause();
+  changed["neighbours"][0]["shutdown"] = true;
+  apply(changed);
+  timeline.run_for(1700ms);
+  EXPECT_EQ(packets_to_the_router(), 0);
+  apply(lab_config());
+  for (Machine* host : site.hosts()) host->resume();
+  ASSERT_TRUE(settles());
+  EXPECT_TRUE(becomes(customer, "/forwarding", "gate"));
+  EXPECT_GT(packets_to_the_router(), 0);
 }
 
 TEST_F(LostHostsAndRouter, LeaveTheLastRoutesThroughChangesThatForbidNoneOfThem) {

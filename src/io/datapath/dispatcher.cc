@@ -1,6 +1,7 @@
 #include "io/datapath/dispatcher.h"
 
 #include "io/datapath/neighbour_proxy.h"
+#include "io/tables/orphaned_table.h"
 #include "ownership/timing.h"
 
 namespace perch::io {
@@ -293,8 +294,9 @@ void Dispatcher::send_unparked(Customer& customer, Plane plane, const wire::Fram
 
 [[gnu::noinline]] void Dispatcher::answer_for_absent_owner(Time now, Customer& customer,
                                                            const Circuit& circuit, const wire::Frame& frame) {
-  if (!will_owner_answer(fabric_, customer) && customer.has_table_in_force(now))
-    answer_neighbour_request(now, egress_, customer, circuit, frame);
+  if (will_owner_answer(fabric_, customer) || !customer.has_table_in_force(now)) return;
+  answer_neighbour_request(now, egress_, customer, circuit, frame);
+  if (may_amend_table(customer)) learn_neighbour(now, customer, frame);
 }
 
 void Dispatcher::send_prompt(Time now, Customer& customer, const wire::Frame& frame) {

@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "fib/rewrite.h"
+#include "fib/table.h"
+#include "io/datapath/neighbour_proxy.h"
+#include "io/tables/orphaned_table.h"
 #include "node/metrics.h"
 
 namespace perch::io {
@@ -28,6 +31,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
     Customer& customer = *customers_[i];
     const wire::Frame frame{{Vni{packet.vni}, {packet.via}}, frames_[i].bytes};
     if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
+      if (packet.drop == fib::Drop::unresolved && may_amend_table(customer)) resolve(now, customer, packet);
       listener_.on_punted(now, customer, frame);
       continue;
     }
@@ -51,6 +55,17 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
   egress_.add_frame(framing, to, vni, fib::sent_frame_bytes(packet), fib::outer_traffic_class(packet), write);
   if (framing == config::Framing::plain && packet.is_fragment == 0)
     egress_.set_flow(fib::outer_flow_hash(packet));
+}
+
+// On the core, every customer without a host would ask the same routers.
+[[gnu::noinline]] void TableForwarder::resolve(Time now, Customer& customer, const fib::Packet& packet) {
+  const fib::NextHop hop = fib::to_next_hop(memory_, packet.hop);
+  const Circuit* circuit = customer.attachment.find_circuit(hop.circuit);
+  if (hop.kind == fib::NextHop::Kind::backbone || circuit == nullptr) return;
+  const Family family = packet.is_ipv6 != 0 ? Family::ipv6 : Family::ipv4;
+  const bool is_connected = hop.kind == fib::NextHop::Kind::connected;
+  ask_for_neighbour(now, egress_, customer, *circuit,
+                    is_connected ? fib::to_address(family, packet.destination) : hop.address);
 }
 
 // `forwarding: host` spares the I/O nodes the tables' memory. It is off, as packets then wait for hosts. Turn

@@ -29,6 +29,7 @@ class TableForwarder {
 
  private:
   void send(Time now, Customer& customer, fib::UserFrame frame, const fib::Packet& packet);
+  void resolve(Time now, Customer& customer, const fib::Packet& packet);
 
   fib::Memory memory_;
   Egress& egress_;

@@ -19,7 +19,7 @@ void LastRoutesCopier::on_request(Time now, const node::Link& from, const Custom
                                   fib::StreamNumber stream, const fib::PageRequest& request) {
   const ReceivedTable& table = customer.table;
   const bool has_them = customer.vrf && table.is_overlaid && table.stream && table.stream->epoch == epoch &&
-                        table.stream->applied > 0;
+                        table.stream->applied > 0 && table.may_be_resumed;
   if (!has_them || table.version.complete < request.position ||
       customer.attachment.revision() < request.revision || request.from.key.length > fib::kKeyBits)
     return;

@@ -17,6 +17,13 @@ struct ReceivedTable {
     fib::PageRequest request;  // for the next page
   };
 
+  // The gate's own ARP and neighbour discovery; see datapath/neighbour_proxy.h.
+  struct Resolutions {
+    std::map<std::pair<Vni, IpAddress>, Time> asked_at;
+    TokenBucket copies;
+    size_t learned = 0;
+  };
+
   struct Stream {
     enum class State : uint8_t {
       open,
@@ -32,7 +39,9 @@ struct ReceivedTable {
     uint64_t applied = 0;
     std::map<uint64_t, fib::Chunk> waiting;  // by sequence
     std::optional<fib::Neighbour> wants_neighbours_after;
+    Resolutions resolutions;
     std::optional<Copy> copy;  // that the first chunk waits for
+    bool is_amended = false;   // the table is no longer what it wrote; see orphaned_table.h
     bool has_swept = false;    // it has ended an overlay
 
     [[nodiscard]] bool has_next_chunk() const { return !copy && waiting.contains(applied + 1); }
@@ -60,6 +69,7 @@ struct ReceivedTable {
   RouteSources route_sources;  // of this node's config
   Revision last_routes_checked{};  // this overlay's last routes have been checked against that config
   bool is_owner_behind = false;    // a copy has set `revision`, which the owner's entries have yet to reach
+  bool may_be_resumed = true;      // it is just what `version` says
   bool is_queued = false;
   bool owes_ack = false;
   std::optional<Overflow> overflow;

@@ -4,6 +4,7 @@
 
 #include "base/archive.h"
 #include "io/datapath/table_forwarder.h"
+#include "io/tables/orphaned_table.h"
 
 namespace perch::io {
 namespace {
@@ -38,16 +39,21 @@ void drop_table(Customer& customer) {
   table.stream->state = Stream::State::lost;
   table.stream->waiting.clear();
   table.stream->copy.reset();
+  table.stream->is_amended = false;
 }
 
 // An owner revises its own entries for a new config, but it cannot revise those from before a restart.
 void remove_forbidden_routes(Customer& customer) {
   ReceivedTable& table = customer.table;
   const Revision narrowed_in = table.route_sources.narrowed_in();
-  if (!table.is_overlaid || narrowed_in <= std::max(table.revision, table.last_routes_checked)) return;
-  table.last_routes_checked = narrowed_in;
+  if (narrowed_in <= table.revision) return;
+  if (may_amend_table(customer)) mark_table_amended(customer);
+  if (!table.is_overlaid || narrowed_in <= table.last_routes_checked) return;
   std::optional<fib::Forbidden> forbidden = table.route_sources.forbidden_since(table.revision);
+  // With no host to forward instead, the table is not given up for a mere doubt.
+  if (!forbidden && table.stream->is_amended) return;
   if (!forbidden) return drop_table(customer);
+  table.last_routes_checked = narrowed_in;
   customer.vrf->remove_last_routes(*std::move(forbidden));
 }
 
@@ -92,12 +98,15 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
     return;
   }
 
-  if (stream->state != Stream::State::open) {
+  if (stream->is_amended) {
+    agenda_.wake(customer.id);
+  } else if (stream->state != Stream::State::open) {
     send(customer, fib::Reset{});
   } else if (offer != nullptr) {
-    send(customer,
-         fib::Answer{customer.table.version, customer.vrf && customer.vrf->is_usable(),
-                     customer.table.is_overlaid, /*heeds_awaited=*/true, /*shares_last_routes=*/true});
+    fib::Version version = customer.table.version;
+    if (!customer.table.may_be_resumed) version.complete = {};
+    send(customer, fib::Answer{version, customer.vrf && customer.vrf->is_usable(), customer.table.is_overlaid,
+                               /*heeds_awaited=*/true, /*shares_last_routes=*/true});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
   }
@@ -281,6 +290,7 @@ Result<> TableReceiver::start(Time now, Customer& customer, Start how) {
     table.is_overlaid = false;
   }
   table.groups = 0;
+  table.may_be_resumed = true;
   return customer.vrf->apply(now, release);
 }
 
@@ -306,7 +316,11 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
   const Time deadline = gate.routes_deadline();
   const bool has_expired = now >= deadline && table.expired_at != deadline;
   if (has_expired) table.expired_at = deadline;
-  if (has_expired || !customer.vrf || (table.is_complete() && !customer.vrf->has_table()))
+  const bool has_owner_returned =
+      table.stream && table.stream->is_amended && table.stream->epoch == gate.epoch() &&
+      fabric_.liveness(table.stream->owner.incarnation) == ownership::Liveness::up;
+  if (has_expired || has_owner_returned || !customer.vrf ||
+      (table.is_complete() && !customer.vrf->has_table()))
     drop_table(customer);
   remove_forbidden_routes(customer);
   if (customer.vrf && !table.progress_at) table.progress_at = now;
