@@ -48,6 +48,7 @@ Leader::Leader(const Options& options, uint64_t generation, runtime::Network& ne
       tick_at_(ticked_at_),
       lead_at_(tick_at_) {
   cell.credentials = options.introducer.get();
+  cell.build = options.build;
   cell.fleet.listen_from(tick_at_);
   cell.fleet.set_site_format(choose_format(cell));
   cell.log({.kind = "leading", .message = fmt::format("{}, generation {}", options.name, generation)});

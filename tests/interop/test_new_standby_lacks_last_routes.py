@@ -37,7 +37,6 @@ def packets_lost(world, drains_the_standby):
         return len(stream.lost)
 
 
-@pytest.mark.known_bug("RV6", "packets_lost")
 def test_a_protected_customer_keeps_its_last_routes_through_a_failover(world):
     assert packets_lost(world, drains_the_standby=True) <= A_FAILOVER
 

@@ -59,7 +59,6 @@ def most_packets_lost(world, stop_with):
         return max(each.lost for each in streams.values())
 
 
-@pytest.mark.known_bug("RC6", "most_packets_lost")
 def test_a_gate_that_is_stopped_loses_no_more_than_one_that_crashes(world):
     assert most_packets_lost(world, signal.SIGTERM) <= A_FAILOVER
 

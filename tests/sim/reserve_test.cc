@@ -190,7 +190,7 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesForwardingWhenTheReplacementsAr
   EXPECT_TRUE(forwards_after_losing_both_hosts(6s));
 }
 
-TEST_F(LostHostsOfAGatesTable, KeepTheGateFromBeingDrainedUntilTheRoutesAreBack) {
+TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesForwardingThroughADrainOfGateAndStandby) {
   const Json nodes{holder_of("gate").name(), holder_of("standby").name()};
   const std::string next_gate = spare(site.io_nodes()).name();
   kill_both_hosts();

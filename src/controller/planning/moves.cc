@@ -602,9 +602,17 @@ class Review {
   MoveOutcome outcome_;
 };
 
-// A replacement can publish only the routes that it has learned again. So until it has recovered, a gate that
-// forwards by the last ones stays, if it can and is of any use.
-bool would_lose_last_routes(const Customer& customer, const Process& next_gate, const Fleet& fleet) {
+// A replacement can publish only the routes that it has learned again, and a node of another build may be
+// unable to pass the last ones on. A gate that forwards by them then stays, if it can and is of any use.
+bool would_lose_last_routes(const Cell& cell, const Customer& customer, const Process& next_gate) {
+  const Fleet& fleet = cell.fleet;
+  const auto has_our_build = [&](const Process* process) {
+    const Node* node = process != nullptr ? fleet.running(*process) : nullptr;
+    return node != nullptr && node->build == cell.build;
+  };
+  if (std::ranges::all_of(std::array{customer.serving(), &customer.running()->gate, &next_gate},
+                          has_our_build))
+    return false;
   const auto has_them = [&](const Process& io_node) {
     const proto::GateReport* report = customer.gate_report(io_node);
     return report != nullptr && report->has_last_routes();
@@ -631,7 +639,7 @@ const Process* ready_target(const Cell& cell, const Customer& customer, Seat sea
   if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
     return nullptr;
   if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
-  if (seat == Seat::gate && would_lose_last_routes(customer, move->to, cell.fleet)) return nullptr;
+  if (seat == Seat::gate && would_lose_last_routes(cell, customer, move->to)) return nullptr;
   if (seat == Seat::gate && is_flooded_by_leaves(cell, customer)) return nullptr;
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;
 }

@@ -56,6 +56,7 @@ struct Cell {
   runtime::Network& network;
   Ledger& ledger;
   const security::Introducer* credentials = nullptr;  // the leader's, if the site has certificates
+  std::string build;                                  // the leader's
   Fleet fleet;
   Switches switches;
   Bypasses bypasses;

@@ -218,6 +218,9 @@ bool has_ready_standby(const Customer& customer, const Fleet& fleet) {
   const proto::GateReport* at_gate = customer.gate_report(running->gate);
   // With older config than the owner's it would wait before it took over.
   if (!report || !at_gate || report->assigned_revision() < at_gate->noted_revision()) return false;
+  if (at_gate->has_last_routes() &&
+      (!report->has_last_routes() || report->table() == proto::GateReport::TABLE_LOADING))
+    return false;
   return Epoch{report->term_epoch()} >= running->epoch && is_standby_in_touch(*running, fleet) &&
          has_paths_of_gate(customer, *fleet.running(standby), fleet.running(running->gate)) &&
          !worse_paths(customer, *fleet.running(standby), fleet.running(running->gate));

@@ -42,7 +42,6 @@ struct ReceivedTable {
     Resolutions resolutions;
     std::optional<Copy> copy;  // that the first chunk waits for
     bool is_amended = false;   // the table is no longer what it wrote; see orphaned_table.h
-    bool has_swept = false;    // it has ended an overlay
 
     [[nodiscard]] bool has_next_chunk() const { return !copy && waiting.contains(applied + 1); }
   };

@@ -64,7 +64,6 @@ void enter(Customer& customer, const fib::TableState& state) {
   if (table.is_complete()) customer.vrf->commit_table();
   if (table.is_complete() && table.is_overlaid && !state.is_recovering) {
     table.is_overlaid = false;
-    table.stream->has_swept = true;
     customer.vrf->sweep();
   }
   if (state.revision >= table.revision) table.is_owner_behind = false;
