@@ -1,6 +1,6 @@
 # After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy
 
-Bug GT7, PB7. Open. Effect: status.
+Bug GT7, PB7. Fixed. Effect: status.
 
 **Found by** an independent test of the gates, GT7, and an independent test of other routers' faults, PB7.
 
@@ -8,6 +8,8 @@ Bug GT7, PB7. Open. Effect: status.
 
 **Cause.** The kernel program is attached once, by the device's index, and nothing notices its loss.
 
-**Until it is fixed.** Restart an I/O node after its uplink or its `clsact` qdisc has been made again.
+**Fix.** Each second, and at each change of a link or route, the node checks that its program is on the device that has its address, and attaches it again if not. While it cannot, `perch nodes` says `udp`, and why.
 
-**Test.** `tests/interop/test_uplink_made_again.py`. No fix has been tried.
+**Test.** `tests/offload/offload_test.cc`: `ComesBackOnADeviceThatIsMadeAgain`, `AFilterThatOtherSoftwareRemovesComesBack` and `SaysWhyItCannotFollowItsAddress`; `tests/interop/test_uplink_made_again.py`.
+
+**Cost.** One new field in a node's report.

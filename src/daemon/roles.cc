@@ -218,6 +218,9 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   if (tables) {
     on_control_round = [&loop] { loop.let_control_gather(); };
     settings.linger = std::max(settings.linger, runtime::kControlLinger);
+    settings.fast_path_fault = [&offloaded] { return offloaded->fault(); };
+    settings.set_source_ports =
+        std::bind_front(&offload::NextHopWatch::set_source_ports, offloaded->next_hops());
   }
   // All the work of its hosts passes through it. With an equal share each, they would make more than it can
   // pass, and then send it again.

@@ -59,19 +59,19 @@ class UdpHeaders {
     return fold(uint64_t{source()} + destination() + swap16(kUdp) + udp_length());
   }
 
-  // With DF set, and no UDP checksum.
-  PERCH_INLINED void write(const UdpEnd& from, const UdpEnd& to, uint32_t frame_bytes,
-                           uint8_t traffic_class) const {
+  // With no UDP checksum. `fragmentation` is the identification << 16, and the flags.
+  PERCH_INLINED void write(const UdpEnd& from, const UdpEnd& to, uint32_t frame_bytes, uint8_t traffic_class,
+                           uint32_t fragmentation = kDontFragment) const {
     at<uint64_t>(0) = (to.mac & kMacMask) | from.mac << 48;
     at<uint32_t>(8) = from.mac >> 16;
     at<uint16_t>(kEtherTypeAt) = swap16(kIpv4);
     const uint32_t first =
         swap32(kVersionAndLength << 24 | traffic_class << 16 | (frame_bytes - kEthernetBytes));
-    constexpr uint32_t kSecond = swap32(kDontFragment);
+    const uint32_t second = swap32(fragmentation);
     constexpr uint32_t kThird = swap32(kTtl << 24 | kUdp << 16);
     ip_word(0) = first;
-    ip_word(1) = kSecond;
-    ip_word(2) = kThird | ~uint32_t{fold(uint64_t{first} + kSecond + kThird + from.address + to.address)}
+    ip_word(1) = second;
+    ip_word(2) = kThird | ~uint32_t{fold(uint64_t{first} + second + kThird + from.address + to.address)}
                               << 16;
     ip_word(3) = from.address;
     ip_word(4) = to.address;

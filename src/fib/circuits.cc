@@ -167,7 +167,7 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
     std::vector<KeyPrefix> switches;
     for (const Endpoint each : circuit.switches) switches.push_back(KeyPrefix::of(each.address));
     for (const Endpoint each : circuit.switches) {
-      if (fib_.on_switch_) fib_.on_switch_(each.address);
+      if (fib_.on_switch_) fib_.on_switch_(each);
     }
     if (switches.size() == 1) switches.clear();
     if (!set_prefixes(record.switches, switches)) return false;

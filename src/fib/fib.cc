@@ -22,7 +22,7 @@ size_t default_size() {
 
 Fib::Fib() : arena_(default_size()) { add_circuit_cache(); }
 
-Fib::Fib(MutableBytes block, uint32_t lanes, std::function<void(Ipv4Address)> on_switch)
+Fib::Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch)
     : arena_(block, lanes), on_switch_(std::move(on_switch)) {
   add_circuit_cache();
 }

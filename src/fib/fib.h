@@ -41,7 +41,7 @@ class Fib {
   Fib();
   // In a zeroed block that kernel programs map too. Lane zero is the caller's. `on_switch` is told of each
   // switch that a config names, since those programs must know the underlay's way to it.
-  Fib(MutableBytes block, uint32_t lanes, std::function<void(Ipv4Address)> on_switch = {});
+  Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch = {});
   Fib(const Fib&) = delete;
   ~Fib();  // after all of its Vrfs
 
@@ -80,7 +80,7 @@ class Fib {
 
   Arena arena_;
   Account shared_{arena_};
-  std::function<void(Ipv4Address)> on_switch_;
+  std::function<void(Endpoint)> on_switch_;
   wire::SwitchMtus mtus_;
   Counts totals_;
   std::vector<Ref> free_traffic_;

@@ -170,6 +170,7 @@ Time Member::send_report(Time now) {
   body.set_overloaded(network_.load().has_lasted);
   body.set_short_of_cpu(network_.load().is_short_of_cpu);
   body.set_leaving(departure_.has_value());
+  if (settings_.fast_path_fault) body.set_fast_path_fault(settings_.fast_path_fault());
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];

@@ -54,6 +54,9 @@ struct Settings {
   // I/O nodes only: where their fast path runs, and why nowhere faster.
   std::string fast_path;
   std::string fast_path_reason;
+  std::function<std::string()> fast_path_fault;  // why it is not in use at present, if it is not
+  // Tells it which source port to send from in the place of each, by the numbers of Datagram::flow_port.
+  std::function<void(Endpoint its_switch, std::span<const uint8_t> ports)> set_source_ports;
 };
 
 }  // namespace perch::node

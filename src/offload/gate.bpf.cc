@@ -128,7 +128,7 @@ PERCH_INLINED bool read_outer_headers(const Hook& hook, const Uplink& own, Packe
   uint8_t* frame = bytes_at<kFrameAt>(hook.context, 0);
   if (frame == nullptr) return false;
   const UdpHeaders headers(frame);
-  if (swap16(headers.destination_port()) != own.vxlan_port || swap32(headers.destination()) != own.address ||
+  if (swap16(headers.destination_port()) != own.ports[0] || swap32(headers.destination()) != own.address ||
       headers.destination_mac() != own.mac || frame[UdpHeaders::kBytes] != kHasVni)
     return false;
   const uint32_t bytes = hook.bytes();
@@ -177,12 +177,12 @@ PERCH_INLINED bool rewrite(const Hook& hook, const Uplink& own, const Decision& 
     if (tag_bytes > kVlanTagBytes) fib::put<uint32_t>(frame + kFrameAt + wire::kTagsAt + kVlanTagBytes, tags);
   }
   fib::put<uint64_t>(frame + UdpHeaders::kBytes, uint64_t{kHasVni} << 56 | vni_of(circuit) << 8);
-  const uint16_t port = p.is_fragment != 0 ? shared(own.vxlan_port)
-                                           : own.flow_ports[fib::outer_flow_hash(p) % Uplink::kFlowPorts];
+  // Without DF, as from the socket: the program would never hear that a router has refused a datagram.
+  const uint32_t identification = helper<BPF_FUNC_get_prandom_u32>();
   const UdpHeaders headers(frame);
-  headers.write({own.mac, swap32(own.address), swap16(port)},
+  headers.write({own.mac, swap32(own.address), swap16(decision.source_port)},
                 {decision.next_hop_mac, swap32(p.switch_address), swap16(p.switch_port)}, bytes,
-                fib::outer_traffic_class(p));
+                fib::outer_traffic_class(p), identification << 16);
   // The device will add to what the field holds, so a zero would not stay "no checksum".
   if (decision.is_checksum_left_to_device != 0) headers.udp_checksum() = headers.pseudo_header_sum();
   return true;

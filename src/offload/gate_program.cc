@@ -56,8 +56,8 @@ Result<std::unique_ptr<GateProgram>> GateProgram::load(Hook hook, const Settings
   self->uplink_ = object.map_array_of<Uplink>("uplink").data();
   self->uplink_->clock_offset_ns = *clock_offset / 1ns;
   self->uplink_->address = settings.node.address.value;
-  self->uplink_->vxlan_port = settings.node.port;
-  std::ranges::copy(settings.flow_ports, self->uplink_->flow_ports);
+  self->uplink_->ports[0] = settings.node.port;
+  std::ranges::copy(settings.flow_ports, &self->uplink_->ports[1]);
   return self;
 }
 

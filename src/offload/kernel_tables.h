@@ -8,6 +8,7 @@
 
 #include "ebpf/udp_headers.h"
 #include "fib/fast_path.h"
+#include "fib/rewrite.h"
 #include "offload/uplink.h"
 
 #define PERCH_GLOBAL_FUNCTION extern "C" __attribute__((noinline))
@@ -58,6 +59,7 @@ class Tables {
 struct Decision {
   Packet packet;
   uint64_t next_hop_mac;
+  uint64_t source_port;
   // The device has yet to fill in the outer UDP checksum, at a place that a program cannot move.
   uint64_t is_checksum_left_to_device;
 };
@@ -165,7 +167,11 @@ PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) {
   for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
     if (tried++ == Uplink::kSlotsTried) return false;
   }
-  const uint64_t mtu_and_mac = shared(hop->mtu_and_mac);
+  uint64_t port = p.is_fragment != 0 ? 0 : 1 + fib::outer_flow_hash(p) % Uplink::kFlowPorts;
+  port ^= shared(hop->detours[port]);
+  if (port >= NextHop::kPorts) return false;
+  decision.source_port = own->ports[port];
+  const uint64_t mtu_and_mac = shared(hop->mtu_and_mac[port]);
   decision.next_hop_mac = mtu_and_mac;
   const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + p.packet_at + growth;
   return headers + (is_gso ? p.segment_bytes : p.packet_bytes) <= mtu_and_mac >> 48;

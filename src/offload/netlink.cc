@@ -26,6 +26,11 @@ class Request {
   void add(uint16_t type, const IpAddress& address) {
     mnl_attr_put(message_, type, address.family == Family::ipv4 ? 4 : 16, address.octets.data());
   }
+  void add_udp_ports(uint16_t from, uint16_t to) {
+    mnl_attr_put_u8(message_, RTA_IP_PROTO, IPPROTO_UDP);
+    mnl_attr_put_u16(message_, RTA_SPORT, htons(from));
+    mnl_attr_put_u16(message_, RTA_DPORT, htons(to));
+  }
   [[nodiscard]] const nlmsghdr& message() const { return *message_; }
 
  private:
@@ -76,7 +81,9 @@ IpAddress as_address(Bytes value) {
 
 Result<Netlink> Netlink::open() { return open(NETLINK_ROUTE, 0); }
 Result<Netlink> Netlink::subscribe() {
-  return open(NETLINK_ROUTE, RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE);
+  constexpr unsigned kNextHopObjects = 1U << (RTNLGRP_NEXTHOP - 1);
+  return open(NETLINK_ROUTE,
+              kNextHopObjects | RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE);
 }
 
 // The kernel answers before a request returns, so nothing needs to block.
@@ -128,17 +135,18 @@ std::optional<Device> Netlink::device(int index) {
 
 // The local table's entry for an address names the device that has it.
 std::optional<Device> Netlink::device_with(Ipv4Address address) {
-  const std::optional<Route> entry = route({}, address, RTM_F_FIB_MATCH);
+  const std::optional<Route> entry = route({}, {address}, RTM_F_FIB_MATCH);
   return entry && entry->is_local ? device(entry->device) : std::nullopt;
 }
 
-std::optional<Route> Netlink::route(Ipv4Address from, Ipv4Address to) { return route(from, to, 0); }
+std::optional<Route> Netlink::route(Endpoint from, Endpoint to) { return route(from, to, 0); }
 
-std::optional<Route> Netlink::route(Ipv4Address from, Ipv4Address to, unsigned flags) {
+std::optional<Route> Netlink::route(Endpoint from, Endpoint to, unsigned flags) {
   Request request(RTM_GETROUTE,
                   rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
-  request.add(RTA_SRC, IpAddress::from(from));
-  request.add(RTA_DST, IpAddress::from(to));
+  request.add(RTA_SRC, IpAddress::from(from.address));
+  request.add(RTA_DST, IpAddress::from(to.address));
+  request.add_udp_ports(from.port, to.port);
   std::optional<Route> found;
   ask(request.message(), [&](const nlmsghdr& answer) {
     const uint8_t type = header_of<rtmsg>(answer).rtm_type;
@@ -146,10 +154,12 @@ std::optional<Route> Netlink::route(Ipv4Address from, Ipv4Address to, unsigned f
     if ((type != RTN_UNICAST && type != RTN_LOCAL) || !value_of(attributes, RTA_ENCAP).empty()) return;
     const Bytes via = value_of(attributes, RTA_VIA);  // an IPv6 next hop (RFC 8950)
     const Bytes gateway = via.empty() ? value_of(attributes, RTA_GATEWAY) : via.subspan(sizeof(rtvia));
-    found = Route{.device = as<int>(value_of(attributes, RTA_OIF)),
-                  .is_local = type == RTN_LOCAL,
-                  .next_hop = gateway.empty() ? IpAddress::from(to) : as_address(gateway),
-                  .mtu = as<uint32_t>(value_of(value_of(attributes, RTA_METRICS), RTAX_MTU))};
+    const bool is_learned = as<rta_cacheinfo>(value_of(attributes, RTA_CACHEINFO)).rta_expires != 0;
+    found =
+        Route{.device = as<int>(value_of(attributes, RTA_OIF)),
+              .is_local = type == RTN_LOCAL,
+              .next_hop = gateway.empty() ? IpAddress::from(to.address) : as_address(gateway),
+              .mtu = is_learned ? 0 : as<uint32_t>(value_of(value_of(attributes, RTA_METRICS), RTAX_MTU))};
   });
   return found;
 }

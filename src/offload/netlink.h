@@ -30,7 +30,7 @@ struct Route {
   int device = 0;
   bool is_local = false;
   IpAddress next_hop;  // the destination itself, if that is on the link
-  uint32_t mtu = 0;    // zero is the device's
+  uint32_t mtu = 0;    // as configured, and not as learned from ICMP; zero is the device's
 };
 
 class Netlink {
@@ -43,8 +43,8 @@ class Netlink {
 
   std::optional<Device> device(int index);
   std::optional<Device> device_with(Ipv4Address address);
-  // Nothing if there is none, or it leads into a tunnel.
-  std::optional<Route> route(Ipv4Address from, Ipv4Address to);
+  // That of a UDP datagram. Nothing if there is none, or it leads into a tunnel.
+  std::optional<Route> route(Endpoint from, Endpoint to);
   std::optional<MacAddress> neighbour(int device, const IpAddress& address);
   // The name of the program in that ingress filter; empty if there is none.
   std::string bpf_filter(int device, uint32_t priority, uint32_t handle);
@@ -59,7 +59,7 @@ class Netlink {
  private:
   static Result<Netlink> open(int bus, unsigned groups);
   void ask(const nlmsghdr& request, absl::FunctionRef<void(const nlmsghdr&)> read);
-  std::optional<Route> route(Ipv4Address from, Ipv4Address to, unsigned flags);
+  std::optional<Route> route(Endpoint from, Endpoint to, unsigned flags);
 
   std::shared_ptr<mnl_socket> socket_;
   Buffer received_;

@@ -1,15 +1,17 @@
 #pragma once
 
 // Keeps Uplink::next_hops equal to the kernel's routes and neighbours. It has a thread of its own, since a
-// question to the kernel may wait for a lock that any `ip link` command holds.
+// question to the kernel may wait for a lock that any `ip link` command holds. That thread also runs the
+// HookKeeper.
 //
 // It resolves nothing itself. A packet for a switch with no next hop goes through the node's socket, and so
 // do all probes and BGP segments, which keeps the kernel's neighbours fresh.
 
+#include <map>
 #include <mutex>
 #include <thread>
 
-#include "offload/netlink.h"
+#include "offload/hook_keeper.h"
 #include "offload/uplink.h"
 #include "runtime/descriptor.h"
 
@@ -17,32 +19,40 @@ namespace perch::offload {
 
 class NextHopWatch {
  public:
-  static Result<std::unique_ptr<NextHopWatch>> start(Uplink& uplink, int device);
-  ~NextHopWatch();
+  static Result<std::unique_ptr<NextHopWatch>> start(Uplink& uplink, HookKeeper& keeper);
+  ~NextHopWatch() { stop(); }
+  void stop();
 
   // From one thread. It is cheap to name a switch again.
-  void add_switch(Ipv4Address address);
+  void add_switch(Endpoint its_switch);
+
+  // From that thread too: the port to send from in the place of each.
+  void set_source_ports(Endpoint its_switch, std::span<const uint8_t> ports);
 
  private:
   struct Watched {
     NextHop* slot = nullptr;
-    IpAddress next_hop;
+    Endpoint its_switch;
+    std::map<IpAddress, std::optional<MacAddress>> neighbours;
   };
 
-  NextHopWatch(Uplink& uplink, int device, Netlink questions, Netlink news);
+  NextHopWatch(Uplink& uplink, HookKeeper& keeper, Netlink questions, Netlink news);
   void run(const std::stop_token& stop);
-  void refresh_device();
+  NextHop* find_or_add(Endpoint its_switch);
+  bool refresh_device();
   void refresh(Watched& watched);
 
   Uplink& uplink_;
+  HookKeeper& keeper_;
   Device device_;
   Netlink questions_;
   Netlink news_;
   std::vector<Watched> watched_;
+  size_t turn_ = 0;  // among those
 
   runtime::Descriptor doorbell_;
   std::mutex mutex_;
-  std::vector<NextHop*> added_;
+  std::vector<Watched> added_;
   std::jthread thread_;
 };
 

@@ -4,7 +4,6 @@
 
 #include "offload/gate_program.h"
 #include "offload/next_hop_watch.h"
-#include "offload/tc_filter.h"
 
 namespace perch::offload {
 
@@ -16,20 +15,22 @@ class Offload {
   [[nodiscard]] Hook hook() const { return hook_; }
   // Why it is no faster one, for the operator.
   [[nodiscard]] const std::string& reason() const { return reason_; }
+  // Why that hook is not in use at present, if it is not.
+  [[nodiscard]] std::string fault() const { return keeper_ ? keeper_->fault() : ""; }
 
   // Both are null for Hook::udp.
   [[nodiscard]] const GateProgram* program() const { return program_.get(); }
   [[nodiscard]] NextHopWatch* next_hops() const { return next_hops_.get(); }
 
  private:
-  static Result<Offload> attach(Hook hook, const Device& device, const GateProgram::Settings& settings);
+  static Result<Offload> attach(Hook hook, bool is_chosen, const Device& device,
+                                const GateProgram::Settings& settings);
 
   Hook hook_ = Hook::udp;
   std::string reason_;
   std::unique_ptr<GateProgram> program_;
+  std::unique_ptr<HookKeeper> keeper_;
   std::unique_ptr<NextHopWatch> next_hops_;
-  runtime::Descriptor xdp_link_;
-  std::unique_ptr<TcFilter> tc_filter_;
 };
 
 }  // namespace perch::offload

@@ -19,6 +19,10 @@ struct FilterName {
     filter.handle = node.address.value;
   }
 
+  [[nodiscard]] bool has_our_program(Netlink& netlink) const {
+    return netlink.bpf_filter(hook.ifindex, filter.priority, filter.handle).starts_with(TcFilter::kProgram);
+  }
+
   bpf_tc_hook hook;
   bpf_tc_opts filter;
 };
@@ -39,8 +43,11 @@ Result<std::unique_ptr<TcFilter>> TcFilter::attach(int device, Endpoint node, in
 void TcFilter::remove(int device, Endpoint node) {
   const FilterName name(device, node);
   Result<Netlink> netlink = Netlink::open();
-  if (netlink && netlink->bpf_filter(device, name.filter.priority, name.filter.handle).starts_with(kProgram))
-    bpf_tc_detach(&name.hook, &name.filter);
+  if (netlink && name.has_our_program(*netlink)) bpf_tc_detach(&name.hook, &name.filter);
+}
+
+bool TcFilter::is_at(Netlink& netlink, int device) const {
+  return device == device_ && FilterName(device_, node_).has_our_program(netlink);
 }
 
 }  // namespace perch::offload

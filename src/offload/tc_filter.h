@@ -13,6 +13,8 @@
 
 namespace perch::offload {
 
+class Netlink;
+
 class TcFilter {
  public:
   static constexpr const char* kProgram = "perch_gate_tc";
@@ -22,6 +24,8 @@ class TcFilter {
 
   // The caller must have bound `node`. A program that is not Perch's is left alone.
   static void remove(int device, Endpoint node);
+
+  [[nodiscard]] bool is_at(Netlink& netlink, int device) const;
 
   TcFilter(const TcFilter&) = delete;
   TcFilter& operator=(const TcFilter&) = delete;

@@ -14,14 +14,18 @@ inline constexpr uint32_t kLongestRecordBytes = 512;
 // themselves, as BPF has no register to spare.
 inline constexpr int32_t kLargestMask = (1 << 29) - 1;
 
-// The underlay's way to one switch.
+// The underlay's ways to one switch. Routes may go by ports, so each source port has its own. They are
+// numbered as by Datagram::flow_port.
 struct NextHop {
-  uint64_t switch_address;  // zero in a free slot; never changes once it is set
-  uint64_t mtu_and_mac;     // the path's MTU << 48; zero while the way is unknown, or by another device
+  static constexpr uint32_t kPorts = 17;
+
+  uint64_t switch_address;       // zero in a free slot; never changes once it is set
+  uint8_t detours[kPorts];       // XOR this with a port's number gives the port to send from
+  uint64_t mtu_and_mac[kPorts];  // the route's MTU << 48; zero while the way is unknown, or by another device
 };
 
 struct Uplink {
-  static constexpr uint32_t kFlowPorts = 16;
+  static constexpr uint32_t kFlowPorts = NextHop::kPorts - 1;
   static constexpr uint32_t kSlotBits = 16;
   static constexpr uint32_t kSlotsTried = 8;
 
@@ -33,8 +37,9 @@ struct Uplink {
   int64_t clock_offset_ns;  // how far the clock of the tables is ahead of the kernel's
   uint64_t mac;
   uint32_t address;
-  uint16_t vxlan_port;
-  uint16_t flow_ports[kFlowPorts];  // the same as in user space, whose probes thus test the same paths
+  // The VXLAN port, and then the flow ports: the same as in user space, whose probes thus test the same
+  // paths.
+  uint16_t ports[NextHop::kPorts];
   NextHop next_hops[(1 << kSlotBits) + kSlotsTried];
 };
 

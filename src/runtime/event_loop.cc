@@ -115,7 +115,7 @@ void EventLoop::dispatch(const epoll_event& event) {
 
 uint64_t EventLoop::overflows(Socket socket) const {
   const Drops drops = count_drops()[raw(socket)].value_or(Drops{});
-  return drops.receiving + drops.sending;
+  return drops.receiving + drops.sending_without_room;
 }
 
 void EventLoop::see_off(Node& node) {
@@ -182,7 +182,8 @@ std::array<std::optional<EventLoop::Drops>, 2> EventLoop::count_drops() const {
   std::array<std::optional<Drops>, 2> drops;
   intake_.for_each_source([&](size_t, Socket socket, const Port& port) {
     Drops sum = drops[raw(socket)].value_or(Drops{socket == Socket::outside ? intake_.stale_datagrams() : 0});
-    sum.receiving += port.receive_drops();
+    sum.receiving += port.receive_overflows();
+    sum.sending_without_room += port.send_overflows();
     sum.sending += port.send_drops();
     drops[raw(socket)] = sum;
   });

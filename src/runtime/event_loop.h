@@ -96,6 +96,7 @@ class EventLoop final : public Network {
   struct Drops {
     uint64_t receiving = 0;
     uint64_t sending = 0;
+    uint64_t sending_without_room = 0;  // of those
   };
 
   std::span<const epoll_event> wait(Time deadline);

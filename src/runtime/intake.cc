@@ -47,6 +47,7 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
     if (added) added = add(kControl, first->open_sibling());
     if (added) added = add(kExcess, first->open_sibling());
     if (added) added = first->open_flow_ports();
+    if (added) first->ignore_path_mtu();
     if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
   }
   if (!added) return added.error();
@@ -164,7 +165,7 @@ void Intake::on_standing(Time now, size_t source) {
     pardon_at_ = now + kCalm;
   }
   if (is_new || has_diverted) sort();
-  if (is_new && sources_[kData].port) data_drops_before_ = sources_[kData].port->receive_drops();
+  if (is_new && sources_[kData].port) data_drops_before_ = sources_[kData].port->receive_overflows();
 }
 
 void Intake::end_round(Time now, bool more_work) {
@@ -177,7 +178,7 @@ void Intake::end_round(Time now, bool more_work) {
     overloaded_since_ = kNever;
     senders_ = {};
     if (const auto& port = sources_[kData].port)
-      sorted_data_drops_ += port->receive_drops() - data_drops_before_;
+      sorted_data_drops_ += port->receive_overflows() - data_drops_before_;
     if (const auto& port = sources_[kExcess].port)
       port->resize_receive_buffer(UdpSocket::kDefaultBufferBytes);
     sort();
@@ -225,8 +226,8 @@ uint64_t Intake::control_overflows() const {
   const auto& data = sources_[kData].port;
   if (!data) return 0;
   const uint64_t unsorted =
-      (is_overloaded() ? data_drops_before_ : data->receive_drops()) - sorted_data_drops_;
-  return unsorted + sources_[kControl].port->receive_drops() + stale_control_ + data->send_drops();
+      (is_overloaded() ? data_drops_before_ : data->receive_overflows()) - sorted_data_drops_;
+  return unsorted + sources_[kControl].port->receive_overflows() + stale_control_ + data->send_overflows();
 }
 
 Load Intake::load() const {

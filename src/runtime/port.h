@@ -44,9 +44,13 @@ class Port {
   // From now on the kernel joins no datagrams for this port (GRO).
   virtual void receive_singly() {}
 
-  // Arrivals that found no room, since the port was opened. A run of datagrams that came as one counts once.
+  // Since the port was opened. A run of datagrams that came as one counts once.
   [[nodiscard]] virtual uint64_t receive_drops() const = 0;
   [[nodiscard]] virtual uint64_t send_drops() const = 0;
+
+  // Those of them that found no room. The others were damaged, or had no way to go, which is a path's fault.
+  [[nodiscard]] virtual uint64_t receive_overflows() const { return receive_drops(); }
+  [[nodiscard]] virtual uint64_t send_overflows() const { return send_drops(); }
 };
 
 }  // namespace perch::runtime

@@ -21,6 +21,12 @@ constexpr size_t kMostRunBytes = 65'507;
 // Within the range that RFC 7348, 5 recommends, and above the one from which Linux hands out ports.
 constexpr uint32_t kFirstFlowPort = 61'000;
 
+// The kernel charges a queue for whole buffers: at most twice this, plus four times a message's length.
+constexpr size_t kChargePerMessage = 2 << 10;
+
+// A queue this long can be refused more before it is full, when all of the machine's together reach udp_mem.
+constexpr size_t kLongQueueBytes = 4 << 20;
+
 // Behind those that the message has. Its `msg_control` has the room.
 template <class T>
 void add_control(msghdr& message, int level, int type, T value) {
@@ -121,6 +127,13 @@ std::vector<uint16_t> UdpSocket::flow_ports() const {
   return ports;
 }
 
+void UdpSocket::ignore_path_mtu() {
+  mtu_discovery_ = IP_PMTUDISC_OMIT;
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery_);
+  for (const FlowPort& each : flow_ports_)
+    set_option(each.socket, IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery_);
+}
+
 void UdpSocket::receive_singly() { set_option(socket_, SOL_UDP, UDP_GRO, 0); }
 
 void UdpSocket::receive_traffic_class() { set_option(socket_, IPPROTO_IP, IP_RECVTOS, 1); }
@@ -176,6 +189,9 @@ std::span<const Datagram> UdpSocket::receive() {
     bytes += in_.messages[i].msg_len;
   }
   if (bytes > 0) wanted_ = std::clamp<size_t>(batch_bytes_ * count / bytes, 1, kBatch);
+  backlog_bytes_ += 2 * bytes + count * kChargePerMessage;
+  longest_backlog_bytes_ = std::max(longest_backlog_bytes_, backlog_bytes_);
+  if (drained_) backlog_bytes_ = 0;
   return received_;
 }
 
@@ -223,7 +239,7 @@ size_t UdpSocket::send_from(const Descriptor& socket, std::span<const Datagram> 
 void UdpSocket::send_unfragmented(const Datagram& datagram) {
   set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
   send_datagram(fd(), datagram);
-  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_WANT);
+  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery_);
 }
 
 size_t UdpSocket::send_batch(const Descriptor& socket, std::span<const Datagram> datagrams) {
@@ -235,6 +251,7 @@ size_t UdpSocket::send_batch(const Descriptor& socket, std::span<const Datagram>
     if (count > 0) continue;
     // The kernel stops at the first failure. An unreachable peer must not cost the others their datagrams.
     const msghdr& failed = out_.messages[next++].msg_hdr;
+    if (errno == EAGAIN || errno == ENOBUFS || errno == ENOMEM) send_overflows_ += failed.msg_iovlen;
     sent += send_singly(socket, datagrams.subspan(failed.msg_iov - out_.vectors.data(), failed.msg_iovlen));
   }
   return sent;
@@ -287,6 +304,18 @@ size_t UdpSocket::send_singly(const Descriptor& socket, std::span<const Datagram
 }
 
 uint64_t UdpSocket::receive_drops() const { return memory_of(socket_)[SK_MEMINFO_DROPS]; }
+
+// The kernel has one count for a full queue and for bad checksums. Only reading shortens the queue, so if it
+// was full then that much has been read in one go, or is still there.
+uint64_t UdpSocket::receive_overflows() const {
+  const auto memory = memory_of(socket_);
+  const size_t longest =
+      std::max(std::exchange(longest_backlog_bytes_, 0), backlog_bytes_ + memory[SK_MEMINFO_RMEM_ALLOC]);
+  if (longest >= std::min<size_t>(memory[SK_MEMINFO_RCVBUF] / 2, kLongQueueBytes))
+    receive_overflows_ += memory[SK_MEMINFO_DROPS] - judged_drops_;
+  judged_drops_ = memory[SK_MEMINFO_DROPS];
+  return receive_overflows_;
+}
 
 Endpoint UdpSocket::local() const { return local_endpoint(socket_); }
 

@@ -37,6 +37,10 @@ class UdpSocket final : public Port {
   [[nodiscard]] Result<> open_flow_ports();
   [[nodiscard]] std::vector<uint16_t> flow_ports() const override;
 
+  // From now on this port and its flow ports fragment only what their device cannot take, and set no DF. The
+  // kernel would otherwise go on fragmenting for ten minutes after one ICMP error (RFC 7348, 4.3).
+  void ignore_path_mtu();
+
   void receive_singly() override;
 
   // From now on, receive() fills in Datagram::traffic_class.
@@ -60,6 +64,8 @@ class UdpSocket final : public Port {
   void send_unfragmented(const Datagram& datagram) override;
   [[nodiscard]] uint64_t receive_drops() const override;
   [[nodiscard]] uint64_t send_drops() const override { return send_drops_; }
+  [[nodiscard]] uint64_t receive_overflows() const override;  // from the thread that receives
+  [[nodiscard]] uint64_t send_overflows() const override { return send_overflows_; }
 
   // From now on, waited() says for how long each datagram of the last receive() lay in the socket.
   void time_arrivals();
@@ -113,7 +119,15 @@ class UdpSocket final : public Port {
   bool timed_ = false;
   timespec received_at_{};  // by the wall clock, as the kernel's stamps are
   bool drained_ = true;
+  int mtu_discovery_ = IP_PMTUDISC_WANT;
   uint64_t send_drops_ = 0;
+  uint64_t send_overflows_ = 0;
+
+  size_t backlog_bytes_ =
+      0;  // about what the kernel had charged for all that was read since the queue was empty
+  mutable size_t longest_backlog_bytes_ = 0;  // since the drops were last told apart
+  mutable uint32_t judged_drops_ = 0;
+  mutable uint64_t receive_overflows_ = 0;
 };
 
 }  // namespace perch::runtime

@@ -39,7 +39,6 @@ def play(world, harm):
     network.assert_no_reset()
 
 
-@pytest.mark.known_bug("OS4", "still owns the customer")
 def test_an_owner_is_left_if_a_third_of_its_datagrams_fail_their_checksum(world):
     play(world, DAMAGE)
 

@@ -23,6 +23,7 @@ def test_a_new_customer_with_a_deleted_ones_mac_address_is_reached(world, hangs)
     if hangs:
         site.processes[gate].signal(signal.SIGSTOP)
         eventually(lambda: wait_for_leaf(fabric, "acme", 1001) != gate)
+        eventually(lambda: site.customer("acme")["protected"] and site.customer("acme")["standby"] != gate)
     reach(host, "10.1.1.1")
 
     site.perch("delete customer acme")

@@ -68,7 +68,6 @@ def play(world, fault, for_s, has_bfd=False, has_unrouted_switch=False, fast_pat
     assert link.reaches(office.address["ipv4"])
 
 
-@pytest.mark.known_bug("OS1", r"self\._established_connections\(\) == self\._connections")
 def test_bfd_outlasts_a_failed_link_whose_routes_are_withdrawn(world):
     play(world, withdraw_routes, 5, has_bfd=True)
 
@@ -78,7 +77,6 @@ def test_control_bfd_outlasts_a_link_that_fails_in_silence(world):
 
 
 @pytest.mark.parametrize("fault", [withdraw_the_gates_route, drop_in_the_gates_firewall])
-@pytest.mark.known_bug("OS1", "the gate has not handed over")
 def test_a_gate_that_cannot_send_hands_over_although_packets_still_arrive(world, fault):
     play(world, fault, 20, fast_path="udp")  # the hold time is 9 s
 
@@ -87,7 +85,6 @@ def test_control_its_packets_vanish_on_the_way(world):
     play(world, drop_on_the_way, 12, fast_path="udp")
 
 
-@pytest.mark.known_bug("OS1", "the gate has not handed over")
 def test_a_lossy_path_is_left_while_another_switch_has_no_route(world):
     play(world, lose_a_fifth, 25, has_unrouted_switch=True)
 

@@ -65,12 +65,10 @@ def route_vxlan_by_a_rule(world, fast_path):
     assert " 0% packet loss" in answer, answer + site.perch("status", check=False)
 
 
-@pytest.mark.known_bug("OS10", r"max\(later - earlier for earlier, later in zip\(answers,")
 def test_a_next_hop_that_is_deleted_from_its_group_gets_no_more_packets(world):
     take_a_spine_out(world, "auto")
 
 
-@pytest.mark.known_bug("OS10", ". 0% packet loss. in answer")
 def test_a_rule_for_the_vxlan_port_is_followed(world):
     route_vxlan_by_a_rule(world, "auto")
 

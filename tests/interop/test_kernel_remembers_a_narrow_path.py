@@ -65,12 +65,10 @@ def send_routes(world, spine_sends_icmp):
     assert len(link.router.prefixes()) >= 600
 
 
-@pytest.mark.known_bug("OS3", "assert passes")
 def test_full_size_packets_pass_after_a_detour_of_two_seconds(world):
     send_full_size(world, spine_sends_icmp=True)
 
 
-@pytest.mark.known_bug("OS3", r"self\._established_connections\(\) == self\._connections")
 def test_a_session_outlasts_a_large_update_after_that_detour(world):
     send_routes(world, spine_sends_icmp=True)
 

@@ -45,7 +45,6 @@ def play(world, is_made_again):
             f"but: {' '.join(row.split())}"
 
 
-@pytest.mark.known_bug("GT7", "packets in 2 s went to the node's socket")
 def test_the_hook_that_is_shown_is_in_use_after_the_device_was_made_again(world):
     play(world, is_made_again=True)
 

@@ -23,7 +23,7 @@ constexpr MacAddress kGateMac = test::mac(0xe1);
 constexpr MacAddress kRouterMac = test::mac(0xe2);
 
 Buffer vxlan_frame(const wire::Hop& hop, Endpoint from, Endpoint to, uint8_t traffic_class, Vni vni,
-                   Bytes inner) {
+                   Bytes inner, uint16_t identification = 0) {
   Buffer datagram(wire::kUdpHeaderBytes + 8 + inner.size());
   Writer out(datagram);
   wire::write_udp(out, from.port, to.port, 8 + inner.size());
@@ -34,8 +34,8 @@ Buffer vxlan_frame(const wire::Hop& hop, Endpoint from, Endpoint to, uint8_t tra
                               wire::Protocol::udp,
                               64,
                               traffic_class,
-                              0,
-                              wire::kDontFragment};
+                              identification,
+                              /*fragmentation=*/0};
   return test::frame_of(hop, test::packet_of(header, datagram)).bytes;
 }
 
@@ -57,9 +57,10 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
     program_->uplink().mac = ebpf::as_word(kGateMac);
   }
 
-  void add_switch(Ipv4Address address) {
-    program_->uplink().next_hops[Uplink::first_slot(address.value)] = {
-        address.value, uint64_t{UINT16_MAX} << 48 | ebpf::as_word(kRouterMac)};
+  void add_switch(Endpoint its_switch) {
+    NextHop& slot = program_->uplink().next_hops[Uplink::first_slot(its_switch.address.value)];
+    slot.switch_address = its_switch.address.value;
+    std::ranges::fill(slot.mtu_and_mac, uint64_t{UINT16_MAX} << 48 | ebpf::as_word(kRouterMac));
   }
 
   std::pair<Verdict, Buffer> run_in_kernel(const Buffer& frame) {
@@ -109,13 +110,16 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
     const Verdict verdict = decide(memory, bytes, packet);
     refund_policers();
     ++verdicts_[verdict];
-    const Buffer expected = verdict == Verdict::send   ? sent_frame(frame, packet)
-                            : verdict == Verdict::punt ? received
-                                                       : Buffer{};
+    constexpr size_t kIdentificationAt = wire::kEthernetHeaderBytes + 4;  // which is random
+    const Buffer expected =
+        verdict == Verdict::send
+            ? sent_frame(frame, packet, load_be<uint16_t>(&outcome.second.at(kIdentificationAt)))
+        : verdict == Verdict::punt ? received
+                                   : Buffer{};
     EXPECT_EQ(outcome, std::pair(verdict, expected)) << fmt::format("{:02x}", fmt::join(received, ""));
   }
 
-  static Buffer sent_frame(const test::Sent& received, const fib::Packet& packet) {
+  static Buffer sent_frame(const test::Sent& received, const fib::Packet& packet, uint16_t identification) {
     Buffer inner(sent_frame_bytes(packet));
     write_sent_frame({received.bytes}, packet, inner);
     const auto hash = io::outer_flow_hash(Vni{packet.out_vni}, inner);
@@ -124,7 +128,8 @@ class KernelAndUserSpace : public testing::TestWithParam<Hook> {
                         static_cast<uint16_t>(flow == 0 ? kGate.port : kFirstFlowPort + flow - 1)};
     return vxlan_frame({{}, kGateMac, kRouterMac}, from, {{packet.switch_address}, packet.switch_port},
                        io::outer_traffic_class(inner), Vni{packet.out_vni},
-                       wire::with_tags(inner, Vni{packet.out_vni}, io::outer_traffic_class(inner)));
+                       wire::with_tags(inner, Vni{packet.out_vni}, io::outer_traffic_class(inner)),
+                       identification);
   }
 
   std::unique_ptr<GateProgram> program_;
@@ -140,8 +145,7 @@ TEST_P(KernelAndUserSpace, SendTheSameBytesAndLeaveWhatTheyPuntUntouched) {
     Buffer input(20'000);
     std::ranges::generate(input, [random = Random{seed}]() mutable { return random.next(); });
     std::memset(program_->tables().data(), 0, program_->tables().size());
-    fib::Fib tables(program_->tables(), program_->lanes(),
-                    [this](Ipv4Address address) { add_switch(address); });
+    fib::Fib tables(program_->tables(), program_->lanes(), [this](Endpoint each) { add_switch(each); });
     fib::Differential differential(input, &tables);
     differential.on_frame = [&](const test::Sent& frame, uint8_t outer_class) {
       compare(tables.memory(), frame, outer_class);

@@ -92,6 +92,10 @@ class OnAVeth : public testing::Test {
     run("ip link set lo up; ip address add 198.18.9.1/32 dev lo");
     switch_ = *UdpSocket::open(kSwitch);
     ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    add_uplink();
+  }
+
+  void add_uplink() {
     run(fmt::format("ip link add uplink mtu 9500 up type veth peer wire mtu 9500 netns /proc/self/fd/{}",
                     switches_.get()));
     // With GRO a veth polls, and takes XDP's frames. Without offloads, it fills in and checks checksums.
@@ -118,6 +122,7 @@ class OnAVeth : public testing::Test {
     if (arrivals.empty()) return Fate::lost;
     // The node's own datagrams make the kernel resolve the next hop.
     if (!is_forwarded) runtime::send_datagram(node.socket->fd(), {{kSwitch.address, 9}, {}});
+    last_port_ = arrivals.back().peer.port;
     last_.assign(arrivals.back().bytes.begin(), arrivals.back().bytes.end());
     return is_forwarded ? Fate::forwarded : Fate::punted;
   }
@@ -134,6 +139,7 @@ class OnAVeth : public testing::Test {
   Descriptor switches_;
   std::unique_ptr<UdpSocket> switch_;
   Buffer last_;
+  uint16_t last_port_ = 0;
 };
 
 class EachHook : public OnAVeth, public testing::WithParamInterface<Hook> {
@@ -181,6 +187,50 @@ TEST_P(EachHook, LeavesToUserSpaceWhatTheUnderlayCannotTakeAsItIs) {
       "ip neighbour add 198.18.9.1 lladdr 02:00:00:00:00:01 dev other; echo 0 | tee "
       "/proc/sys/net/ipv4/conf/*/rp_filter");
   EXPECT_TRUE(comes_to_be(Fate::punted, *node_, eastward()));
+}
+
+TEST_P(EachHook, FollowsRulesThatGoByPorts) {
+  run("ip route add 198.18.9.1 via 198.18.0.1 mtu 1400 table 100;"
+      "ip rule add ipproto udp sport 50000 dport 4789 table 100");
+  EXPECT_TRUE(comes_to_be(Fate::punted, *node_, eastward(1351)));
+  EXPECT_EQ(send(*node_, eastward(1350)), Fate::forwarded);
+}
+
+TEST_P(EachHook, SendsFromThePortThatStandsInForADeadOne) {
+  EXPECT_EQ(last_port_, 50000);
+  node_->offload.next_hops()->set_source_ports(kSwitch, std::array<uint8_t, NextHop::kPorts>{});
+  ASSERT_EQ(send(*node_, eastward()), Fate::forwarded);
+  EXPECT_EQ(last_port_, kGate.port);
+}
+
+TEST_P(EachHook, ComesBackOnADeviceThatIsMadeAgain) {
+  run("ip link delete uplink");
+  add_uplink();
+  EXPECT_TRUE(comes_to_be(Fate::forwarded, *node_, eastward()));
+}
+
+TEST_P(EachHook, SaysWhyItCannotFollowItsAddress) {
+  run("ip address flush dev uplink");
+  const std::string fault = "no device has the address 198.18.0.2";
+  for (const Time end = runtime::monotonic_now() + 20s;
+       node_->offload.fault() != fault && runtime::monotonic_now() < end;)
+    std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(node_->offload.fault(), fault);
+}
+
+TEST_F(OnAVeth, AFilterThatOtherSoftwareRemovesComesBack) {
+  Node node(kGate, kSwitch, Hook::tc);
+  ASSERT_TRUE(comes_to_be(Fate::forwarded, node, eastward()));
+  run("tc qdisc delete dev uplink clsact");
+  EXPECT_TRUE(comes_to_be(Fate::forwarded, node, eastward()));
+}
+
+TEST_F(OnAVeth, AGroupThatLosesANextHopIsNews) {
+  run("ip nexthop add id 1 via 198.18.0.1 dev uplink; ip nexthop add id 2 via 198.18.0.3 dev uplink;"
+      "ip nexthop add id 3 group 1/2; ip route add 198.18.9.1 nhid 3");
+  Netlink news = *Netlink::subscribe();
+  run("ip nexthop delete id 2");
+  EXPECT_TRUE(news.take_changes().may_be_anything);
 }
 
 TEST_P(EachHook, DropsWhatIsOverTheRateWithoutWakingTheNode) {
@@ -264,6 +314,7 @@ TEST_F(OnAVeth, ANodesNextProcessRemovesTheFilterThatTheLastLeft) {
   for (const Hook next : {Hook::tc, Hook::udp}) {
     Node last(kGate, kSwitch, Hook::tc);
     ASSERT_TRUE(comes_to_be(Fate::forwarded, last, eastward()));
+    last.offload.next_hops()->stop();  // as in a process that was killed
     const Result<Offload> offload = Offload::start(settings_for(kGate), next);
     EXPECT_TRUE(offload);
     EXPECT_EQ(send(last, eastward()), Fate::punted);

@@ -7,6 +7,7 @@
 
 #include "../credentials.h"
 #include "../loopback.h"
+#include "base/writer.h"
 #include "runtime/system.h"
 #include "runtime/tcp_socket.h"
 #include "runtime/udp_socket.h"
@@ -262,6 +263,46 @@ TEST_F(Loop, SpreadsFlowsOverSourcePortsUnlessItIsOverloaded) {
   after_datagrams();
   run_until([&] { return loop->load().is_overloaded; });
   EXPECT_EQ(source_port(), outside.port);
+}
+
+TEST_F(Loop, ADatagramThatHasNoWayToGoIsNoOverflow) {
+  const Datagram datagram{{test::own_address(), 0}, bytes_of("x")};
+  for (const Socket socket : {Socket::fabric, Socket::outside}) {
+    loop->send(socket, {&datagram, 1});
+    EXPECT_EQ(loop->overflows(socket), 0);
+  }
+  EXPECT_EQ(loop->control_overflows(), 0);
+}
+
+TEST_F(Loop, ADamagedDatagramIsNoOverflow) {
+  const Descriptor raw_socket(socket(AF_INET, SOCK_RAW, IPPROTO_UDP));
+  if (!raw_socket) GTEST_SKIP() << "a raw socket needs root";
+  for (const Endpoint to : {fabric, outside}) {
+    Buffer damaged(1000);
+    Writer out(damaged);
+    for (const uint16_t field : {to.port, to.port, uint16_t{1000}, uint16_t{1}}) out.u16(field);
+    const sockaddr_in address = to_sockaddr(to);
+    for (const uint8_t last : {1, 2}) {  // the checksum cannot fit both
+      damaged.back() = last;
+      ASSERT_GT(sendto(raw_socket.get(), damaged.data(), damaged.size(), 0,
+                       reinterpret_cast<const sockaddr*>(&address), sizeof address),
+                0);
+    }
+    send_datagrams(to, 1);
+  }
+  run_until([&] { return datagrams[Socket::fabric] > 0 && datagrams[Socket::outside] > 0; });
+  EXPECT_EQ(loop->overflows(Socket::fabric), 0);
+  EXPECT_EQ(loop->control_overflows(), 0);
+}
+
+TEST(Intake, SendsOutsideWhateverPathMtuTheKernelRemembersAlsoAfterAProbe) {
+  const Intake intake = *Intake::open({test::own_address(), 0}, Endpoint{test::own_address(), 4789});
+  Port& port = intake.port(Socket::outside);
+  port.send_unfragmented({{test::own_address(), 4789}, bytes_of("x")});
+  int mode = 0;
+  socklen_t size = sizeof mode;
+  ASSERT_EQ(getsockopt(port.fd(), IPPROTO_IP, IP_MTU_DISCOVER, &mode, &size), 0);
+  EXPECT_EQ(mode, IP_PMTUDISC_OMIT);
 }
 
 TEST_F(Loop, AfterAStallTimersSeeEverythingThatArrivedMeanwhile) {

@@ -234,6 +234,10 @@ Json node_view(const LeaderState& leader, const Node& node) {
   if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
   if (!node.fast_path.empty()) view["fast_path"] = node.fast_path;
   if (!node.fast_path_reason.empty()) view["fast_path_reason"] = node.fast_path_reason;
+  if (!node.paths.fast_path_fault.empty()) {
+    view["fast_path"] = "udp";
+    view["fast_path_reason"] = node.paths.fast_path_fault;
+  }
   const bool needs_rpki = node.record.role == Role::host && cell.site && !cell.site->rpki_caches.empty();
   if (needs_rpki && !node.has_rpki_data && node.rpki_problem.empty()) view["loading_rpki"] = true;
   if (Json vtep = vtep_view(cell, node); !vtep.is_null()) view["evpn"] = std::move(vtep);

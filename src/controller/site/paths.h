@@ -54,6 +54,7 @@ struct NodePaths {
   std::map<Incarnation, size_t> narrow_peers;  // the longest datagram, where that is less than a bundle
   std::map<Incarnation, PeerLink> links;       // to the peers that it hears
   proto::Vtep vtep;
+  std::string fast_path_fault;
   bool has_new_grades = false;
   bool has_news = false;  // for PathReview, which keeps the rest
 
