@@ -1,6 +1,6 @@
 # Disabled circuits are still probed, and the status calls them faults
 
-Bug DR3. Open. Effect: status.
+Bug DR3. Fixed. Effect: status.
 
 **Found by** an independent review of the design, DR3.
 
@@ -8,6 +8,8 @@ Bug DR3. Open. Effect: status.
 
 **Cause.** The leader reads the stored config where nodes read `config::in_service`.
 
-**Until it is fixed.** Ignore those problems for circuits that you have disabled.
+**Fix.** The leader leaves disabled circuits out of the routers that it has probed, the switches that a gate must reach, and the judgement of lost sessions.
 
-**Test.** `tests/interop/test_disabled_circuits_at_the_leader.py`. No fix has been tried.
+**Test.** `Switches.NoRouterOfADisabledCircuitIsProbed`, and `tests/interop/test_disabled_circuits_at_the_leader.py`.
+
+**Cost.** As for a new circuit, nobody knows before `perch enable` whether the gate reaches its switch.

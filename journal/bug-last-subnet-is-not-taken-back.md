@@ -1,6 +1,6 @@
 # When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days
 
-Bug CT20, PB6. Open. Effect: routing.
+Bug CT20, PB6. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT20, and an independent test of other routers' faults, PB6.
 
@@ -8,6 +8,8 @@ Bug CT20, PB6. Open. Effect: routing.
 
 **Cause.** Former prefixes are advertised only from an address that the circuit still has.
 
-**Until it is fixed.** Replace the subnet with another first, and then remove that.
+**Fix.** The advertisements that end a router take back its former subnets too. Removed DNS servers get a lifetime of zero, and a circuit that is removed, or whose customer is deleted, takes back all that it had.
 
-**Test.** `tests/interop/test_last_subnet_is_not_taken_back.py`. No fix has been tried.
+**Test.** `RouterAdvertisements.TakeBackTheLastSubnetAndTheDnsServers`, and `tests/interop/test_last_subnet_is_not_taken_back.py`.
+
+**Cost.** A new field in a sandbox's state, for which the last release refuses it in the 6 s after a DNS server was removed.

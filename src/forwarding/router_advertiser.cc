@@ -1,6 +1,8 @@
 #include "forwarding/router_advertiser.h"
 
 #include "forwarding/final_advertisements.h"
+#include "forwarding/multicast_groups.h"
+#include "wire/mld.h"
 
 namespace perch::forwarding {
 namespace {
@@ -12,8 +14,17 @@ constexpr uint32_t kValidLifetimeS = 30 * 86400;
 constexpr uint32_t kPreferredLifetimeS = 7 * 86400;
 
 constexpr uint8_t kAutonomousLength = 64;
-constexpr size_t kMostFormerPrefixes = 16;  // so that an advertisement fits the least MTU
+// So that an advertisement fits the least MTU.
+constexpr size_t kMostFormerPrefixes = 16;
+constexpr size_t kMostFormerDnsServers = 8;
+constexpr size_t kMostPrefixesBesideThose = 29;
+
 constexpr size_t kMostSentPerPoll = 128;
+
+// Where nothing is advertised (RFC 3810, 9.1). The first leaves the announcements of a new sandbox to go
+// ahead.
+constexpr uint8_t kInitialReports = 2;
+constexpr Duration kFirstReportAfter = 1s;
 
 std::vector<Prefix> prefixes_of(const Interface& interface) {
   std::vector<Prefix> prefixes;
@@ -38,8 +49,29 @@ config::RouterAdvertisements config_of(const Interface& interface) {
   return interface.circuit->unpack().router_advertisements.value_or(config::RouterAdvertisements{});
 }
 
-wire::RouterAdvertisement advertisement_on(const Interface& interface,
-                                           std::span<const Prefix> former_prefixes) {
+// RFC 9096, 3.5; RFC 8106, 5.1.
+wire::RouterAdvertisement taking_back(wire::RouterAdvertisement advertisement,
+                                      std::span<const Prefix> prefixes, std::vector<IpAddress> dns_servers) {
+  for (const Prefix& prefix : prefixes)
+    advertisement.prefixes.push_back({prefix, prefix.length == kAutonomousLength});
+  if (advertisement.prefixes.size() <= kMostPrefixesBesideThose)
+    advertisement.former_dns_servers = std::move(dns_servers);
+  return advertisement;
+}
+
+wire::RouterAdvertisement taking_all_back(const Interface& interface) {
+  return taking_back({.mtu = interface.mtu}, prefixes_of(interface), config_of(interface).dns_servers);
+}
+
+template <class T>
+void note_gone(std::vector<T>& former, const std::vector<T>& before, const std::vector<T>& after,
+               size_t most) {
+  former.insert(former.begin(), before.begin(), before.end());
+  for (const T& present : after) std::erase(former, present);
+  former.resize(std::min(former.size(), most));
+}
+
+wire::RouterAdvertisement advertisement_on(const Interface& interface) {
   const config::RouterAdvertisements config = config_of(interface);
   const auto lifetime_s = static_cast<uint16_t>(3 * config.interval_s);
   wire::RouterAdvertisement advertisement{.managed = config.managed,
@@ -52,8 +84,6 @@ wire::RouterAdvertisement advertisement_on(const Interface& interface,
     advertisement.prefixes.push_back({prefix, !config.managed && prefix.length == kAutonomousLength,
                                       kValidLifetimeS, kPreferredLifetimeS});
   }
-  for (const Prefix& prefix : former_prefixes)  // RFC 9096, 3.5
-    advertisement.prefixes.push_back({prefix, prefix.length == kAutonomousLength});
   return advertisement;
 }
 
@@ -75,7 +105,7 @@ void send_final_advertisements(const Interfaces& before, const Interfaces& after
     const auto source = source_on(interface, before.mac());
     if (!source || after.find(interface.vni) != nullptr) continue;
     wire::add_router_advertisement(out, to_all_nodes(interface, before.mac()), *source, wire::kAllNodes,
-                                   {.mtu = interface.mtu});
+                                   taking_all_back(interface));
   }
 }
 
@@ -83,17 +113,20 @@ void RouterAdvertiser::configure(Time now, const Interfaces& before, const Inter
   std::vector<Link> links;
   for (const Interface& interface : after.all()) {
     const Link* known = find(interface.vni);
-    if (known == nullptr && !interface.advertises_router) continue;
+    const Interface* old = before.find(interface.vni);
+    const bool is_restart = known == nullptr && &before == &after;
+    if (!is_restart && old != nullptr &&
+        std::ranges::equal(old->circuit->archived, interface.circuit->archived)) {
+      if (known != nullptr) links.push_back(*known);
+      continue;
+    }
+    if (known == nullptr && multicast_groups_on(interface, after.mac()).empty()) continue;
     Link& link = links.emplace_back(known != nullptr ? *known : Link{interface.vni});
-    const Interface* old = known != nullptr ? before.find(interface.vni) : nullptr;
-    if (old != nullptr && std::ranges::equal(old->circuit->archived, interface.circuit->archived)) continue;
     note_change(now, link, source_on(interface, after.mac()));
-    if (old == nullptr) continue;
-    std::vector<Prefix> former = prefixes_of(*old);
-    former.insert(former.end(), link.former_prefixes.begin(), link.former_prefixes.end());
-    for (const Prefix& present : prefixes_of(interface)) std::erase(former, present);
-    former.resize(std::min(former.size(), kMostFormerPrefixes));
-    link.former_prefixes = std::move(former);
+    if (known == nullptr || old == nullptr) continue;
+    note_gone(link.former_prefixes, prefixes_of(*old), prefixes_of(interface), kMostFormerPrefixes);
+    note_gone(link.former_dns_servers, config_of(*old).dns_servers, config_of(interface).dns_servers,
+              kMostFormerDnsServers);
   }
   links_ = std::move(links);
 }
@@ -105,9 +138,10 @@ void RouterAdvertiser::shut_down(Time now) {
 void RouterAdvertiser::note_change(Time now, Link& link, const std::optional<IpAddress>& source) {
   if (link.source != source) link.former_source = link.source;
   link.source = source;
-  link.quick_ones = kInitialAdvertisements;
-  link.due_at = now;
-  due_at_ = now;
+  const bool advertises = link.source || link.former_source;
+  link.quick_ones = advertises ? kInitialAdvertisements : kInitialReports;
+  link.due_at = advertises ? now : now + kFirstReportAfter;
+  due_at_ = std::min(due_at_, link.due_at);
 }
 
 // A unicast answer wakes no other host (RFC 7772, 5.1), and so needs no pause.
@@ -116,8 +150,9 @@ void RouterAdvertiser::on_solicitation(Time now, const Interface& in, const wire
   Link* link = find(in.vni);
   if (link == nullptr || !link->source) return;
   if (!host.is_unspecified())
-    return wire::add_router_advertisement(out, back, *link->source, host,
-                                          advertisement_on(in, link->former_prefixes));
+    return wire::add_router_advertisement(
+        out, back, *link->source, host,
+        taking_back(advertisement_on(in), link->former_prefixes, link->former_dns_servers));
   link->due_at = std::min(link->due_at, std::max(now, link->sent_at + kMinDelayBetweenMulticasts));
   due_at_ = std::min(due_at_, link->due_at);
 }
@@ -143,11 +178,18 @@ void RouterAdvertiser::poll(Time now, const Interfaces& interfaces, wire::FrameS
 void RouterAdvertiser::multicast(const Link& link, const Interface& on, const MacAddress& mac,
                                  wire::FrameSink& out) {
   const wire::Hop everywhere = to_all_nodes(on, mac);
-  if (link.former_source)  // RFC 4861, 6.2.5 and 6.2.8
-    wire::add_router_advertisement(out, everywhere, *link.former_source, wire::kAllNodes, {.mtu = on.mtu});
-  if (link.source)
-    wire::add_router_advertisement(out, everywhere, *link.source, wire::kAllNodes,
-                                   advertisement_on(on, link.former_prefixes));
+  const auto advertise = [&](const IpAddress& source, wire::RouterAdvertisement present) {
+    wire::add_router_advertisement(
+        out, everywhere, source, wire::kAllNodes,
+        taking_back(std::move(present), link.former_prefixes, link.former_dns_servers));
+  };
+  const bool is_shut_down = link.former_source && !link.source && on.advertises_router;
+  if (is_shut_down)
+    return wire::add_router_advertisement(out, everywhere, *link.former_source, wire::kAllNodes,
+                                          taking_all_back(on));
+  if (link.former_source) advertise(*link.former_source, {.mtu = on.mtu});  // RFC 4861, 6.2.5 and 6.2.8
+  if (link.source) advertise(*link.source, advertisement_on(on));
+  if (link.quick_ones > 0) wire::add_mld_reports(out, {on.vni}, mac, multicast_groups_on(on, mac));
 }
 
 RouterAdvertiser::Link* RouterAdvertiser::find(Vni circuit) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// Router advertisements (RFC 4861, 6.2) on the circuits whose config asks for them.
+// Router advertisements (RFC 4861, 6.2) on the circuits whose config asks for them. A circuit with IPv6 that
+// is new or has changed also gets reports of our multicast groups, as the next query may be minutes away.
 
 #include "base/random.h"
 #include "base/time.h"
@@ -11,7 +12,8 @@ namespace perch::forwarding {
 
 class RouterAdvertiser {
  public:
-  // Where something has changed, hosts are told at once, also of what is gone.
+  // Where something has changed, hosts are told at once, also of what is gone. At a restart, pass the same
+  // twice.
   void configure(Time now, const Interfaces& before, const Interfaces& after);
   // Tells the hosts that we are their router no longer.
   void shut_down(Time now);
@@ -30,12 +32,13 @@ class RouterAdvertiser {
  private:
   struct Link {
     Vni circuit{};
-    std::optional<IpAddress> source;  // none once the circuit has ceased to advertise
+    std::optional<IpAddress> source;  // none unless the circuit advertises
     Time due_at{};
     Time sent_at{};          // the last multicast
-    uint8_t quick_ones = 0;  // still to send since the last change; they carry the two below
+    uint8_t quick_ones = 0;  // still to send since the last change; they carry those below
     std::optional<IpAddress> former_source;
     std::vector<Prefix> former_prefixes;
+    std::vector<IpAddress> former_dns_servers;
   };
 
   Link* find(Vni circuit);

@@ -80,10 +80,13 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     plane_.config_ = change.config;
     plane_.table_.configure(change.router()->customer);
     with_bgp([&](auto& bgp) { bgp.configure(now_, change.config); });
+    keeps_last_words_ = true;
     speaker_.poll_retired_peers(now_, *this);  // their circuits may be about to go
     former_first_hops_.clear();
     links_.configure(now_, change.config);
     forwarding::send_final_advertisements(*former_interfaces, *links_.interfaces(), *this);
+    keeps_last_words_ = false;
+    digest_last_frame();
     poll();
   }
 
@@ -155,7 +158,33 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     if (speaker_.fault() != kNever) links_.note_own_fault(speaker_.fault());
   }
 
+  // The frame that has just been added, once it is filled.
+  void keep_as_last_word(wire::Port port, Vni circuit, const std::optional<IpAddress>& peer) {
+    if (keeps_last_words_) last_word_ = {circuit, peer, port, {}, now_ + LastWord::kInterval};
+  }
+
+  void repeat_last_words() {
+    std::vector<LastWord>& words = plane_.last_words_;
+    if (words.empty() || now_ < words.front().due_at) return;
+    std::vector<LastWord> left;
+    for (LastWord& word : words) {
+      const forwarding::Interface* on = links_.interfaces()->find(word.circuit);
+      const bool has_way = on != nullptr && (!word.peer || links_.hop_to_peer(*on, *word.peer, *this));
+      if (has_way) continue;
+      if (word.due_at <= now_) {
+        Writer(add_to(word.peer ? out_.segments : out_.frames, word.port, word.frame.size()))
+            .bytes(word.frame);
+        word.due_at = now_ + LastWord::kInterval;
+        --word.repeats;
+      }
+      if (word.repeats > 0) left.push_back(std::move(word));
+    }
+    std::ranges::stable_sort(left, {}, &LastWord::due_at);
+    words = std::move(left);
+  }
+
   void poll() {
+    repeat_last_words();
     if (const auto& in_table = plane_.table_.remote_pes(); links_.pes().next_deadline(in_table) <= now_) {
       links_.probe_pes(now_, in_table, *this);
       speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
@@ -234,7 +263,11 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     return session != nullptr ? standing_of(*session) : forwarding::BgpStanding{};
   }
 
-  MutableBytes add_frame(wire::Port port, size_t size) override { return add_to(out_.frames, port, size); }
+  MutableBytes add_frame(wire::Port port, size_t size) override {
+    const MutableBytes room = add_to(out_.frames, port, size);
+    keep_as_last_word(port, port.vni, std::nullopt);
+    return room;
+  }
 
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
   MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
@@ -248,6 +281,7 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
         on->core ? nullptr : links_.interfaces()->multihop_peer(envelope.remote);
     const uint8_t ttl = multihop != nullptr ? multihop->ttl : envelope.ttl;
     Writer frame(add_to(out_.segments, hop->port, frame_size));
+    keep_as_last_word(hop->port, envelope.circuit, envelope.remote);
     wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
     wire::IpHeader header{envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl};
     // A border's peer may lie beyond a link that is narrower than the core, and no ICMP error reaches TCP.
@@ -268,6 +302,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
 
   void digest_last_frame() {
     if (!last_frame_.empty()) digest(XXH3_64bits(last_frame_.data(), last_frame_.size()));
+    if (last_word_) {
+      last_word_->frame = copy_of(last_frame_);
+      plane_.last_words_.push_back(*std::exchange(last_word_, std::nullopt));
+    }
     last_frame_ = {};
   }
 
@@ -281,7 +319,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   routing::OriginValidator* validator_;
   // While a config is applied. It may remove a multihop peer together with the route that its Cease needs.
   std::map<IpAddress, routing::Adjacency> former_first_hops_;
+  bool keeps_last_words_ = false;
   MutableBytes last_frame_;
+  std::optional<LastWord> last_word_;  // if that frame is one
   uint32_t backbone_prefixes_ = 0;
 };
 

@@ -8,6 +8,7 @@
 #include "forwarding/links.h"
 #include "routing/table.h"
 #include "sandbox/journal.h"
+#include "sandbox/last_words.h"
 #include "sandbox/sandbox.h"
 
 namespace perch::sandbox {
@@ -28,7 +29,8 @@ class ControlPlane {
   }
 
   [[nodiscard]] Time next_deadline() const {
-    return std::min({links_.next_deadline(), links_.pes().next_deadline(table_.remote_pes()),
+    return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
+                     links_.pes().next_deadline(table_.remote_pes()),
                      with_bgp([](const auto& bgp) { return bgp.next_deadline(); })});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }
@@ -75,6 +77,7 @@ class ControlPlane {
       a(no_border);
     }
     a(recent_clears_);
+    a.advisory(last_words_);
     a.require(kBirth <= progress_.time && progress_.time < kEndOfTime);
   }
 
@@ -90,6 +93,7 @@ class ControlPlane {
   uint64_t sent_digest_ = 0;
   uint32_t discontinuity_id_ = 0;
   std::vector<bgp::ClearResult> recent_clears_;
+  std::vector<LastWord> last_words_;  // the earliest due first
 };
 
 // Takes frames that go nowhere.

@@ -28,6 +28,14 @@ void write_prefix(Appender& out, const PrefixInformation& information) {
   out.bytes(information.prefix.address.octets);
 }
 
+void write_dns_servers(Appender& out, std::span<const IpAddress> servers, uint32_t lifetime_s) {
+  if (servers.empty()) return;
+  begin_option(out, kDnsServers, 1 + 2 * servers.size());
+  out.u16(0);
+  out.u32(lifetime_s);
+  for (const IpAddress& server : servers) out.bytes(server.octets);
+}
+
 }  // namespace
 
 bool is_router_solicitation(const IpPacket& packet) {
@@ -50,12 +58,8 @@ void add_router_advertisement(FrameSink& sink, const Hop& hop, const IpAddress& 
   out.u16(0);
   out.u32(advertisement.mtu);
   for (const PrefixInformation& information : advertisement.prefixes) write_prefix(out, information);
-  if (!advertisement.dns_servers.empty()) {
-    begin_option(out, kDnsServers, 1 + 2 * advertisement.dns_servers.size());
-    out.u16(0);
-    out.u32(advertisement.dns_lifetime_s);
-    for (const IpAddress& server : advertisement.dns_servers) out.bytes(server.octets);
-  }
+  write_dns_servers(out, advertisement.dns_servers, advertisement.dns_lifetime_s);
+  write_dns_servers(out, advertisement.former_dns_servers, 0);
   uint32_t parameter = kHostsHopLimit << 24 | advertisement.lifetime_s;
   if (advertisement.managed) parameter |= kManaged;
   if (advertisement.other_config) parameter |= kOtherConfig;

@@ -21,6 +21,7 @@ struct RouterAdvertisement {
   std::vector<PrefixInformation> prefixes;
   std::vector<IpAddress> dns_servers;
   uint32_t dns_lifetime_s = 0;
+  std::vector<IpAddress> former_dns_servers;  // get a lifetime of zero
 };
 
 // Makes every check of section 6.1.1.

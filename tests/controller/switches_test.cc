@@ -122,5 +122,13 @@ TEST(Switches, AStaticRoutesNextHopIsProbedAndASwitchWithNoRouterIsNot) {
   EXPECT_EQ(switches.size(), 0);
 }
 
+TEST(Switches, NoRouterOfADisabledCircuitIsProbed) {
+  config::Customer customer = customer_with(2, 100);
+  customer.circuits[0].shutdown = true;
+  Switches switches;
+  switches.set_customer(CustomerId{1}, customer);
+  EXPECT_THAT(probed_vnis(switches), ElementsAre(101));
+}
+
 }  // namespace
 }  // namespace perch::controller

@@ -1,5 +1,7 @@
 // What hosts on a circuit need of their router: a DHCP relay, and router advertisements.
 
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "edge.h"
@@ -116,6 +118,7 @@ struct Advertised {
   IpAddress source;
   uint16_t lifetime_s = 0;
   std::map<Prefix, uint32_t> valid_s;
+  std::map<IpAddress, uint32_t> first_dns_server_s;
 };
 
 std::vector<Advertised> advertisements_among(const std::vector<Sent>& frames) {
@@ -128,6 +131,8 @@ std::vector<Advertised> advertisements_among(const std::vector<Sent>& frames) {
     Advertised& each =
         found.emplace_back(Advertised{packet->source, static_cast<uint16_t>(message->parameter)});
     for (Bytes rest = message->body.subspan(8); !rest.empty(); rest = rest.subspan(size_t{8} * rest[1])) {
+      if (rest[0] == 25)
+        each.first_dns_server_s[IpAddress::from(Family::ipv6, rest.subspan(8))] = load_be<uint32_t>(&rest[4]);
       if (rest[0] == 3)
         each.valid_s[{IpAddress::from(Family::ipv6, rest.subspan(16)), rest[2]}] =
             load_be<uint32_t>(&rest[4]);
@@ -179,6 +184,22 @@ TEST(RouterAdvertisements, AnswerOnlyASolicitationFromTheLink) {
   EXPECT_EQ(answers(kWest, 255), 1);
   EXPECT_EQ(answers(kWest, 254), 0);
   EXPECT_EQ(answers(kEast, 255), 0);
+}
+
+TEST(RouterAdvertisements, TakeBackTheLastSubnetAndTheDnsServers) {
+  config::Router config = edge_config();
+  config::Circuit& west = config.customer.circuits[0];
+  west.router_advertisements.emplace().dns_servers = {ip("2001:db8::53")};
+  Edge edge(config);
+  edge.run_for(10s);
+  edge.unanswered.clear();
+  west.addresses.pop_back();
+  west.router_advertisements.reset();
+  edge.configure(config);
+  edge.run_for(7s);
+  const Advertised last = advertisements_among(edge.unanswered).at(2);
+  EXPECT_THAT(last.valid_s, ElementsAre(std::pair(prefix("2001:db8:a::/64"), 0)));
+  EXPECT_THAT(last.first_dns_server_s, ElementsAre(std::pair(ip("2001:db8::53"), 0)));
 }
 
 }  // namespace

@@ -10,7 +10,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN69", "the session was reset")
 def test_taking_bfd_off_a_neighbour_resets_nothing(world):
     with closing(Backbone(world, Bird, hold_s=30)) as net:
         acme = net.add_customer("acme")

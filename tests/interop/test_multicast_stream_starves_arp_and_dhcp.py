@@ -54,7 +54,6 @@ def served_beside_a_stream_to(world, destination):
         return served
 
 
-@pytest.mark.known_bug("PB8", "served_beside_a_stream_to")
 def test_arp_and_dhcp_work_beside_a_multicast_stream(world):
     assert served_beside_a_stream_to(world, "239.1.1.1") == {"DHCP": TRIES, "ARP": TRIES}
 

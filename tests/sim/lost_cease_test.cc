@@ -1,6 +1,5 @@
 // A circuit is removed just as its switch hears nothing for a moment.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -9,7 +8,6 @@ namespace {
 using LostCease = SeatsTest;
 
 TEST_F(LostCease, OfARemovedCircuitIsSentAgain) {
-  const KnownBug bug("KN28", "the router was never told");
   start_customers();
   Json config = lab_config();
   for (const char* list : {"circuits", "neighbours"}) config[list].erase(config[list].size() - 1);

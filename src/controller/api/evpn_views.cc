@@ -25,8 +25,9 @@ const proto::GateReport* report_of_gate(const Cell& cell, const Customer& custom
 // With no such circuit, whether any of the customer's does.
 bool comes_by_fabric(const Cell& cell, const Customer& customer, const std::string& name) {
   const auto has_leaf = [&](const config::Circuit& circuit) {
-    return std::ranges::any_of(circuit.switches,
-                               [&](Endpoint each) { return cell.switches.is_evpn_leaf(each.address); });
+    return !circuit.shutdown && std::ranges::any_of(circuit.switches, [&](Endpoint each) {
+      return cell.switches.is_evpn_leaf(each.address);
+    });
   };
   const std::vector<config::Circuit>& circuits = customer.config().circuits;
   const auto named = std::ranges::find(circuits, name, &config::Circuit::name);

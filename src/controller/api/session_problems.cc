@@ -1,5 +1,6 @@
 #include "controller/api/session_problems.h"
 
+#include "config/in_service.h"
 #include "config/text.h"
 #include "controller/site/well_customers.h"
 
@@ -20,8 +21,8 @@ const Sessions* sessions_of(const Customer& customer, const Cell& cell) {
 bool has_lost_all_routers(const Customer& customer, const Sessions& sessions) {
   if (sessions.neighbours_up() > 0) return false;
   return sessions.neighbours_fallen() > 0 ||
-         (customer.record.had_router &&
-          !std::ranges::all_of(customer.config().neighbours, &config::Neighbour::shutdown));
+         (customer.record.had_router && !std::ranges::all_of(config::InService(customer.config())->neighbours,
+                                                             &config::Neighbour::shutdown));
 }
 
 // The customers behind one gate or switch that have ever had a session with a router.
@@ -50,6 +51,7 @@ void add_router_faults(const Cell& cell, std::vector<SessionFault>& faults) {
     gates[customer.running()->gate.node].add(customer, *sessions);
     std::set<Ipv4Address> used;
     for (const config::Circuit& circuit : customer.config().circuits) {
+      if (circuit.shutdown) continue;
       for (const Endpoint& each : circuit.switches) used.insert(each.address);
     }
     for (const Ipv4Address address : used) switches[address].add(customer, *sessions);

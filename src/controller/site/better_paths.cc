@@ -7,7 +7,7 @@ namespace {
 size_t mtu_needed(const config::Customer& customer, Ipv4Address address) {
   size_t mtu = 0;
   for (const config::Circuit& circuit : customer.circuits) {
-    if (std::ranges::count(circuit.switches, address, &Endpoint::address) != 0)
+    if (!circuit.shutdown && std::ranges::count(circuit.switches, address, &Endpoint::address) != 0)
       mtu = std::max<size_t>(mtu, circuit.mtu + tag_bytes_of(circuit.vni));
   }
   return mtu;

@@ -21,6 +21,7 @@ std::optional<Ipv4Address> SwitchSet::used_by(const config::Customer& customer,
   if (addresses_.empty()) return std::nullopt;
   if (const auto found = std::ranges::find_if(of_core_, counts); found != of_core_.end()) return *found;
   for (const config::Circuit& circuit : customer.circuits) {
+    if (circuit.shutdown) continue;
     for (const Endpoint its_switch : circuit.switches) {
       const auto only_for = only_for_.find(its_switch.address);
       if (only_for != only_for_.end() && only_for->second != circuit.vni &&

@@ -8,7 +8,7 @@ constexpr Duration kReportsTake = 3s;
 // Of a session that has no way but through that switch.
 std::optional<Duration> hold_time_through(const config::Customer& config, Ipv4Address address) {
   const auto is_there = [&](const config::Circuit& circuit) {
-    return circuit.switches.size() == 1 && circuit.switches[0].address == address;
+    return !circuit.shutdown && circuit.switches.size() == 1 && circuit.switches[0].address == address;
   };
   const auto circuit = std::ranges::find_if(config.circuits, is_there);
   if (circuit == config.circuits.end()) return std::nullopt;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/tagged_archive.h"
+#include "config/in_service.h"
 #include "wire/arp_sender.h"
 
 namespace perch::controller {
@@ -73,10 +74,11 @@ void Switches::set_site(const config::Site* site) {
 }
 
 void Switches::set_customer(CustomerId id, const config::Customer& config) {
+  const config::InService served(config);
   const std::vector<Ipv4Address> before = remove_routers(id);
-  const Routers routers = routers_of(config);
+  const Routers routers = routers_of(*served);
   std::map<Ipv4Address, uint32_t> counts;
-  for (const config::Circuit& circuit : config.circuits) {
+  for (const config::Circuit& circuit : served->circuits) {
     const std::vector<Prefix> on_circuit = routers_on(circuit, routers);
     for (const Endpoint its_switch : circuit.switches) {
       uint32_t& count = counts[its_switch.address];
@@ -138,7 +140,8 @@ std::optional<Switches::Router> Switches::find_router(const config::Customer& co
                                                       const proto::Switch::Router& heard) {
   const Family family = heard.address().size() == address_bytes(Family::ipv4) ? Family::ipv4 : Family::ipv6;
   const auto circuit = std::ranges::find(config.circuits, Vni{heard.vni()}, &config::Circuit::vni);
-  if (circuit == config.circuits.end() || heard.address().size() != address_bytes(family))
+  if (circuit == config.circuits.end() || circuit->shutdown ||
+      heard.address().size() != address_bytes(family))
     return std::nullopt;
   const IpAddress router = IpAddress::from(family, bytes_of(heard.address()));
   const auto its_switch = std::ranges::find(circuit->switches, address, &Endpoint::address);

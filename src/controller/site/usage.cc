@@ -102,6 +102,7 @@ void recharge(Customer& customer, Fleet& fleet) {
 std::vector<uint32_t> switches_of(const config::Customer& config) {
   std::vector<uint32_t> addresses;
   for (const config::Circuit& circuit : config.circuits) {
+    if (circuit.shutdown) continue;
     for (const Endpoint its_switch : circuit.switches) addresses.push_back(its_switch.address.value);
   }
   std::ranges::sort(addresses);

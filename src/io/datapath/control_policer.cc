@@ -5,9 +5,10 @@
 namespace perch::io {
 namespace {
 
-// Of flooded frames a sandbox uses only ARP and ND, and of those at most 1,000 a second from hosts that the
-// config does not name. The rest of this rate is for the broadcasts that it ignores.
+// A sandbox takes 1,000 DHCP requests a second, and as much ARP and ND from hosts that the config does not
+// name. The rest of this rate is for the requests that hosts make of each other.
 constexpr Rate kFloodedRate{5000, 1s};
+constexpr Rate kUnheededRate{1000, 1s};  // as many as a sandbox looks at
 
 constexpr Rate kPingRate{4000, 1s};   // twice what a sandbox answers
 constexpr Rate kOtherRate{4000, 1s};  // it refuses 500 by ICMP; the rest is for answers to `perch ping`
@@ -33,6 +34,12 @@ bool ControlPolicer::admit_ping(Time now, const Attachment& attachment, const Ci
 bool ControlPolicer::admit_other(Time now, const Attachment& attachment, const Circuit& circuit,
                                  size_t frame_bytes) {
   return share_of(attachment, circuit, &Buckets::others, kOtherRate)
+      .take(now, config::control_packets_in(frame_bytes));
+}
+
+bool ControlPolicer::admit_unheeded(Time now, const Attachment& attachment, const Circuit& circuit,
+                                    size_t frame_bytes) {
+  return share_of(attachment, circuit, &Buckets::unheeded, kUnheededRate)
       .take(now, config::control_packets_in(frame_bytes));
 }
 

@@ -24,6 +24,8 @@ class ControlPolicer {
              size_t frame_bytes);
   bool admit_ping(Time now, const Attachment& attachment, const Circuit& circuit, size_t frame_bytes);
   bool admit_other(Time now, const Attachment& attachment, const Circuit& circuit, size_t frame_bytes);
+  // A multicast frame that can only show the sandbox which switch its sender is behind.
+  bool admit_unheeded(Time now, const Attachment& attachment, const Circuit& circuit, size_t frame_bytes);
   bool admit_unproven(Time now, const Attachment& attachment, const Circuit& circuit, Unproven kind,
                       size_t frame_bytes);
 
@@ -31,6 +33,7 @@ class ControlPolicer {
   struct Buckets {
     TokenBucket unicast;
     TokenBucket flooded;
+    TokenBucket unheeded;
     TokenBucket pings;
     TokenBucket others;
     TokenBucket unproven_bgp;

@@ -2,9 +2,12 @@
 
 #include "wire/arp.h"
 #include "wire/bfd.h"
+#include "wire/dhcp.h"
 #include "wire/ecn.h"
 #include "wire/icmp.h"
+#include "wire/mld.h"
 #include "wire/nd.h"
+#include "wire/router_discovery.h"
 #include "wire/udp.h"
 #include "wire/vxlan.h"
 
@@ -66,6 +69,17 @@ bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
                                                      is_icmp(packet, wire::kExtendedEchoReply)));
 }
 
+// What hosts and switches ask of a router by multicast, besides ARP and ND. A machine that has moved says so
+// by RARP.
+bool is_request_of_lan(const wire::EthernetFrame& frame, const std::optional<wire::IpPacket>& packet) {
+  constexpr uint16_t kRarp = 0x8035;
+  if (!packet) return raw(frame.type) == kRarp;
+  if (packet->protocol != wire::Protocol::udp)
+    return wire::is_router_solicitation(*packet) || wire::parse_mld_query(*packet);
+  const auto udp = wire::parse_udp(packet->payload);
+  return udp && udp->destination_port == wire::dhcp_server_port(packet->family());
+}
+
 // For a unicast frame that the control plane needs. It is ARP if it has no `packet`.
 std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, const Circuit& circuit,
                                                       const std::optional<wire::IpPacket>& packet) {
@@ -84,10 +98,12 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   ControlPolicer& policer = customer.control_policer;
   const size_t size = frame.bytes.size();
-  if (packet && is_icmp(*packet, wire::kEchoRequest))
+  if (packet && !is_multicast(frame) && is_icmp(*packet, wire::kEchoRequest))
     return policer.admit_ping(now, customer.attachment, circuit, size);
   const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
                                 : ethernet && ethernet->type == wire::EtherType::arp;
+  if (!is_needed && is_multicast(frame) && !(ethernet && is_request_of_lan(*ethernet, packet)))
+    return policer.admit_unheeded(now, customer.attachment, circuit, size);
   if (is_needed && !is_multicast(frame)) {
     const auto kind = unproven_kind(customer, circuit, packet);
     if (kind == ControlPolicer::Unproven::arp_or_nd && customer.sessions.take_reply(circuit.vni, *ethernet))

@@ -42,13 +42,13 @@ bool may_use_removed_way(const Outbound::Leaver& leaver, Bytes frame) {
   return ethernet && ethernet->destination == wire::multicast_mac(wire::kAllNodes);
 }
 
+// A unicast frame whose switch is unknown is copied for all, like any broadcast.
 bool is_wide_broadcast(const Outbound::Leaver& leaver, Bytes frame) {
   if (leaver.record.header.port.via != Ipv4Address{} || leaver.circuit == nullptr) return false;
-  if (leaver.circuit->switches.size() <= Broadcasts::kFewSwitches &&
-      leaver.customer->attachment.circuits().size() <= Broadcasts::kFewCircuits)
-    return false;
+  if (leaver.circuit->switches.size() > Broadcasts::kFewSwitches) return true;
   const auto ethernet = wire::parse_ethernet(frame);
-  return ethernet && ethernet->destination.is_multicast();
+  return leaver.customer->attachment.circuits().size() > Broadcasts::kFewCircuits && ethernet &&
+         ethernet->destination.is_multicast();
 }
 
 // A sandbox sends all its routers the same UPDATE or KEEPALIVE at once. With one source port, those segments
@@ -93,7 +93,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (!may_leave) return drop(Drop::stale_epoch);
   if (broadcasts_.wants_permits() && header.epoch == customer.gate.epoch()) [[unlikely]]
     broadcasts_.renew(&customer, {sender, header.epoch, bundle.expires_at});
-  if (header.kind == wire::RecordKind::splice) return splice(now, *bundle.from, leaver);
+  if (header.kind == wire::RecordKind::splice) return splice(now, bundle, leaver);
   if (header.kind == wire::RecordKind::verdict) return count_verdict(leaver);
   if (header.kind == wire::RecordKind::sessions) return customer.sessions.set_bgp_sessions(record.payload);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
@@ -163,7 +163,7 @@ void Outbound::let_out(Time now, Broadcasts::Waiting waiting) {
   send(now, leaver, frame);
 }
 
-void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
+void Outbound::splice(Time now, const node::Bundle& bundle, const Leaver& leaver) {
   Customer& customer = *leaver.customer;
   Reader in(leaver.record.payload);
   const auto [ticket, from, to] = wire::read_splice(in);
@@ -173,12 +173,15 @@ void Outbound::splice(Time now, node::Link& host, const Leaver& leaver) {
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
   const bool is_deferred = in.empty() && wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket);
   if (!is_deferred) customer.count_received(place->frame());
-  if (!in.empty()) {
+  if (to == 0 && !in.empty() && is_wide_broadcast(leaver, Reader(in).rest())) [[unlikely]] {
+    broadcast(now, leaver, in.rest(),
+              {bundle.from->incarnation(), leaver.record.header.epoch, bundle.expires_at});
+  } else if (!in.empty()) {
     // Only the fast path uses the parked payload, and it sends no verdict.
     if (to != 0) customer.counters.count_forwarded();
     send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
-    dispatcher_.grant(customer, host, ticket);
+    dispatcher_.grant(customer, *bundle.from, ticket);
     if (leaver.record.header.port == wire::kAlwaysSequel)
       dispatcher_.keep_copy(now, customer, leaver.record.header.epoch, ticket, place->frame());
   } else if (is_deferred) {
