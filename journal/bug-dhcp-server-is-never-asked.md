@@ -1,6 +1,6 @@
 # With two DHCP servers, one whose next hop is not yet resolved is never sent a request
 
-Bug CT3. Open. Effect: routing.
+Bug CT3. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT3.
 
@@ -8,6 +8,8 @@ Bug CT3. Open. Effect: routing.
 
 **Cause.** The relay resolves a next hop only if no server was sent the request.
 
-**Until it is fixed.** Put DHCP servers on a circuit, or behind a next hop that has a session.
+**Fix.** The request waits for each unresolved next hop, and then goes only to the servers behind that one. One request starts the search for only one neighbour, so with several unknown ones the others begin with the client's next request.
 
-**Test.** `tests/interop/test_dhcp_server_is_never_asked.py`. No fix has been tried.
+**Test.** `DhcpRelay.SendsARequestOnceToEachServerThoughOneMustBeAskedFor`, and `tests/interop/test_dhcp_server_is_never_asked.py`.
+
+**Cost.** Each request for a dead server now counts as `unresolved`.

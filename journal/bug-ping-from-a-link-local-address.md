@@ -1,6 +1,6 @@
 # `perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16
 
-Bug CT14. Open. Effect: status.
+Bug CT14. Fixed. Effect: status.
 
 **Found by** an independent test of the circuits, CT14.
 
@@ -8,6 +8,8 @@ Bug CT14. Open. Effect: status.
 
 **Cause.** It sends from the sandbox's lowest address, even if that is link-local.
 
-**Until it is fixed.** Give `--source`.
+**Fix.** A ping takes a routable source if there is one, unless it is for a neighbour on a link-local subnet.
 
-**Test.** `tests/interop/test_ping_from_a_link_local_address.py`. No fix has been tried.
+**Test.** `OwnPing.HasALinkLocalSourceOnlyOnItsOwnLink`, and `tests/interop/test_ping_from_a_link_local_address.py`.
+
+**Cost.** None.

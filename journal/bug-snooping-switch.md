@@ -1,6 +1,6 @@
 # Behind a switch that snoops MLD, IPv6 hosts get no router and no lease, and cannot resolve their gateway
 
-Bug PB5. Open. Effect: routing.
+Bug PB5. Fixed. Effect: routing.
 
 **Found by** an independent test of other routers' faults, PB5.
 
@@ -8,6 +8,8 @@ Bug PB5. Open. Effect: routing.
 
 **Cause.** A sandbox sends no MLD reports.
 
-**Until it is fixed.** Turn MLD snooping off, or make Perch's tunnel a multicast router port.
+**Fix.** A sandbox answers MLD queries of both versions with its solicited-node groups, all routers and all DHCP agents. It also reports them unasked when it starts and when a circuit changes. A new gate needs no report, as it is behind the same port of the switch.
 
-**Test.** `tests/interop/test_snooping_switch.py`. No fix has been tried.
+**Test.** `MulticastGroups.AreReportedWhenTheyChangeAndWhenASwitchAsks`, and `tests/interop/test_snooping_switch.py`.
+
+**Cost.** Two or three more multicasts on each circuit with IPv6 at a start or a change.

@@ -1,6 +1,6 @@
 # A circuit gets twice its share of voice if some of its packets go through the sandbox
 
-Bug CT13. Open. Effect: routing.
+Bug CT13. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT13.
 
@@ -8,6 +8,8 @@ Bug CT13. Open. Effect: routing.
 
 **Cause.** A packet that is beyond the share at the gate is punted unmarked, and the sandbox has a bucket of its own.
 
-**Until it is fixed.** Plan for twice the shares that you have sold.
+**Fix.** The gate clears the DSCP in the frame that it punts.
 
-**Test.** `tests/interop/test_voice_share_is_given_twice.py`. No fix has been tried.
+**Test.** `TablePath.PuntsAPacketBeyondTheShareOfVoiceWithoutItsMark`, and `tests/interop/test_voice_share_is_given_twice.py`.
+
+**Cost.** One more copy of such a frame.

@@ -1,6 +1,6 @@
 # A packet that waited for ARP keeps an EF mark that its circuit has not bought
 
-Bug GD21. Open. Effect: routing.
+Bug GD21. Fixed. Effect: routing.
 
 **Found by** an independent test of the guards, GD21.
 
@@ -8,6 +8,8 @@ Bug GD21. Open. Effect: routing.
 
 **Cause.** A packet that waits for ARP keeps no verdict, and is not judged again.
 
-**Until it is fixed.** Nothing need be done. It takes only the packets that wait for ARP or ND.
+**Fix.** A waiting packet keeps its policer's verdict, for its own DSCP and for its tunnel's.
 
-**Test.** `tests/interop/test_waiting_packet_keeps_its_mark.py`. No fix has been tried.
+**Test.** `WaitedPacket.HasTheMarkThatItsPolicerLeftIt`, and `tests/interop/test_waiting_packet_keeps_its_mark.py`.
+
+**Cost.** A new field, which the last release skips.

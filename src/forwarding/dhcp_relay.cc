@@ -23,6 +23,10 @@ std::optional<IpAddress> relay_address_on(const Interface& interface, Family fam
   return std::nullopt;
 }
 
+bool leads_to(const Exit& exit, Vni circuit, const IpAddress& neighbour) {
+  return exit.interface->vni == circuit && exit.neighbour == neighbour;
+}
+
 }  // namespace
 
 // For a packet to one of our addresses, or to everybody.
@@ -53,22 +57,37 @@ Passage::Outcome Passage::relay_to_servers(const IpAddress& client, Bytes reques
   const auto message = wire::relay_dhcp_request(request, {*own, client, circuit.name});
   if (!message) return Drop::malformed;
 
-  Outcome outcome = Drop::closed_port;  // none once any server has been sent it
-  std::optional<Exit> unresolved;
+  // None once any server has been sent it.
+  Outcome outcome = waited_ != nullptr ? Drop::unresolved : Drop::closed_port;
+  std::vector<Exit> unresolved;
   for (const IpAddress& server : circuit.dhcp_relay) {
     if (server.family != client.family) continue;
     const wire::IpHeader header{*own, server, wire::Protocol::udp};
     Exit exit;
     Outcome drop = route({header}, exit);
+    // The other servers were sent it when it came, or have a copy of their own waiting.
+    if (waited_ != nullptr && (drop || !leads_to(exit, waited_->circuit, waited_->neighbour))) continue;
     if (!drop) {
       const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
       drop = hop ? send_dhcp(exit, *hop, header, wire::dhcp_server_port(server.family), *message)
                  : Drop::unresolved;
     }
-    if (drop == Drop::unresolved) unresolved = exit;
+    const auto is_same = [&](const Exit& other) {
+      return leads_to(other, exit.interface->vni, exit.neighbour);
+    };
+    if (drop == Drop::unresolved && waited_ == nullptr && std::ranges::none_of(unresolved, is_same))
+      unresolved.push_back(exit);
     if (outcome) outcome = drop;
   }
-  return outcome && unresolved && mode_ != Mode::second_try ? wait_for(*unresolved) : outcome;
+  // One frame can have only one neighbour asked for, the last. So one that is dead must not be last.
+  std::ranges::stable_partition(unresolved, [&](const Exit& exit) {
+    return forwarder_.links_.neighbours().find(*exit.interface, exit.neighbour) != nullptr;
+  });
+  for (const Exit& exit : unresolved) {
+    const Outcome drop = wait_for(exit);
+    if (outcome) outcome = drop;
+  }
+  return outcome;
 }
 
 // Whether the packet in hand has come by a way that leads to `server`, whose address anybody can forge.
@@ -110,6 +129,8 @@ Passage::Outcome Passage::relay_to_client(const wire::IpHeader& header, Bytes re
   const auto hop = relayed->mac ? wire::Hop{{on->vni}, interfaces_.mac(), *relayed->mac}
                                 : forwarder_.links_.neighbours().hop_to(*on, relayed->to);
   if (!hop) return mode_ == Mode::second_try ? Drop::unresolved : wait_for(exit);
+  const size_t copies = hop->port.via == Ipv4Address{} ? on->circuit->switches.size() : 1;
+  if (!may_send_copies(&Forwarder::Guarantees::dhcp_replies, copies)) return Drop::control_limit;
   // Hosts' firewalls let DHCPv6 in only from a link-local address.
   const IpAddress source = server.family == Family::ipv4 ? *own : wire::link_local_of(interfaces_.mac());
   return send_dhcp(exit, *hop, {source, relayed->to, wire::Protocol::udp}, relayed->port, relayed->message);

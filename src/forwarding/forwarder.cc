@@ -162,7 +162,7 @@ void Forwarder::release_waiting(Time now, wire::FrameSink& out) {
     } else {
       const bool gate_has_copy = packet.granted && out.takes_sequels_of(*packet.granted);
       wire::SequelSink sink(out, gate_has_copy ? packet.granted : packet.original);
-      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run();
+      Passage(*this, now, {packet.port, packet.frame}, Passage::Mode::second_try, sink).run_again(packet);
     }
   }
 }

@@ -104,6 +104,9 @@ class Forwarder {
     TokenBucket too_big_errors;
     TokenBucket echoes;
     TokenBucket dhcp_requests;
+    TokenBucket dhcp_replies;
+    TokenBucket mld_reports;
+    TokenBucket broadcasts;     // for the control plane
     TokenBucket announcements;  // multicast frames, each of which may show that its sender has moved
   };
 
@@ -165,6 +168,7 @@ class Forwarder {
   std::bitset<64> stations_checked_;  // until then; those that share a bit differ in each interval
   Meters meters_;
   std::vector<Guarantees> guarantees_;  // beside Interfaces::all(), once one is needed
+  Guarantees shared_;  // what the circuits borrow from, where the meters have no bucket for it
   std::vector<WaitingPacket> waiting_;  // oldest first
   uint64_t neighbours_version_ = 0;     // when they were last gone through
   NoRoom no_room_;

@@ -3,6 +3,7 @@
 #include "config/control_weight.h"
 #include "forwarding/border_paths.h"
 #include "forwarding/flow.h"
+#include "forwarding/multicast_groups.h"
 #include "forwarding/tunnel_filter.h"
 #include "tcp/segment.h"
 #include "wire/mpls.h"
@@ -13,6 +14,9 @@ namespace perch::forwarding {
 namespace {
 
 constexpr Rate kStrangerRate{1000, 1s};
+constexpr Rate kCopyRate{32'000, 1s};
+constexpr size_t kLeastCopies =
+    4;  // so 8,000 frames a second: a reply from each of eight servers to each request
 constexpr uint16_t kBgpPort = 179;
 
 // A stranger's segment can only be refused, so these leave most of even a low limit to the sessions.
@@ -20,6 +24,10 @@ Rate rate_of_refusals(Rate control) {
   if (control.per_s == 0) return kStrangerRate;
   return {std::clamp<uint64_t>(control.per_s / 4, 1, kStrangerRate.per_s), control.burst};
 }
+
+// Anybody can send them in a neighbour's name. They get half of what the gate's three quarters for unproven
+// packets leave to the sessions.
+Rate rate_of_broadcasts(Rate control) { return {(control.per_s + 7) / 8, 1s}; }
 
 bool is_unicast_reply(Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
@@ -92,6 +100,7 @@ Passage::Outcome Passage::receive_packet(const wire::EthernetFrame& ethernet, co
   if (ethernet.destination.is_multicast() || to.is_multicast()) [[unlikely]] {
     if (is_for_dhcp_relay(packet)) return relay_dhcp(packet);
     if (solicits_us(*in_, packet)) return refer_to_control(packet.source);
+    if (const auto query = wire::parse_mld_query(packet)) return answer_mld_query(*query);
     return wire::is_nd(packet) ? receive_nd(packet) : Drop::not_for_us;
   }
   if (in_->core) return receive_from_core(packet);
@@ -107,6 +116,26 @@ Passage::Outcome Passage::receive_nd(const wire::IpPacket& packet) {
   }
   const bool known = forwarder_.links_.neighbours().find(*in_, message->target) != nullptr;
   return known ? refer_to_control(message->target) : Drop::not_for_us;
+}
+
+// Every switch of the circuit may snoop, whichever the querier is behind.
+Passage::Outcome Passage::answer_mld_query(const wire::MldQuery& query) {
+  std::vector<IpAddress> groups = multicast_groups_on(*in_, interfaces_.mac());
+  if (!query.group.is_unspecified())
+    std::erase_if(groups, [&](const IpAddress& group) { return group != query.group; });
+  if (groups.empty()) return Drop::not_for_us;
+  if (mode_ != Mode::owner) return Drop::standing_in;
+  const size_t frames = query.is_version_1 ? groups.size() : 1;
+  if (!may_send_copies(&Forwarder::Guarantees::mld_reports, frames * in_->circuit->switches.size()))
+    return Drop::control_limit;
+  wire::add_mld_reports(out_, {in_->vni}, interfaces_.mac(), groups, query.is_version_1);
+  return std::nullopt;
+}
+
+// The gate copies a frame for each switch unless it names one. The circuit that causes that work pays for it.
+bool Passage::may_send_copies(TokenBucket Forwarder::Guarantees::*bucket, size_t copies) {
+  return forwarder_.guarantee_of(*in_, bucket, kCopyRate, &(forwarder_.shared_.*bucket))
+      .take(now_, std::max(copies, kLeastCopies));
 }
 
 Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
@@ -202,6 +231,13 @@ Passage::Outcome Passage::refer_to_control(const IpAddress& sender, const tcp::S
   const bool is_routed = in_->core ? ends_at_border(interfaces_.config().outline(), sender)
                                    : interfaces_.multihop_peer(sender) != nullptr;
   if (stranger && !is_routed && !forwarder_.share_of(*in_, &ControlBuckets::strangers, allowed).take(now_))
+    return Drop::control_limit;
+  const bool is_broadcast = wire::parse_ethernet(frame_.bytes)->destination.is_multicast();
+  if (is_broadcast && !in_->core &&
+      !forwarder_
+           .guarantee_of(*in_, &Forwarder::Guarantees::broadcasts,
+                         rate_of_broadcasts(forwarder_.control_rate()), &forwarder_.shared_.broadcasts)
+           .take(now_, config::control_packets_in(frame_.bytes.size())))
     return Drop::control_limit;
   const bool is_signed = segment != nullptr && !segment->signature.empty();
   const uint64_t packets = config::control_packets_in(frame_.bytes.size(), is_signed);

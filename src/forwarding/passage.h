@@ -20,6 +20,7 @@
 #include "forwarding/forwarder.h"
 #include "tcp/segment.h"
 #include "wire/icmp.h"
+#include "wire/mld.h"
 
 namespace perch::forwarding {
 
@@ -44,6 +45,12 @@ class Passage {
 
   Referral run();
 
+  // In place of run(), for Mode::second_try.
+  void run_again(const WaitingPacket& waited) {
+    waited_ = &waited;
+    run();
+  }
+
   // In place of run(): there is no frame.
   Result<Referral> originate(const Echo& echo);
 
@@ -61,6 +68,7 @@ class Passage {
   Outcome receive_arp(Bytes payload);
   Outcome receive_packet(const wire::EthernetFrame& ethernet, const wire::IpPacket& packet);
   Outcome receive_nd(const wire::IpPacket& packet);
+  Outcome answer_mld_query(const wire::MldQuery& query);
   Outcome receive_from_core(const wire::IpPacket& packet);
   Outcome receive_labelled(Bytes labelled, uint8_t outer_class);
   Outcome deliver(const wire::IpPacket& packet);
@@ -77,6 +85,7 @@ class Passage {
                                    Exit& exit) const;
   [[nodiscard]] Outcome route_onward(const wire::IpPacket& packet, Exit& exit) const;
   Outcome wait_for(const Exit& exit);
+  bool may_send_copies(TokenBucket Forwarder::Guarantees::*bucket, size_t copies);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);
 
@@ -103,6 +112,7 @@ class Passage {
   wire::FrameSink& out_;
   Trace* trace_;
 
+  const WaitingPacket* waited_ = nullptr;
   const Interface* in_ = nullptr;
   CircuitKey exit_circuit_{};  // on which Drop::policer_out is counted
   uint8_t traffic_class_ = 0;  // of the packet in transit, as the policers have left it

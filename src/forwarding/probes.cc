@@ -76,14 +76,17 @@ Result<Referral> Passage::originate(const Echo& echo) {
     return fail("source: {} is not an address of the sandbox in the family of {}", *echo.source, echo.to);
   }
   const Family family = echo.to.family;
-  const auto any_source = echo.source ? echo.source : interfaces_.any_address_like(echo.to);
+  auto any_source = echo.source ? echo.source : interfaces_.any_routable_address_like(echo.to);
+  if (!any_source) any_source = interfaces_.any_address_like(echo.to);
   if (!any_source) return fail("the sandbox has no address in the family of {}", echo.to);
   wire::IpHeader header{*any_source, echo.to, wire::icmp_protocol(family), echo.ttl};
   Exit exit;
   if (const Outcome drop = route({header}, exit))
     return fail("cannot send to {}: {}", echo.to, to_string(*drop));
   if (!echo.source && !exit.interface->core) {
-    header.source = exit.interface->address_toward(exit.neighbour).value_or(header.source);
+    // No router forwards a packet from a link-local address.
+    const auto near = exit.interface->address_toward(exit.neighbour);
+    if (near && (!near->is_link_local() || exit.neighbour == echo.to)) header.source = *near;
   }
 
   const Buffer data(echo.data_bytes);

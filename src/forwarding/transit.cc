@@ -3,6 +3,7 @@
 #include "forwarding/passage.h"
 #include "forwarding/tunnel_filter.h"
 #include "routing/fib_reader.h"
+#include "wire/ecn.h"
 
 namespace perch::forwarding {
 namespace {
@@ -132,7 +133,13 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
     if (!permits(*in_->acl_in, packet)) return refuse(packet, Drop::acl_in, wire::kProhibited);
   }
   traffic_class_ = packet.traffic_class;
-  if (mode_ == Mode::second_try) return std::nullopt;
+  if (mode_ == Mode::second_try) {
+    admitted_as_ = waited_->admitted_as.value_or(Policer::Verdict::ordinary);
+    if (waited_->admitted_as == Policer::Verdict::ordinary &&
+        in_->rate(Direction::in).is_in_class(traffic_class_))
+      traffic_class_ = wire::with_ecn(0, wire::ecn_of(traffic_class_));
+    return std::nullopt;
+  }
   enter(Stage::policer);
   admitted_as_ = police(*in_, Direction::in, frame_.bytes.size());
   if (admitted_as_ == Policer::Verdict::drop) return Drop::policer;
@@ -211,8 +218,8 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
     referral_ = {Referral::Kind::resolve, circuit, exit.neighbour};
   }
   if (!forwarder_.has_room_to_wait_for(in_->vni, circuit, exit.neighbour)) return Drop::unresolved;
-  forwarder_.waiting_.push_back(
-      {now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes), out_.keep_original()});
+  forwarder_.waiting_.push_back({now_, circuit, exit.neighbour, frame_.port, copy_of(frame_.bytes),
+                                 out_.keep_original(), std::nullopt, admitted_as_});
   return std::nullopt;
 }
 

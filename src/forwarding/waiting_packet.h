@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "forwarding/policer.h"
 #include "wire/frame.h"
 
 namespace perch::forwarding {
@@ -15,10 +16,12 @@ struct WaitingPacket {
   std::optional<wire::Original> original;  // until its gate has granted it
   std::optional<wire::Original>
       granted;  // from then on; whichever owner sends it thereby ends the gate's copy
+  std::optional<Policer::Verdict> admitted_as;  // unless it comes from a release that kept none
 
   template <class Archive>
   void fields(Archive& a) {
     a(since, circuit, neighbour, port, frame, original, granted);
+    a.advisory(admitted_as);
   }
 };
 

@@ -43,13 +43,12 @@ std::optional<MldQuery> parse_mld_query(const IpPacket& packet) {
 }
 
 void add_mld_reports(FrameSink& sink, Port port, const MacAddress& from, std::span<const IpAddress> groups,
-                     const MldQuery& query) {
+                     bool in_version_1) {
   Buffer records;
   Appender out(records);
   uint32_t count = 0;
   for (const IpAddress& group : groups) {
-    if (!query.group.is_unspecified() && query.group != group) continue;
-    if (query.is_version_1) {
+    if (in_version_1) {
       add_message(sink, port, from, group, {kVersion1Report, 0, group.octets});
     } else {
       out.u32(kExcludesNoSource);

@@ -13,8 +13,8 @@ struct MldQuery {
 
 std::optional<MldQuery> parse_mld_query(const IpPacket& packet);
 
-// Reports those of `groups` that the query asks for, in its version. Version 1 takes a frame for each.
+// Version 1 takes a frame for each group.
 void add_mld_reports(FrameSink& sink, Port port, const MacAddress& from, std::span<const IpAddress> groups,
-                     const MldQuery& query = {});
+                     bool in_version_1 = false);
 
 }  // namespace perch::wire

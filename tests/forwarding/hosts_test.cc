@@ -202,5 +202,89 @@ TEST(RouterAdvertisements, TakeBackTheLastSubnetAndTheDnsServers) {
   EXPECT_THAT(last.first_dns_server_s, ElementsAre(std::pair(ip("2001:db8::53"), 0)));
 }
 
+// As a switch on the west circuit reads them.
+std::set<IpAddress> groups_reported_in(const std::vector<Sent>& frames) {
+  std::set<IpAddress> groups;
+  for (const Sent& frame : frames) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    if (frame.port.vni != kWest || !packet || packet->protocol != wire::Protocol::hop_by_hop) continue;
+    const Bytes report = packet->payload.subspan(8);
+    for (size_t at = report[0] == 131 ? 8 : 12; at < report.size(); at += 20)
+      groups.insert(IpAddress::from(Family::ipv6, report.subspan(at)));
+  }
+  return groups;
+}
+
+TEST(MulticastGroups, AreReportedWhenTheyChangeAndWhenASwitchAsks) {
+  config::Router config = edge_config();
+  Edge edge(config);
+  config.customer.circuits[0].dhcp_relay = {ip("2001:db8:b::2")};
+  edge.configure(config);
+  edge.run_for(2s);
+  std::set groups{ip("ff02::1:2"), ip("ff02::1:ff00:1"), ip("ff02::1:ff00:ee")};
+  EXPECT_EQ(groups_reported_in(edge.unanswered), groups);
+
+  config.customer.circuits[0].router_advertisements.emplace();
+  edge.configure(config);
+  edge.run_for(10s);
+  groups.insert(ip("ff02::2"));
+  const auto answer_to = [&](const char* group, size_t body_bytes) {
+    wire::IpHeader header{ip("fe80::99"), wire::kAllNodes, wire::Protocol::icmpv6, 1};
+    Buffer body = copy_of(ip(group).bytes());
+    body.resize(body_bytes);
+    Buffer payload{58, 0, 5, 2, 0, 0, 1, 0};
+    payload.resize(8 + wire::kIcmpHeaderBytes + body_bytes);
+    wire::write_icmp(MutableBytes(payload).subspan(8), header, {{130}, 0, body});
+    header.protocol = wire::Protocol::hop_by_hop;
+    return groups_reported_in(edge.send(broadcast_on(kWest, packet_of(header, payload))));
+  };
+  for (const size_t of_version : {16, 20}) {
+    EXPECT_EQ(answer_to("::", of_version), groups);
+    EXPECT_THAT(answer_to("ff02::2", of_version), ElementsAre(ip("ff02::2")));
+    EXPECT_THAT(answer_to("ff02::fb", of_version), IsEmpty());
+  }
+}
+
+TEST(DhcpRelay, SendsARequestOnceToEachServerThoughOneMustBeAskedFor) {
+  Edge edge(relaying_to({ip("10.2.0.5"), ip("172.31.0.5")}));
+  const auto peer =
+      edge.table.add_peer(ip("198.51.100.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
+  const Prefix route = prefix("172.31.0.0/16");
+  edge.table.announce(peer, {.next_hop = {routing::NextHop::Kind::neighbour, ip("198.51.100.3"), kEast}}, {},
+                      {&route, 1});
+  std::vector<IpAddress> asked;
+  for (const Sent& frame : edge.send(broadcast_on(kWest, datagram("0.0.0.0", "255.255.255.255", discover()))))
+    asked.push_back(frame.packet().destination);
+  EXPECT_THAT(asked, ElementsAre(ip("10.2.0.5"), ip("172.31.0.5")));
+}
+
+TEST(DhcpRelay, ChargesAReplyForEachSwitchThatGetsACopy) {
+  config::Router config = relaying_to({ip("10.2.0.5")});
+  for (uint32_t number = 2; number < 256; ++number)
+    config.customer.circuits[0].switches.push_back({{number}, 4789});
+  Edge edge(config);
+  Buffer reply = discover();
+  reply[0] = 2;
+  std::ranges::copy(ip("192.0.2.1").bytes(), &reply[24]);
+  size_t count = 0;
+  for (int i = 0; i < 3000; ++i) count += edge.send(kEast, datagram("10.2.0.5", "192.0.2.1", reply)).size();
+  EXPECT_NEAR(count, 125, 2);
+}
+
+TEST(Broadcasts, InANeighboursNameLeaveMostOfALowLimitToItsSessions) {
+  config::Router config = edge_config();
+  config.customer.limits.control_pps = 200;
+  Edge edge(config);
+  const auto request = [&](const MacAddress& to) {
+    return edge.send(
+        arp({{kWest, kSwitch}, mac(1), to}, wire::ArpOperation::request, ip("192.0.2.2"), ip("192.0.2.1")));
+  };
+  for (int step = 0; step < 30; ++step) {
+    for (int i = 0; i < 500; ++i) request(MacAddress::broadcast());
+    ASSERT_EQ(request(kOurMac).size(), 1);
+    edge.run_for(100ms);
+  }
+}
+
 }  // namespace
 }  // namespace perch::test

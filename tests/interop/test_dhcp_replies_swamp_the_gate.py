@@ -64,7 +64,6 @@ def flood(world, switches, by_broadcast=False, port=67):
 
 
 @pytest.mark.parametrize("by_broadcast", [False, True], ids=["unicast", "broadcast"])
-@pytest.mark.known_bug("CT16", "silences of an I/O node")
 def test_dhcp_replies_cost_another_customer_nothing(world, by_broadcast):
     flood(world, 256, by_broadcast)
 

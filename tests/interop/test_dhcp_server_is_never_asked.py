@@ -4,7 +4,6 @@ import time
 from contextlib import closing, suppress
 from socket import AF_INET6, SOCK_DGRAM
 
-import pytest
 from backbone import Backbone
 from scripted_switch import Switch, add_station, udp
 from routers import Bird, Route
@@ -39,7 +38,6 @@ def count_requests(world, with_near_server):
         return requests
 
 
-@pytest.mark.known_bug("CT3", "count_requests")
 def test_each_request_goes_to_every_server(world):
     assert count_requests(world, with_near_server=True) >= 19
 

@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from backbone import Backbone
 from scripted_switch import Switch, add_station
 from hosts import Host
@@ -23,7 +22,6 @@ def ping_across_the_vpn(world, second_circuit):
         assert "echo reply" in output, output
 
 
-@pytest.mark.known_bug("CT14", ".echo reply. in output")
 def test_a_live_host_answers_beside_a_link_local_circuit(world):
     ping_across_the_vpn(world, "169.254.0.1/30")
 

@@ -44,7 +44,6 @@ def what_works(world, has_querier):
         return works
 
 
-@pytest.mark.known_bug("PB5", r"all\(works\.values\(\)\)")
 def test_ipv6_works_behind_a_switch_that_snoops(world):
     works = what_works(world, has_querier=True)
     assert all(works.values()), works

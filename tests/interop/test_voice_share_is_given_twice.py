@@ -34,7 +34,6 @@ def voice_kbps(world, forwarding, sizes):
         return sum(14 + len(each.data) for each in receiver.got if each.tos >> 2 == EF) * 8 / 1000 / (SECONDS + 0.5)
 
 
-@pytest.mark.known_bug("CT13", "voice_kbps")
 def test_the_share_holds_for_fragmented_and_whole_packets_together(world):
     assert voice_kbps(world, "gate", (1000, 1400)) == pytest.approx(SHARE_KBPS, rel=0.15)
 

@@ -176,5 +176,22 @@ TEST_F(TablePath, GivesACapturedCustomerBackToTheKernelIfItOverloadsUserSpace) {
   }
 }
 
+TEST_F(TablePath, PuntsAPacketBeyondTheShareOfVoiceWithoutItsMark) {
+  config::Router config = fib::config_of(1);
+  config.customer.circuits[0].priority.emplace().rate_kbps = 0;
+  configure_vrf(fib, customer, config);
+  fib.renew(owner, kNever);
+  const test::Sent unmarked =
+      fib::from_west({.from = "10.1.0.1", .to = "10.2.0.1", .size = 2000, .fragmentation = 0});
+  test::Sent voice = unmarked;
+  wire::set_traffic_class(MutableBytes(voice.bytes).subspan(wire::kEthernetHeaderBytes),
+                          fib::kExpeditedForwarding);
+  steer(voice);
+  fabric.flush();
+  EXPECT_TRUE(std::ranges::any_of(network.sent, [&](const node::Wiretap::Sent& sent) {
+    return !std::ranges::search(sent.bytes, Bytes(unmarked.bytes).first(40)).empty();
+  }));
+}
+
 }  // namespace
 }  // namespace perch::io

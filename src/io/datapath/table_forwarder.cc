@@ -7,8 +7,27 @@
 #include "io/datapath/neighbour_proxy.h"
 #include "io/tables/orphaned_table.h"
 #include "node/metrics.h"
+#include "wire/ip.h"
 
 namespace perch::io {
+namespace {
+
+// A packet that was beyond a priority class's share here must not reach the sandbox with its DSCP, or the
+// sandbox's own policer would grant the share again. Such a frame is copied into `room`.
+Bytes as_policed(Bytes frame, const fib::Packet& packet, Buffer& room) {
+  const auto dscp_of = [](uint8_t traffic_class) { return traffic_class >> 2; };
+  if (packet.packet_bytes == 0 || dscp_of(packet.traffic_class) != 0) return frame;
+  const auto as_received = wire::parse_ip(frame.subspan(packet.packet_at));
+  if (!as_received || dscp_of(as_received->traffic_class) == 0) return frame;
+  room = copy_of(frame);
+  wire::set_traffic_class(MutableBytes(room).subspan(packet.packet_at),
+                          wire::with_ecn(0, wire::ecn_of(as_received->traffic_class)));
+  constexpr size_t kFromUdpChecksum = 6;  // of the tunnel, which has been verified and is optional
+  if (packet.is_from_backbone != 0) store_be<uint16_t>(&room[packet.packet_at - kFromUdpChecksum], 0);
+  return room;
+}
+
+}  // namespace
 
 void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
   customers_[size_] = &customer;
@@ -32,7 +51,8 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
     const wire::Frame frame{{Vni{packet.vni}, {packet.via}}, frames_[i].bytes};
     if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
       if (packet.drop == fib::Drop::unresolved && may_amend_table(customer)) resolve(now, customer, packet);
-      listener_.on_punted(now, customer, frame);
+      Buffer remarked;
+      listener_.on_punted(now, customer, {frame.port, as_policed(frame.bytes, packet, remarked)});
       continue;
     }
     ++customer.decided_in_user_space;
