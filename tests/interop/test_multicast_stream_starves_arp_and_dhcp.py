@@ -48,7 +48,8 @@ def served_beside_a_stream_to(world, destination):
                 time.sleep(0.047)
             served = {"DHCP": len(collect(dhcp, 1)), "ARP": 0}
             for _ in range(TRIES):
-                lan.run(f"ip neighbour flush dev {lan.device}")
+                # It deletes the entry, but says that it has failed if the stream keeps making a new one.
+                lan.run(f"ip neighbour flush dev {lan.device}", check=False)
                 served["ARP"] += lan.reaches(server.address["ipv4"], "-W 0.5")
         print(served, lan.counters()["drops"], backbone.site.perch("status", check=False).splitlines()[0])
         return served
