@@ -13,6 +13,7 @@
 #include "config/bfd_timers.h"
 #include "io/datapath/inbound.h"
 #include "io/datapath/outbound.h"
+#include "io/datapath/policer_debts.h"
 #include "io/datapath/station_hints.h"
 #include "io/diagnostics/captures.h"
 #include "io/handover/evpn_routes.h"
@@ -443,8 +444,12 @@ void IoNode::read_counters(const proto::Query& query) {
   const auto found = customers_.find(CustomerId{query.customer()});
   if (found != customers_.end() && found->second->counter_transfer.is_readable()) {
     proto::Counts counts;
-    collect_counts(*found->second);
-    found->second->counters.write(counts);
+    if (query.what() == "policers") {
+      write_policer_debts(network().now(), fib_, *found->second, counts);
+    } else {
+      collect_counts(*found->second);
+      found->second->counters.write(counts);
+    }
     message.mutable_answer()->set_counts(counts.SerializeAsString());
   }
   send_to_leader(message);

@@ -1,6 +1,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include "base/check.h"
 #include "sandbox/show.h"
 #include "sandbox/state.h"
 
@@ -54,6 +55,39 @@ Result<Question> read_question(const json& arguments) {
   return question;
 }
 
+// `debts` are those of the gate's policers, which have seen every packet that ours have; see proto::Counts.
+forwarding::Meters with_debts(Time now, forwarding::Meters meters, const forwarding::Interfaces& interfaces,
+                              const json& debts) {
+  for (const json& debt : debts) {
+    const forwarding::Interface* on = interfaces.find(Vni{debt.value("circuit", uint64_t{0})});
+    if (on == nullptr) continue;
+    auto& [in, out] = meters.circuits[on->index].policers;
+    for (const auto& [name, bucket] : {std::pair{"in", &in.all},
+                                       {"priority_in", &in.priority},
+                                       {"out", &out.all},
+                                       {"priority_out", &out.priority},
+                                       {"data", &meters.data}}) {
+      if (debt.value("bucket", "") == name)
+        bucket->paid_until = now + Duration(debt.value("ahead_ns", int64_t{0}));
+    }
+  }
+  return meters;
+}
+
+Result<json> trace(Time now, const ControlPlane& control, const forwarding::Meters& meters,
+                   const wire::SwitchMtus& mtus, json arguments) {
+  // A client's arguments are all strings, so these can only be the leader's.
+  json debts = json::array();
+  if (arguments.contains("debts") && arguments["debts"].is_array()) {
+    debts = std::move(arguments["debts"]);
+    arguments.erase("debts");
+  }
+  const forwarding::Interfaces& interfaces = *control.links().interfaces();
+  forwarding::Forwarder forwarder(control.links(), control.table());
+  PERCH_CHECK(forwarder.set_meters(with_debts(now, meters, interfaces, debts)));
+  return show_trace(now, control.table(), interfaces, forwarder, mtus, arguments);
+}
+
 }  // namespace
 
 Result<bgp::PeerKey> Question::first_row() const {
@@ -72,8 +106,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   const ControlPlane& control = state_->control;
   if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
-  if (what == "trace")
-    return show_trace(state_->clock(now), control.table(), interfaces, state_->forwarder, mtus, arguments);
+  if (what == "trace") return trace(state_->clock(now), control, state_->forwarder.meters(), mtus, arguments);
   const auto question = read_question(arguments);
   if (!question) return question.error();
 

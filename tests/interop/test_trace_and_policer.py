@@ -32,7 +32,6 @@ def verdicts_on_a_full_circuit(world, **site_config):
     return Counter(trace.get("reason", trace["verdict"]) for trace in traces)
 
 
-@pytest.mark.known_bug("OP9", "verdicts_on_a_full_circuit")
 def test_a_trace_sees_that_the_policer_drops_nearly_everything(world):
     assert verdicts_on_a_full_circuit(world)["policer"] >= 10
 

@@ -33,6 +33,36 @@ Reply adding_counters(const Call& call, CustomerId customer, Reply reply) {
   };
 }
 
+bool is_policed_at_gate(const Cell& cell, const config::Customer& config) {
+  const auto is_policed = [](const config::Circuit& circuit) {
+    return circuit.rate_kbps != 0 || circuit.rate_out_kbps != 0 || circuit.priority;
+  };
+  return cell.site && cell.site->forwarding == config::Forwarding::gate &&
+         (config.limits.data_pps != 0 || std::ranges::any_of(config.circuits, is_policed));
+}
+
+// The owner's policers see nothing of what the gate forwards. So if the gate's are in use, the owner traces
+// again with those. Its first answer stands if either cannot say more.
+Reply with_gates_policers(const Call& call, CustomerId id, Json arguments, Reply reply) {
+  return [&queries = call.leader.queries, &cell = call.cell(), request = call.request, id,
+          arguments = std::move(arguments), reply = std::move(reply)](Response first) {
+    if (first.status != 200) return reply(std::move(first));
+    const auto trace_again = [=, &queries, &cell](const Response& of_gate) {
+      proto::Counts counts;
+      if (of_gate.status != 200 || !counts.ParseFromString(of_gate.body) || counts.debts().empty() ||
+          cell.find(id) == nullptr)
+        return reply(first);
+      Json with_debts = arguments;
+      for (const proto::Counts::Debt& debt : counts.debts())
+        with_debts["debts"].push_back(
+            {{"circuit", debt.circuit()}, {"bucket", debt.bucket()}, {"ahead_ns", debt.ahead_ns()}});
+      queries.ask(request, *cell.find(id), "trace", to_text(with_debts),
+                  [first, reply](const Response& second) { reply(second.status == 400 ? first : second); });
+    };
+    queries.ask_for_counters(request.caller, id, trace_again, "policers");
+  };
+}
+
 void scrape(const Call& call, Role counted_by, Reply reply) {
   if (auto refusal = call.refuse_arguments_but({"customer"})) return reply(*std::move(refusal));
   const Customer* only = call.cell().find(call.argument("customer"));
@@ -64,6 +94,8 @@ void show(const Call& call, Reply reply) {
   if (call.names[1] == "circuits") reply = adding_counters(call, customer->id, std::move(reply));
   if (call.names[1] == "trace")
     reply = adding_evpn_step(call.cell(), *customer, call.argument("circuit"), std::move(reply));
+  if (call.names[1] == "trace" && is_policed_at_gate(call.cell(), customer->config()))
+    reply = with_gates_policers(call, customer->id, arguments, std::move(reply));
   call.leader.queries.ask(call.request, *customer, call.names[1], to_text(arguments), std::move(reply));
 }
 

@@ -53,9 +53,10 @@ void Queries::ask(const Request& request, const Node& node, const Customer& cust
                      request.abandoned, std::move(reply)};
 }
 
-void Queries::ask_for_counters(const Principal& caller, CustomerId customer, Reply reply) {
+void Queries::ask_for_counters(const Principal& caller, CustomerId customer, Reply reply, std::string part) {
   const uint64_t id = ++last_id_;
   open_[id] = {"", customer, caller, cell_.now() + kTimeout, nullptr, std::move(reply), true};
+  open_[id].part = std::move(part);
   ask_counting_gate(id, open_[id]);
 }
 
@@ -67,6 +68,7 @@ void Queries::ask_counting_gate(uint64_t id, Open& query) {
   query.node = node->name();
   proto::FromController message;
   message.mutable_read_counters()->set_id(id);
+  message.mutable_read_counters()->set_what(query.part);
   message.mutable_read_counters()->set_customer(raw(query.customer));
   send(cell_, node->stream, message);
 }

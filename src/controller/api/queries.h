@@ -18,8 +18,9 @@ class Queries {
   void ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
            std::string arguments_json, Reply reply);
 
-  // The reply's body is a serialized proto::Counts. While the gate moves, the question follows it.
-  void ask_for_counters(const Principal& caller, CustomerId customer, Reply reply);
+  // The reply's body is a serialized proto::Counts. While the gate moves, the question follows it. With the
+  // `part` "policers" it has only their debts.
+  void ask_for_counters(const Principal& caller, CustomerId customer, Reply reply, std::string part = {});
 
   // Asks each owner in turn until one has carried it out, so a repeat of the command must do nothing.
   void command(const Request& request, CustomerId customer, const std::string& what,
@@ -41,6 +42,7 @@ class Queries {
     Reply reply;
     bool is_for_counters = false;         // then `node` is empty while no gate can answer
     std::optional<proto::Query> command;  // likewise, while no owner has it
+    std::string part;                     // of the counters
   };
 
   [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
