@@ -16,6 +16,9 @@
 //   I/O node                    gate
 //   PageRequest  ------------>
 //                <------------  Page
+//
+// While the gate has last routes, it sends Lookups ahead of each packet that it punts, and for a
+// LookupRequest.
 
 #include <variant>
 
@@ -36,6 +39,7 @@ inline constexpr uint32_t kMaxGroupId = 2048;
 
 struct Offer {
   uint64_t prefixes = 0;
+  bool takes_lookups = false;
 };
 
 // A table, in terms of the customer's journal.
@@ -51,7 +55,7 @@ struct Answer {
   bool is_in_use = false;
   bool is_overlaid = false;         // it has entries that are from before a restart, and yet to be swept
   bool heeds_awaited = false;       // otherwise it applies every entry of an overlay at once; see Awaited
-  bool shares_last_routes = false;  // it knows of PageRequest and Page
+  bool shares_last_routes = false;  // it knows of PageRequest, Page and LookupRequest
 };
 
 // What holds once a chunk has been applied.
@@ -108,9 +112,14 @@ struct Page {
   Buffer update;  // by encode()
 };
 
+struct LookupRequest {
+  IpAddress source;
+  IpAddress destination;  // whose Lookup with no sender comes last
+};
+
 struct Message {
   StreamNumber stream{};
-  std::variant<Offer, Answer, Chunk, Ack, Reset, PageRequest, Page> body;
+  std::variant<Offer, Answer, Chunk, Ack, Reset, PageRequest, Page, LookupRequest, Lookup> body;
 };
 
 // An update must release no groups, or all from one up to some number. A sorted route takes about three

@@ -11,7 +11,7 @@ namespace perch::fib {
 
 // What the records were written from.
 NextHop to_next_hop(Memory memory, Hop hop);
-Group to_group(Memory memory, Ref group);
+std::vector<NextHop> to_next_hops(Memory memory, Hop hops);
 
 class Table {
  public:
@@ -53,6 +53,8 @@ class Table {
     return adjacencies_.find_resolved(circuit, address);
   }
 
+  [[nodiscard]] bool is_last_route(Ref group) const;
+
   // As in Vrf.
   [[nodiscard]] Update read_last_entries(Time now, Bookmark& at);
 
@@ -83,7 +85,6 @@ class Table {
 
   // table_overlay.cc
   [[nodiscard]] bool is_overlaid() const { return oldest_kept_ != generation_; }
-  [[nodiscard]] bool is_last_route(Ref group) const;
   [[nodiscard]] bool is_awaited(Hop hop) const;
   [[nodiscard]] bool outranks(Ref present, Ref group) const;
   [[nodiscard]] bool must_defer(Family family, const KeyPrefix& prefix, Ref group) const;

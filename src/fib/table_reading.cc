@@ -14,11 +14,13 @@ constexpr size_t kPageBytes = 3000;
 constexpr std::array<size_t, 2> kMostRouteBytes{8, 20};
 constexpr size_t kMostNextHopBytes = 45;
 
-std::vector<NextHop> to_next_hops(Memory memory, Hop hops) {
-  std::vector<NextHop> next_hops;
-  for (uint32_t i = 0; hops.kind() != Hop::none && i < paths_in(hops); ++i)
-    next_hops.push_back(to_next_hop(memory, path_of(memory, hops, i)));
-  return next_hops;
+Group to_group(Memory memory, Ref group) {
+  const GroupRecord& record = memory.at<GroupRecord>(group);
+  const Hop best{record.best};
+  return {.next_hops = to_next_hops(memory, best),
+          .own_next_hops = to_next_hops(memory, {best.kind() == Hop::backbone ? record.own : 0}),
+          .allows_transit = (best.word & Hop::kAllowsTransit) != 0,
+          .precedence = static_cast<Precedence>(record.precedence)};
 }
 
 }  // namespace
@@ -33,13 +35,11 @@ NextHop to_next_hop(Memory memory, Hop hop) {
           .is_internet = (hop.word & Hop::kInternet) != 0};
 }
 
-Group to_group(Memory memory, Ref group) {
-  const GroupRecord& record = memory.at<GroupRecord>(group);
-  const Hop best{record.best};
-  return {.next_hops = to_next_hops(memory, best),
-          .own_next_hops = to_next_hops(memory, {best.kind() == Hop::backbone ? record.own : 0}),
-          .allows_transit = (best.word & Hop::kAllowsTransit) != 0,
-          .precedence = static_cast<Precedence>(record.precedence)};
+std::vector<NextHop> to_next_hops(Memory memory, Hop hops) {
+  std::vector<NextHop> next_hops;
+  for (uint32_t i = 0; hops.kind() != Hop::none && i < paths_in(hops); ++i)
+    next_hops.push_back(to_next_hop(memory, path_of(memory, hops, i)));
+  return next_hops;
 }
 
 Update Table::read_last_entries(Time now, Bookmark& at) {

@@ -126,6 +126,16 @@ struct Update {
   bool operator==(const Update&) const = default;
 };
 
+// The route that a gate's table has for an address.
+struct Lookup {
+  IpAddress address;
+  Ipv4Address sender;  // the PE that the packet has come from, if any
+  std::optional<Prefix> prefix;
+  std::vector<NextHop> next_hops;
+  bool is_last_route = false;
+  bool knows_sender = false;
+};
+
 // Where the reading of a gate's table goes on.
 struct Bookmark {
   enum class Part : uint8_t { neighbours, pes, ipv4, ipv6, end };

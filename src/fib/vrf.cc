@@ -130,6 +130,28 @@ std::vector<Neighbour> Vrf::last_neighbours(const Neighbour& after, size_t limit
   return table_ ? table_->last_neighbours(after, limit) : std::vector<Neighbour>();
 }
 
+Lookup Vrf::look_up(Time now, const IpAddress& address, Ipv4Address sender) const {
+  Lookup found{address, sender};
+  if (!table_) return found;
+  const Memory memory = fib_.memory();
+  Packet packet{.now = now.time_since_epoch().count(),
+                .is_ipv6 = address.family == Family::ipv6,
+                .destination = KeyPrefix::of(address).key,
+                .tunnel_source = sender.value,
+                .vrf = circuits_.vrf()};
+  const bool is_from_backbone = sender != Ipv4Address{};
+  found.knows_sender = is_from_backbone && is_known_pe(memory, record_, packet);
+  packet.route = longest_match(memory, routes_of(memory, packet), packet.destination, kKeyBits);
+  if (packet.route.value == 0) return found;
+  Hop hops{memory.at<GroupRecord>(packet.route.value).best};
+  if (is_from_backbone && hops.kind() == Hop::backbone) hops = route_from_backbone(memory, packet, hops);
+  found.next_hops = to_next_hops(memory, hops);
+  if (found.next_hops.empty()) return found;
+  found.prefix = Prefix{address, static_cast<uint8_t>(packet.route.length)}.network();
+  found.is_last_route = table_->is_last_route(packet.route.value);
+  return found;
+}
+
 std::optional<Neighbour> Vrf::find_neighbour(Vni circuit, const IpAddress& address) const {
   return table_ ? table_->find_neighbour(circuit, address) : std::nullopt;
 }

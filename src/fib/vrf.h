@@ -67,6 +67,9 @@ class Vrf {
   // For Packet::in. It lasts until the next configure().
   [[nodiscard]] Ref find_circuit(Vni vni) const { return circuits_.find(vni); }
 
+  // For a packet from that PE, or with none from a circuit.
+  [[nodiscard]] Lookup look_up(Time now, const IpAddress& address, Ipv4Address sender = {}) const;
+
   // Nothing unless it is resolved.
   [[nodiscard]] std::optional<Neighbour> find_neighbour(Vni circuit, const IpAddress& address) const;
 

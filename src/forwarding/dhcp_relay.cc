@@ -93,7 +93,7 @@ Passage::Outcome Passage::relay_to_servers(const IpAddress& client, Bytes reques
 // Whether the packet in hand has come by a way that leads to `server`, whose address anybody can forge.
 bool Passage::may_come_from(const IpAddress& server) const {
   const routing::Table& table = forwarder_.table_;
-  const auto way_back = table.lookup(server);
+  const auto way_back = forwarder_.next_hops_to(now_, server);
   if (is_from_internet_) return std::ranges::any_of(way_back, &routing::NextHop::is_internet);
   if (tunnelled_) {
     // Another tenant's aggregate is not enough, or a partner with a default route could speak for every

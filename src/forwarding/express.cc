@@ -212,7 +212,7 @@ inline std::optional<Forwarder::Classes> Forwarder::police(Time now, const Short
 }
 
 [[gnu::flatten]] bool Forwarder::take(Time now, const Shortcut& shortcut, wire::FrameSink& out) {
-  if (shortcut.forwarder != this || shortcut.generation != generation_) return false;
+  if (shortcut.forwarder != this || shortcut.generation != generation_ || gate_routes_) return false;
   const Interface& in = *shortcut.in;
   if (in.core && !is_known_pe(now, tunnel_source(shortcut), *interfaces_, table_)) return false;
   if (in.has_several_switches && is_switch_check_due(now, {shortcut.vni, shortcut.via}, sender_of(shortcut)))

@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "base/shared_rate.h"
 #include "forwarding/express.h"
+#include "forwarding/gate_routes.h"
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
 #include "forwarding/trace.h"
@@ -73,6 +74,21 @@ class Forwarder {
 
   // The control plane has sent a frame. One that carries much earns the peer the right to acknowledge it.
   void count_control_sent(Vni circuit, size_t size);
+
+  // See gate_routes.h.
+  void on_lookup(Time now, const fib::Lookup& lookup) {
+    if (!gate_routes_) gate_routes_ = std::make_shared<GateRoutes>();
+    gate_routes_->add(now, lookup);
+  }
+  void forget_gate_routes() { gate_routes_.reset(); }
+  [[nodiscard]] const GateRoutes::Route* gate_route(Time now, const IpAddress& address,
+                                                    Ipv4Address sender = {}) const {
+    return gate_routes_ ? gate_routes_->find(now, address, sender) : nullptr;
+  }
+  [[nodiscard]] std::span<const routing::NextHop> next_hops_to(Time now, const IpAddress& address) const {
+    const GateRoutes::Route* at_gate = gate_route(now, address);
+    return at_gate != nullptr ? at_gate->next_hops : table_.lookup(address);
+  }
 
   // What on_frame() would do. Changes nothing.
   [[nodiscard]] Trace trace(Time now, const wire::Frame& frame, const wire::SwitchMtus& mtus) const;
@@ -160,7 +176,8 @@ class Forwarder {
   const Links& links_;
   const routing::Table& table_;
   std::shared_ptr<const Interfaces> interfaces_;
-  uint64_t generation_ = 0;  // rises whenever the links or the table may change
+  uint64_t generation_ = 0;                  // rises whenever the links or the table may change
+  std::shared_ptr<GateRoutes> gate_routes_;  // shared with the twin of a trace
   uint32_t data_pps_ = 0;
   Time late_frames_until_{};
   Duration held_{};

@@ -6,6 +6,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "forwarding/border_paths.h"
+#include "forwarding/dhcp_servers.h"
 #include "wire/neighbour_replies.h"
 
 namespace perch::forwarding {
@@ -47,15 +48,6 @@ void send_arp(wire::FrameSink& out, wire::Port port, const MacAddress& to, const
 bool is_news_for_neighbours(const Interface* old, const Interface& interface) {
   return old == nullptr || !std::ranges::equal(old->circuit->addresses, interface.circuit->addresses) ||
          !std::ranges::equal(old->circuit->switches, interface.circuit->switches);
-}
-
-std::vector<IpAddress> dhcp_servers_of(const Interfaces& interfaces) {
-  std::vector<IpAddress> servers;
-  for (const Interface& interface : interfaces.all()) {
-    if (interface.relays_dhcp)
-      std::ranges::copy(interface.circuit->unpack().dhcp_relay, std::back_inserter(servers));
-  }
-  return servers;
 }
 
 }  // namespace

@@ -152,7 +152,10 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
 Passage::Outcome Passage::receive_labelled(Bytes labelled, uint8_t outer_class) {
   enter(Stage::label);
   // A trace is told only of the inner packet, and takes its PE for a known one.
-  if (trace_ == nullptr && !is_known_pe(now_, tunnel_source_, interfaces_, forwarder_.table_))
+  const bool is_known_to_gate =
+      forwarder_.gate_routes_ && forwarder_.gate_routes_->knows_pe(now_, tunnel_source_);
+  if (trace_ == nullptr && !is_known_to_gate &&
+      !is_known_pe(now_, tunnel_source_, interfaces_, forwarder_.table_))
     return Drop::unknown_pe;
   const auto mpls = wire::parse_mpls(labelled);
   if (!mpls) return Drop::malformed;

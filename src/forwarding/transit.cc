@@ -126,7 +126,7 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
   if (is_martian(packet.source) || is_martian(packet.destination)) return Drop::martian;
   if (in_->urpf != config::Urpf::off) {
     enter(Stage::urpf);
-    if (!passes_urpf(*in_, forwarder_.table_.lookup(packet.source))) return Drop::urpf;
+    if (!passes_urpf(*in_, forwarder_.next_hops_to(now_, packet.source))) return Drop::urpf;
   }
   if (in_->acl_in != nullptr) {
     enter(Stage::acl_in);
@@ -150,9 +150,9 @@ Passage::Outcome Passage::admit(const wire::IpPacket& packet) {
 
 // For a packet of our own.
 Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const {
-  const Outcome no_way =
-      choose_exit(interfaces_, forwarder_.links_.neighbours(), forwarder_.table_.lookup(packet.destination),
-                  packet.destination, flow_hash(packet, interfaces_.flow_salt()), exit);
+  const Outcome no_way = choose_exit(interfaces_, forwarder_.links_.neighbours(),
+                                     forwarder_.next_hops_to(now_, packet.destination), packet.destination,
+                                     flow_hash(packet, interfaces_.flow_salt()), exit);
   return no_way || exit.takes_packets_from(packet.source, interfaces_) ? no_way : Drop::not_public;
 }
 
@@ -160,7 +160,7 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
 // could not have reached.
 std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& source) const {
   const routing::Table& table = forwarder_.table_;
-  const auto best = table.lookup(source);
+  const auto best = forwarder_.next_hops_to(now_, source);
   if (!lead_to_backbone(best)) return best;
   const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
   if (sender != best.end()) return {sender, 1};
@@ -191,7 +191,9 @@ Passage::Outcome Passage::route_back(const wire::IpHeader& header, const wire::I
 Passage::Outcome Passage::route_onward(const wire::IpPacket& packet, Exit& exit) const {
   const routing::Table& table = forwarder_.table_;
   auto next_hops = table.lookup(packet.destination);
-  if (tunnelled_ && lead_to_backbone(next_hops)) {
+  if (const GateRoutes::Route* at_gate = forwarder_.gate_route(now_, packet.destination, tunnel_source_)) {
+    next_hops = at_gate->next_hops;
+  } else if (tunnelled_ && lead_to_backbone(next_hops)) {
     next_hops =
         lookup_from_backbone(table, interfaces_.config(), packet.destination, tunnel_source_).next_hops;
   }

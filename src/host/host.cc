@@ -11,6 +11,7 @@
 #include "host/pings.h"
 #include "host/queries.h"
 #include "host/recovery_budget.h"
+#include "host/routed_queries.h"
 #include "host/rpki_data.h"
 #include "host/scheduler.h"
 #include "host/session_log.h"
@@ -111,6 +112,7 @@ class Host final : public node::Member {
   Pings pings_;
   Clears clears_;
   Queries queries_;
+  RoutedQueries routed_queries_{replicas_, std::bind_front(&Host::start_query, this)};
   SessionLog session_log_{replicas_};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
@@ -167,7 +169,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_release()) release(now, order.release());
   if (order.has_trials()) try_hosts(order.trials());
   if (order.has_reserve()) keep_reserve(now, order.reserve());
-  if (order.has_query()) start_query(now, order.query());
+  if (order.has_query()) routed_queries_.add(now, order.query());
   if (order.has_scrape_counters()) {
     send_to_leader(node::counter_page(
         order.scrape_counters(), replicas_.ids(),
@@ -271,7 +273,8 @@ Time Host::work(Time now, bool liveness_changed) {
       if (replicas_.find(id)->has_bfd()) agenda_.wake(id);
     }
   }
-  const Time pings_at = pings_.poll(now);
+  const Time lookups_at = routed_queries_.poll(now);
+  const Time pings_at = std::min(lookups_at, pings_.poll(now));
   attend_to_due(now);
   if (has_long_work() || now >= recovery_.due_at()) {
     fabric().flush();  // packets do not wait for long work

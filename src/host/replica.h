@@ -63,6 +63,8 @@ class Replica final : public ownership::ReplicaControl {
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
   void on_granted(wire::Original original);
   void on_table_message(Time now, const node::Link& from, const fib::Message& message);
+  // False if the gate has no route that the sandbox lacks.
+  bool ask_gate(const fib::LookupRequest& request);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
   void set_reserve(Incarnation host);

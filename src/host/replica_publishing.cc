@@ -5,7 +5,16 @@
 namespace perch::host {
 
 void Replica::on_table_message(Time now, const node::Link& from, const fib::Message& message) {
-  if (publication_) publication_->on_message(now, from.incarnation(), message);
+  if (!publication_) return;
+  const auto* lookup = std::get_if<fib::Lookup>(&message.body);
+  if (lookup == nullptr) return publication_->on_message(now, from.incarnation(), message);
+  if (fsm_.owns(from.incarnation(), fsm_.epoch())) holding_.sandbox()->on_lookup(now, *lookup);
+}
+
+bool Replica::ask_gate(const fib::LookupRequest& request) {
+  if (!publication_ || !publication_->shares_last_routes()) return false;
+  publication_->ask(request);
+  return true;
 }
 
 Time Replica::publish(Time now, bool hears_gate) {
@@ -33,12 +42,15 @@ Time Replica::publish(Time now, bool hears_gate) {
   Cost spent = 0;
   const Time poll_at = publication_->poll(now, source, spent);
   host_.network.note_work(spent);
+  if (!publication_->shares_last_routes() || !publication_->may_be_in_use())
+    holding_.sandbox()->forget_gate_routes();
   holding_.fib_history().set_first_unsent(publication_->first_unsent());
   return poll_at;
 }
 
 void Replica::stop_publishing() {
   publication_.reset();
+  if (sandbox() != nullptr) holding_.sandbox()->forget_gate_routes();
   holding_.fib_history().set_first_unsent(UINT64_MAX);
 }
 

@@ -246,6 +246,17 @@ std::optional<forwarding::EchoAnswer> Sandbox::answer_to(uint32_t token) const {
 
 void Sandbox::forget_echo(uint32_t token) { state_->forwarder.forget_echo(token); }
 
+void Sandbox::on_lookup(Time now, const fib::Lookup& lookup) {
+  state_->forwarder.on_lookup(state_->clock(now), lookup);
+}
+
+void Sandbox::forget_gate_routes() { state_->forwarder.forget_gate_routes(); }
+
+bool Sandbox::has_gate_route_since(Time since, const IpAddress& address) const {
+  const auto* route = state_->forwarder.gate_route(state_->clock(since), address);
+  return route != nullptr && route->told_at >= state_->clock(since);
+}
+
 bool Sandbox::has_journal() const { return !state_->journal.empty(); }
 
 Buffer Sandbox::take_journal(Time now, bool with_counters) {

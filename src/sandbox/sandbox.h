@@ -142,6 +142,11 @@ class Sandbox {
   [[nodiscard]] std::optional<forwarding::EchoAnswer> answer_to(uint32_t token) const;
   void forget_echo(uint32_t token);
 
+  // What the gate's table says; see forwarding/gate_routes.h.
+  void on_lookup(Time now, const fib::Lookup& lookup);
+  void forget_gate_routes();
+  [[nodiscard]] bool has_gate_route_since(Time since, const IpAddress& address) const;
+
   // The inputs since the last batch, with a digest of their outcome. `with_counters` adds the data plane's
   // counters and policers, which followers cannot derive; that makes a batch even if there were no inputs.
   [[nodiscard]] bool has_journal() const;

@@ -24,6 +24,19 @@ using wire::Protocol;
 constexpr size_t kTcpHeaderBytes = 20;
 constexpr uint16_t kDhcpPacketBytes = 328;
 
+// Those that packets go by, which in a recovery are the gate's.
+struct Routes {
+  Time now;
+  const routing::Table& table;
+  const forwarding::Forwarder& forwarder;
+
+  [[nodiscard]] routing::Match to(const IpAddress& address) const {
+    if (const auto* at_gate = forwarder.gate_route(now, address))
+      return {at_gate->prefix, at_gate->next_hops};
+    return {table.longest_match(address), table.lookup(address)};
+  }
+};
+
 struct Specimen {
   const Interface* in = nullptr;
   wire::IpHeader header;
@@ -55,18 +68,18 @@ uint8_t read_dscp(Arguments& arguments) {
 }
 
 // Unless it is named, the circuit is the one by which the source is reached.
-const Interface* find_circuit(const routing::Table& table, const Interfaces& interfaces,
-                              const std::string& name, const IpAddress& source) {
+const Interface* find_circuit(const Routes& routes, const Interfaces& interfaces, const std::string& name,
+                              const IpAddress& source) {
   for (const Interface& interface : interfaces.all()) {
     if (interface.name() == name) return &interface;
   }
-  const auto back = table.lookup(source);
+  const auto back = routes.to(source).next_hops;
   if (!name.empty() || back.empty()) return nullptr;
   return back[0].kind == routing::NextHop::Kind::backbone ? &interfaces.core()
                                                           : interfaces.find(back[0].circuit);
 }
 
-Result<Specimen> read_specimen(const routing::Table& table, const Interfaces& interfaces, const json& given) {
+Result<Specimen> read_specimen(const Routes& routes, const Interfaces& interfaces, const json& given) {
   Arguments arguments(given);
   const auto source = arguments.address("source");
   const auto destination = arguments.address("destination");
@@ -82,7 +95,7 @@ Result<Specimen> read_specimen(const routing::Table& table, const Interfaces& in
   specimen.size =
       arguments.number<uint16_t>("size", specimen.is_dhcp_request() ? kDhcpPacketBytes : 100, 60, 9000);
   const std::string circuit = arguments.text("circuit");
-  specimen.in = find_circuit(table, interfaces, circuit, specimen.header.source);
+  specimen.in = find_circuit(routes, interfaces, circuit, specimen.header.source);
   arguments.require(specimen.in != nullptr,
                     circuit.empty()
                         ? fail("circuit: name it, as no route leads back to {}", specimen.header.source)
@@ -108,19 +121,18 @@ void write_transport(MutableBytes room, const Specimen& specimen) {
 }
 
 // A packet from the backbone is taken to come from the PE by which its source is reached.
-Ipv4Address sending_pe(const routing::Table& table, const IpAddress& source) {
-  const auto back = table.lookup(source);
+Ipv4Address sending_pe(const Routes& routes, const IpAddress& source) {
+  const auto back = routes.to(source).next_hops;
   return forwarding::lead_to_backbone(back) ? back[0].address.v4() : Ipv4Address{};
 }
 
 // And under the label that we have given that PE.
-config::Label arriving_label(const routing::Table& table, const Interfaces& interfaces,
-                             const IpAddress& source) {
-  const auto back = table.lookup(source);
+config::Label arriving_label(const Routes& routes, const Interfaces& interfaces, const IpAddress& source) {
+  const auto back = routes.to(source).next_hops;
   return !back.empty() && back[0].is_internet ? config::public_label(interfaces.label()) : interfaces.label();
 }
 
-Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, const Specimen& specimen) {
+Buffer make_frame(const Routes& routes, const Interfaces& interfaces, const Specimen& specimen) {
   const bool labelled = specimen.in->core;
   const Family family = specimen.header.family();
   Buffer frame(wire::kEthernetHeaderBytes + (labelled ? wire::kMplsInUdpBytes : 0) + specimen.size);
@@ -132,9 +144,9 @@ Buffer make_frame(const routing::Table& table, const Interfaces& interfaces, con
                              wire::ether_type(labelled ? Family::ipv4 : family)});
   if (labelled) {
     wire::write_mpls_in_udp(out,
-                            {.source = sending_pe(table, specimen.header.source),
+                            {.source = sending_pe(routes, specimen.header.source),
                              .destination = interfaces.core_address(),
-                             .entry = {raw(arriving_label(table, interfaces, specimen.header.source))}},
+                             .entry = {raw(arriving_label(routes, interfaces, specimen.header.source))}},
                             specimen.size);
   }
   const size_t payload_bytes = specimen.size - wire::ip_header_bytes(family);
@@ -152,9 +164,9 @@ std::string describe_acl(const config::Acl& acl, const wire::IpPacket& packet) {
 
 class Narrator {
  public:
-  Narrator(const routing::Table& table, const Interfaces& interfaces, const Interface& in,
+  Narrator(const Routes& routes, const Interfaces& interfaces, const Interface& in,
            const wire::IpPacket& packet, const forwarding::Trace& trace)
-      : table_(table),
+      : routes_(routes),
         interfaces_(interfaces),
         in_(in),
         out_(interfaces.find(trace.exit)),
@@ -189,8 +201,8 @@ class Narrator {
         return fmt::format("{} bytes on {}, {}", packet_.bytes.size(), in_.name(), config::describe(in_.vni));
       case Stage::label:
         return fmt::format("under the sandbox's label, {}{}",
-                           raw(arriving_label(table_, interfaces_, packet_.source)),
-                           sending_pe(table_, packet_.source) == Ipv4Address{}
+                           raw(arriving_label(routes_, interfaces_, packet_.source)),
+                           sending_pe(routes_, packet_.source) == Ipv4Address{}
                                ? ", if a known PE sends it: no route leads back to one"
                                : "");
       case Stage::local:
@@ -203,7 +215,7 @@ class Narrator {
         return "neither address may be a martian";
       case Stage::urpf:
         return fmt::format("{}: {}", in_.urpf == config::Urpf::strict ? "strict" : "loose",
-                           describe_match(packet_.source, table_.longest_match(packet_.source)));
+                           describe_match(packet_.source, routes_.to(packet_.source).prefix));
       case Stage::acl_in:
         return describe_acl(*in_.acl_in, packet_);
       case Stage::policer:
@@ -255,11 +267,16 @@ class Narrator {
                        has_priority(direction) ? "" : ", so it becomes 0");
   }
 
+  [[nodiscard]] const forwarding::GateRoutes::Route* gate_route() const {
+    return routes_.forwarder.gate_route(routes_.now, packet_.destination,
+                                        in_.core ? sending_pe(routes_, packet_.source) : Ipv4Address{});
+  }
+
   [[nodiscard]] routing::Match route() const {
-    const IpAddress& to = packet_.destination;
-    if (!in_.core) return {table_.longest_match(to), table_.lookup(to)};
-    return forwarding::lookup_from_backbone(table_, interfaces_.config(), to,
-                                            sending_pe(table_, packet_.source));
+    if (const auto* at_gate = gate_route()) return {at_gate->prefix, at_gate->next_hops};
+    if (!in_.core) return routes_.to(packet_.destination);
+    return forwarding::lookup_from_backbone(routes_.table, interfaces_.config(), packet_.destination,
+                                            sending_pe(routes_, packet_.source));
   }
 
   static std::string describe_match(const IpAddress& address, const std::optional<Prefix>& match) {
@@ -269,8 +286,9 @@ class Narrator {
 
   // Only what is out of the ordinary.
   [[nodiscard]] std::string describe_best_path() const {
+    if (gate_route() != nullptr && gate_route()->is_last) return ", a last route that only the gate has";
     const std::optional<Prefix> prefix = route().prefix;
-    const auto part = prefix ? table_.read_part(*prefix, {.bytes = 1}) : std::nullopt;
+    const auto part = prefix ? routes_.table.read_part(*prefix, {.bytes = 1}) : std::nullopt;
     if (!part || !trace_.next_hop) return {};
     const routing::PathReport& best = part->route.paths.front();
     std::string text;
@@ -318,7 +336,7 @@ class Narrator {
     return row;
   }
 
-  const routing::Table& table_;
+  const Routes& routes_;
   const Interfaces& interfaces_;
   const Interface& in_;
   const Interface* out_;
@@ -331,12 +349,13 @@ class Narrator {
 Result<json> show_trace(Time now, const routing::Table& table, const Interfaces& interfaces,
                         const forwarding::Forwarder& forwarder, const wire::SwitchMtus& mtus,
                         const json& arguments) {
-  const auto specimen = read_specimen(table, interfaces, arguments);
+  const Routes routes{now, table, forwarder};
+  const auto specimen = read_specimen(routes, interfaces, arguments);
   if (!specimen) return specimen.error();
-  const Buffer frame = make_frame(table, interfaces, *specimen);
+  const Buffer frame = make_frame(routes, interfaces, *specimen);
   const wire::IpPacket packet = wire::parse_ip(Bytes(frame).last(specimen->size)).value();
   const forwarding::Trace trace = forwarder.trace(now, {{specimen->in->vni}, frame}, mtus);
-  return Narrator(table, interfaces, *specimen->in, packet, trace).tell();
+  return Narrator(routes, interfaces, *specimen->in, packet, trace).tell();
 }
 
 }  // namespace perch::sandbox

@@ -38,7 +38,6 @@ def play(world, hosts_lost):
         assert (sum(at > running_from for at in large.lost), "mtu = 1400" in answer) == (0, True)
 
 
-@pytest.mark.known_bug("RV7", r"\(sum\(at > running_from for at in large\.lost\), .mtu = 1400.")
 def test_large_packets_are_fragmented_or_told_the_mtu_during_a_recovery(world):
     play(world, hosts_lost=2)
 

@@ -4,6 +4,7 @@
 #include "fib/stream.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
+#include "wire/icmp.h"
 #include "wire/ip_frame.h"
 #include "wire/neighbour_reply.h"
 #include "wire/udp.h"
@@ -266,6 +267,50 @@ TEST_F(LastRoutes, MustReachTheStandbyBeforeTheCustomerIsProtected) {
   call("POST", "drain", {{"nodes", {holder_of("standby").name()}}});
   ASSERT_TRUE(becomes(customer, "/standby", third));
   EXPECT_FALSE(becomes(customer, "/protected", true));
+}
+
+TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {
+  constexpr size_t kPayloadBytes = 8000;
+  const Json circuit = lab_config()["circuits"][0];
+  const Vni vni{circuit["vni"].get<uint32_t>()};
+  Machine& gate = holder_of("gate");
+  std::optional<wire::IpHeader> header;  // of a packet that a last route has taken to that circuit
+  MacAddress own;
+  size_t fragmented_bytes = 0;
+  std::vector<wire::IcmpKind> errors;
+  gate.set_tap([&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::outside || !sent) return;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni on, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto packet = wire::parse_ip(ethernet);
+      if (on != vni || !packet || packet->family() != Family::ipv4) return;
+      if (packet->protocol == wire::Protocol::icmp) errors.push_back(wire::parse_icmp(*packet).value().kind);
+      if (packet->protocol == wire::Protocol{253}) fragmented_bytes += packet->payload.size();
+      if (packet->protocol != wire::Protocol::udp || header) return;
+      header = {packet->source, packet->destination, wire::Protocol{253}};
+      own = ethernet.source;
+    });
+  });
+  ASSERT_TRUE(timeline.run_until(1s, [&] { return header.has_value(); }));
+  for (const uint16_t fragmentation : {uint16_t{0}, wire::kDontFragment}) {
+    header->fragmentation = fragmentation;
+    Buffer datagram(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes +
+                    kPayloadBytes);
+    Writer out(datagram);
+    wire::write_vxlan(out, vni);
+    wire::write_ethernet(out, {own, {{2, 0x77, 0, 0, 0, 2}}, wire::EtherType::ipv4});
+    wire::write_ip(out, *header, kPayloadBytes);
+    underlay.send({switch_address(lab::SwitchRole::customers), kOutsidePort},
+                  {{gate.address(), kOutsidePort}, datagram});
+  }
+  timeline.run_for(5s);
+  gate.set_tap({});
+  EXPECT_EQ(fragmented_bytes, kPayloadBytes);
+  EXPECT_EQ(errors, std::vector{wire::kTooBig.ipv4});
+
+  const Json trace = get(
+      fmt::format("{}/show/trace?source={}&destination={}", customer, header->source, header->destination));
+  EXPECT_EQ(trace.value("verdict", ""), "forwarded") << trace;
 }
 
 TEST_F(LastRoutes, KeepTheirDeadlineAtANewGate) {

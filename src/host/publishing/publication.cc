@@ -1,5 +1,7 @@
 #include "host/publishing/publication.h"
 
+#include "forwarding/dhcp_servers.h"
+
 namespace perch::host {
 
 Publication::Publication(node::Fabric& fabric, TableLinks& links, node::Watch gate, CustomerId customer,
@@ -32,7 +34,15 @@ Time Publication::poll(Time now, const TableSource& source, Cost& spent) {
   const uint64_t end = source.entries.log.end();
   is_gate_far_behind_ = to_gate.may_be_in_use() && !to_gate.is_walking() &&
                         end - std::min(end, to_gate.cursor()) > FibHistory::kMaxUnsentChanges;
-  return poll_at;
+  if (!shares_last_routes()) return poll_at;
+
+  // A request that the sandbox relays does not name them.
+  if (now >= ask_for_servers_at_) {
+    ask_for_servers_at_ = now + 1s;
+    for (const IpAddress& server : forwarding::dhcp_servers_of(*source.entries.links.interfaces()))
+      ask({server, server});
+  }
+  return std::min(poll_at, ask_for_servers_at_);
 }
 
 uint64_t Publication::first_unsent() const {

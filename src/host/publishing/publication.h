@@ -18,6 +18,8 @@ class Publication {
   // As in TableStream.
   Time poll(Time now, const TableSource& source, Cost& spent);
   std::vector<fib::Neighbour> take_last_neighbours() { return streams_.front().take_last_neighbours(); }
+  [[nodiscard]] bool shares_last_routes() const { return streams_.front().shares_last_routes(); }
+  void ask(const fib::LookupRequest& request) { streams_.front().ask(request); }
 
   // These are as of the last poll().
   [[nodiscard]] uint64_t applied_through() const { return applied_through_; }
@@ -34,6 +36,7 @@ class Publication {
   std::list<TableStream> streams_;  // the gate's first
   uint64_t applied_through_ = 0;
   bool is_gate_far_behind_ = false;
+  Time ask_for_servers_at_{};
 };
 
 }  // namespace perch::host

@@ -41,6 +41,9 @@ class SendWindow {
   [[nodiscard]] bool has_room() const;
   void send(Time now, fib::Chunk chunk, uint64_t through);
 
+  // Once, outside the sequence.
+  void send(const fib::LookupRequest& request) { transmit(save(fib::Message{stream_, request})); }
+
   // Of the last chunk that it newly acknowledges.
   std::optional<Receipt> on_ack(Time now, const fib::Ack& ack);
 

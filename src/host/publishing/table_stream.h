@@ -40,6 +40,10 @@ class TableStream {
   // Some that the gate has from before a restart. Give them to the sandbox before the next poll().
   std::vector<fib::Neighbour> take_last_neighbours();
 
+  // The node has last routes, and answers questions about them.
+  [[nodiscard]] bool shares_last_routes() const;
+  void ask(const fib::LookupRequest& request) { window_.send(request); }
+
   [[nodiscard]] Incarnation node() const { return window_.node(); }
   [[nodiscard]] bool may_be_in_use() const { return may_be_in_use_; }
   [[nodiscard]] bool is_walking() const { return publisher_ && publisher_->is_walking(); }
@@ -51,7 +55,6 @@ class TableStream {
   void on_page(const fib::Ack& ack);
   void offer(Time now, const TableSource& source);
   void open(const TableSource& source, const TableStream& to_gate);
-  [[nodiscard]] bool shares_last_routes() const;
   [[nodiscard]] fib::TableState table_state(Time now, const TableSource& source) const;
   [[nodiscard]] Time next_chunk_at(Time now, const TableSource& source) const;
   Cost send_chunk(Time now, const TableSource& source);

@@ -1,6 +1,7 @@
 #include "io/datapath/dispatcher.h"
 
 #include "io/datapath/neighbour_proxy.h"
+#include "io/tables/lookups.h"
 #include "io/tables/orphaned_table.h"
 #include "ownership/timing.h"
 
@@ -280,6 +281,8 @@ bool Dispatcher::pass_on(Time now, Customer& customer, Plane plane, const wire::
 
 // The few packets that a table cannot decide are parked, so that a host's crash loses none of them either.
 void Dispatcher::send_punted(Time now, Customer& customer, Plane plane, const wire::Frame& frame) {
+  if (plane == Plane::data && goes_to_owner(customer) && owes_lookups(customer))
+    send_lookups(now, fabric_, customer, frame);
   if (plane == Plane::control || !park(now, customer, frame)) send_unparked(customer, plane, frame);
 }
 

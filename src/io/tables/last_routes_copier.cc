@@ -1,5 +1,7 @@
 #include "io/tables/last_routes_copier.h"
 
+#include "io/tables/table_message.h"
+
 namespace perch::io {
 namespace {
 
@@ -7,13 +9,6 @@ namespace {
 constexpr size_t kPagesAtOnce = 8;
 
 }  // namespace
-
-void send_table_message(node::Fabric& fabric, const ownership::Process& to, CustomerId customer, Epoch epoch,
-                        const fib::Message& message) {
-  const Buffer bytes = save(message);
-  Writer(fabric.add(*fabric.watch(to), {wire::RecordKind::table, customer, epoch}, bytes.size()))
-      .bytes(bytes);
-}
 
 void LastRoutesCopier::on_request(Time now, const node::Link& from, const Customer& customer, Epoch epoch,
                                   fib::StreamNumber stream, const fib::PageRequest& request) {

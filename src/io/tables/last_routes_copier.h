@@ -47,7 +47,4 @@ class LastRoutesCopier {
   std::map<Incarnation, Turns> turns_;
 };
 
-void send_table_message(node::Fabric& fabric, const ownership::Process& to, CustomerId customer, Epoch epoch,
-                        const fib::Message& message);
-
 }  // namespace perch::io

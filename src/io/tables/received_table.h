@@ -41,7 +41,8 @@ struct ReceivedTable {
     std::optional<fib::Neighbour> wants_neighbours_after;
     Resolutions resolutions;
     std::optional<Copy> copy;  // that the first chunk waits for
-    bool is_amended = false;   // the table is no longer what it wrote; see orphaned_table.h
+    bool takes_lookups = false;
+    bool is_amended = false;  // the table is no longer what it wrote; see orphaned_table.h
 
     [[nodiscard]] bool has_next_chunk() const { return !copy && waiting.contains(applied + 1); }
   };

@@ -4,7 +4,9 @@
 
 #include "base/archive.h"
 #include "io/datapath/table_forwarder.h"
+#include "io/tables/lookups.h"
 #include "io/tables/orphaned_table.h"
+#include "io/tables/table_message.h"
 
 namespace perch::io {
 namespace {
@@ -108,6 +110,8 @@ void TableReceiver::on_record(Time now, const node::Link& from, Customer& custom
                                /*heeds_awaited=*/true, /*shares_last_routes=*/true});
   } else if (auto* chunk = std::get_if<fib::Chunk>(&message->body)) {
     on_chunk(now, customer, std::move(*chunk));
+  } else if (const auto* request = std::get_if<fib::LookupRequest>(&message->body)) {
+    if (owes_lookups(customer)) send_lookups(now, fabric_, customer, *request);
   }
 }
 
@@ -150,6 +154,7 @@ void TableReceiver::on_offer(Time now, Customer& customer, Stream stream, const 
   if (now >= customer.gate.routes_deadline()) drop_table(customer);
   if (retry_vrf(fib_, customer)) agenda_.wake(customer.id);
   stream.offered_routes = offer.prefixes;
+  stream.takes_lookups = offer.takes_lookups;
   if (may_fit(customer, stream)) {
     customer.table.progress_at = now;
   } else {
