@@ -1,6 +1,6 @@
 # After the loss of both hosts, a BGP route by a dead third party takes the traffic from its backup for 4 s
 
-Bug XC4. Open. Effect: routing.
+Bug XC4. Fixed. Effect: routing.
 
 **Found by** an independent test of the fixes to last routes, XC4.
 
@@ -8,8 +8,11 @@ Bug XC4. Open. Effect: routing.
 
 **Cause.** A replacement holds back only static routes until their next hops have answered. It takes a BGP route's next hop for alive until it finds it dead.
 
-**What was tried.** The replacement now checks the gate's entries at once (XC3), which leaves 4 s, against 7 s in 9a66ff08. To hold back BGP routes too has not been tried.
+**Tried.** To check the gate's entries at once (XC3) left 4 s, against 7 s in 9a66ff08. To hold BGP routes back until their next hops answer would need a walk of the table for each answer, and was not built.
 
-**Until it is fixed.** Have the router name itself as the next hop, or withdraw a route whose next hop is off.
+**Fix.** A sandbox tells its gate which neighbours it has found dead, resolved or not. The replacement inherits that with the gate's other entries, and takes them for dead until they answer.
 
-**Test.** `tests/interop/test_dead_bgp_next_hop_returns_after_a_crash.py`. It can also fail before the crash: it allows 60 s for the first failover, which by the timers takes up to 66 s.
+**Test.** `Replacement.KnowsWhichNextHopsWereDeadUntilItHasRelearned`, and `tests/interop/test_dead_bgp_next_hop_returns_after_a_crash.py`.
+That one can fail before the crash: it allows 60 s for the first failover, which by the timers takes up to 66 s.
+
+**Cost.** One more field in a neighbour's entry.

@@ -15,9 +15,12 @@ MacAddress mac_of(const Adjacency& neighbour) {
 }
 
 Neighbour to_neighbour(const Adjacency& each) {
+  // An owner that does not know of `is_dead` takes any unicast MAC for a resolved one.
+  if (each.mac == 0)
+    return {Vni{each.vni}, address_of(each), Neighbour::State::unresolved, MacAddress::broadcast(), {}, true};
   const auto state =
       (each.mac & Adjacency::kSilent) != 0 ? Neighbour::State::silent : Neighbour::State::reachable;
-  return {Vni{each.vni}, address_of(each), state, mac_of(each), {each.heard_via}};
+  return {Vni{each.vni}, address_of(each), state, mac_of(each), {each.heard_via}, each.is_dead != 0};
 }
 
 }  // namespace
@@ -62,11 +65,12 @@ void Adjacencies::set_neighbour(const Neighbour& neighbour, uint32_t generation,
   const Ref ref = hold(Hop::neighbour, neighbour.circuit, neighbour.address);
   Adjacency& adjacency = at(ref);
   const Adjacency before = adjacency;
+  adjacency.generation = generation;
+  set_dead(ref, neighbour.is_dead);
   if (neighbour.state == Neighbour::State::unresolved) {
     if (before.mac != 0) forget_neighbour(ref, stations);
     return release(ref);
   }
-  adjacency.generation = generation;
   adjacency.heard_via = neighbour.via.value;
   refresh(adjacency);
   const uint64_t flags =
@@ -79,6 +83,13 @@ void Adjacencies::set_neighbour(const Neighbour& neighbour, uint32_t generation,
   }
   adjacency.link = hold(Hop::connected, neighbour.circuit, {});
   TrieWriter(account_, at(adjacency.link).link).set(key_of(adjacency), ref);
+}
+
+// A dead neighbour holds itself too.
+void Adjacencies::set_dead(Ref ref, bool is_dead) {
+  if ((std::exchange(at(ref).is_dead, is_dead) != 0) == is_dead) return;
+  if (!is_dead) return release(ref);
+  ++at(ref).references;
 }
 
 void Adjacencies::forget_neighbour(Ref ref, Ref& stations) {
@@ -112,7 +123,7 @@ std::vector<Neighbour> Adjacencies::older_neighbours(uint32_t generation, const 
   for (auto next = by_name_.upper_bound(name_of_neighbour(after.circuit, after.address));
        next != by_name_.end() && next->first.kind == Hop::neighbour && found.size() < limit; ++next) {
     const Adjacency& each = at(next->second);
-    if (each.mac == 0 || each.generation >= generation) continue;
+    if ((each.mac == 0 && each.is_dead == 0) || each.generation >= generation) continue;
     found.push_back(to_neighbour(each));
   }
   return found;
@@ -124,7 +135,10 @@ bool Adjacencies::sweep(uint32_t generation, Ref& stations, size_t& budget) {
     if (next == by_name_.end()) return true;
     swept_to_ = next->first;
     const Ref ref = next->second;
-    if (at(ref).mac != 0 && at(ref).generation < generation) forget_neighbour(ref, stations);
+    if (at(ref).generation >= generation) continue;
+    const bool is_resolved = at(ref).mac != 0;
+    set_dead(ref, false);
+    if (is_resolved) forget_neighbour(ref, stations);
   }
   return false;
 }

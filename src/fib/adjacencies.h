@@ -23,7 +23,7 @@ class Adjacencies {
 
   [[nodiscard]] std::optional<Neighbour> find_resolved(Vni circuit, const IpAddress& address) const;
 
-  // Up to `limit` resolved neighbours of generations before that, in order.
+  // Up to `limit` resolved or dead neighbours of generations before that, in order.
   [[nodiscard]] std::vector<Neighbour> older_neighbours(uint32_t generation, const Neighbour& after,
                                                         size_t limit) const;
 
@@ -62,6 +62,7 @@ class Adjacencies {
 
   [[nodiscard]] Adjacency& at(Ref ref) const { return account_.at<Adjacency>(ref); }
   void refresh(Adjacency& adjacency);
+  void set_dead(Ref ref, bool is_dead);
   void forget_neighbour(Ref ref, Ref& stations);
   void count_station(const Adjacency& neighbour, int change, Ref& stations);
 

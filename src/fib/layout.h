@@ -231,6 +231,7 @@ struct Adjacency {
   u32 generation;
   u8 is_ipv6;
   Hop::Kind kind;
+  u8 is_dead;
 
   [[nodiscard]] PERCH_FIB_INLINE u32 pe() const { return address.high >> 32; }
 };

@@ -80,7 +80,8 @@ Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> 
   const auto no_room = [this] { return fail("the gate has no room for a table of over {} bytes", bytes()); };
   if (update.awaited) set_awaited(*update.awaited);
   for (const Neighbour& neighbour : update.neighbours) {
-    if (neighbour.state != Neighbour::State::unresolved && !has_room()) return no_room();
+    if ((neighbour.state != Neighbour::State::unresolved || neighbour.is_dead) && !has_room())
+      return no_room();
     adjacencies_.set_neighbour(neighbour, generation_, record_->stations);
     if (is_installed()) adjacencies_.choose_usual_senders(neighbour.circuit);
   }

@@ -79,7 +79,8 @@ struct Neighbour {
   IpAddress address;
   State state = State::unresolved;
   MacAddress mac;
-  Ipv4Address via;  // the switch that it was heard on
+  Ipv4Address via;       // the switch that it was heard on
+  bool is_dead = false;  // so no route uses it; the gate keeps that for a replacement, resolved or not
 
   bool operator==(const Neighbour&) const = default;
 };

@@ -243,8 +243,7 @@ const Neighbour* Links::find_neighbour(Vni circuit, const IpAddress& address) co
 
 void Links::inherit(Time now, std::span<const fib::Neighbour> neighbours) {
   for (const fib::Neighbour& each : neighbours) {
-    if (const Interface* on = interfaces_->find(each.circuit))
-      neighbours_.inherit(now, *on, each.address, each.mac, each.via);
+    if (const Interface* on = interfaces_->find(each.circuit)) neighbours_.inherit(now, *on, each);
   }
 }
 

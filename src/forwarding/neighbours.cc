@@ -235,7 +235,7 @@ std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighb
   if (!neighbour->resolved || neighbour->mac != mac || neighbour->via != via) log_change(on, *neighbour);
   neighbour->mac = mac;
   neighbour->via = via;
-  mark_alive(now, *neighbour);
+  mark_alive(now, on, *neighbour);
   set_unanswered(on, *neighbour, 0);
   const Duration refresh = refresh_interval(on, *neighbour);
   schedule(*neighbour, round_up(now + refresh - Duration(random_.below(refresh.count() / 4))));
@@ -307,14 +307,18 @@ void Neighbours::resolve(Time now, const Interface& on, const IpAddress& address
   }
 }
 
-void Neighbours::inherit(Time now, const Interface& on, const IpAddress& address, const MacAddress& mac,
-                         Ipv4Address via) {
-  if (mac.is_multicast() || find(on, address) != nullptr) return;
-  Neighbour* added = find_or_learn(on, address);
+void Neighbours::inherit(Time now, const Interface& on, const fib::Neighbour& last) {
+  if ((last.mac.is_multicast() && !last.is_dead) || find(on, last.address) != nullptr) return;
+  Neighbour* added = find_or_learn(on, last.address);
   if (added == nullptr) return;
-  added->mac = mac;
-  added->resolved = true;
-  if (on.has_switch(via)) added->via = via;
+  added->resolved = !last.mac.is_multicast();
+  if (added->resolved) added->mac = last.mac;
+  if (on.has_switch(last.via)) added->via = last.via;
+  if (last.is_dead) {
+    added->missed = kTries + 1;
+    liveness_changed_ = true;
+    ask_at_ = now;  // the routing table is told after a poll
+  }
   log_change(on, *added);
   set_unanswered(on, *added, kTries);  // so by broadcast, as nobody has been listening for announcements
   // Spread out by their number, so that a small LAN is checked at once and a large one's answers trickle in.
@@ -330,11 +334,12 @@ void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) 
 }
 
 void Neighbours::confirm(Time now, const Interface& on, const IpAddress& address) {
-  if (Neighbour* neighbour = find_mutable(on, address)) mark_alive(now, *neighbour);
+  if (Neighbour* neighbour = find_mutable(on, address)) mark_alive(now, on, *neighbour);
 }
 
-void Neighbours::mark_alive(Time now, Neighbour& neighbour) {
+void Neighbours::mark_alive(Time now, const Interface& on, Neighbour& neighbour) {
   if (neighbour.is_dead()) {
+    log_change(on, neighbour);
     liveness_changed_ = true;
     ask_at_ = now;  // the routing table is told after a poll
   }
@@ -443,7 +448,7 @@ void Neighbours::forget_unanswering(Time now, const Interface& on, IsBgpNextHop 
         neighbour.unanswered < tries || is_bgp_next_hop({on.vni, neighbour.address}))
       return false;
     liveness_changed_ |= neighbour.is_dead();
-    if (neighbour.resolved) log_change(on, neighbour);
+    if (neighbour.resolved || neighbour.is_dead()) log_change(on, neighbour);
     return true;
   });
   learned_on_[on.index] -= static_cast<uint32_t>(forgotten);
@@ -457,6 +462,7 @@ void Neighbours::count_request(Time now, const Interface& on, Neighbour& neighbo
   if (neighbour.missed == kTries && neighbour.is_silent()) {  // the last of them has had its time
     ++neighbour.missed;
     liveness_changed_ = true;
+    log_change(on, neighbour);
   }
   const bool hears_others = now - last_frame_at_ < kTries * kRetry;
   if (hears_others && neighbour.unanswered >= kTries && neighbour.missed < kTries) ++neighbour.missed;

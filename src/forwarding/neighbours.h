@@ -13,6 +13,7 @@
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "fib/update.h"
 #include "forwarding/interfaces.h"
 #include "routing/fib_log.h"
 #include "routing/route.h"
@@ -75,9 +76,9 @@ class Neighbours {
   // Starts to ask for an address, if there is room for it. One that is past asking gets one more request.
   void resolve(Time now, const Interface& on, const IpAddress& address);
 
-  // Adds what a predecessor had resolved, unless there is an entry already, and asks for it within seconds.
-  void inherit(Time now, const Interface& on, const IpAddress& address, const MacAddress& mac,
-               Ipv4Address via);
+  // Adds what a predecessor had resolved or found dead, unless there is an entry already, and asks for it
+  // within seconds.
+  void inherit(Time now, const Interface& on, const fib::Neighbour& last);
 
   // Takes a neighbour for silent until it answers, and asks for it at once.
   void doubt(Time now, const Interface& on, const IpAddress& address);
@@ -161,7 +162,7 @@ class Neighbours {
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);
   void forget_unanswering(Time now, const Interface& on, IsBgpNextHop is_bgp_next_hop);
-  void mark_alive(Time now, Neighbour& neighbour);
+  void mark_alive(Time now, const Interface& on, Neighbour& neighbour);
   void count_request(Time now, const Interface& on, Neighbour& neighbour);
   void set_unanswered(const Interface& on, Neighbour& neighbour, uint8_t requests);
   void log_change(const Interface& on, const Neighbour& neighbour);

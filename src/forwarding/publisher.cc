@@ -36,10 +36,12 @@ fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
   using State = fib::Neighbour::State;
   const Interface* on = links.interfaces()->find(key.circuit);
   const Neighbour* known = on != nullptr ? links.neighbours().find(*on, key.address) : nullptr;
-  if (known == nullptr || !known->resolved) return {key.circuit, key.address};
+  const bool is_dead = known != nullptr && !on->core && known->is_dead();
+  if (known == nullptr || !known->resolved)
+    return {.circuit = key.circuit, .address = key.address, .is_dead = is_dead};
   const bool is_silent_gateway = on->core && known->is_silent();
-  return {key.circuit, key.address, is_silent_gateway ? State::silent : State::reachable, known->mac,
-          known->via};
+  return {key.circuit, key.address, is_silent_gateway ? State::silent : State::reachable,
+          known->mac,  known->via,  is_dead};
 }
 
 fib::Pe read_pe(const FibSource& source, Ipv4Address address) {
@@ -157,7 +159,7 @@ Publisher::Publisher(const FibSource& source, bool is_overlay, bool gate_heeds_a
   });
   for (const Interface& interface : source.links.interfaces()->all()) {
     for (const Neighbour& neighbour : source.links.neighbours().on(interface)) {
-      if (neighbour.resolved)
+      if (neighbour.resolved || neighbour.is_dead())
         unsent_.push_back({FibKey::Kind::neighbour, 0, neighbour.address, interface.vni});
     }
   }

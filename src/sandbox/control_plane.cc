@@ -253,7 +253,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   }
 
   [[nodiscard]] bool is_bgp_next_hop(const routing::Adjacency& adjacency) const override {
-    return plane_.table_.is_third_party_next_hop(adjacency);
+    // A route that is yet to be relearned may name one that the last sandbox had found dead.
+    const forwarding::Neighbour* known =
+        speaker_.is_relearning() ? links_.find_neighbour(adjacency.circuit, adjacency.address) : nullptr;
+    return (known != nullptr && known->is_dead()) || plane_.table_.is_third_party_next_hop(adjacency);
   }
 
   [[nodiscard]] forwarding::BgpStanding bgp_with(const routing::Adjacency& neighbour) const override {

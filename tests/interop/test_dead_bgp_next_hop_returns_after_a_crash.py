@@ -43,7 +43,6 @@ def most_lost(world, are_off):
     return max(len(stream.lost) for stream in streams)
 
 
-@pytest.mark.known_bug("XC4", "most_lost")
 def test_the_backup_goes_on_forwarding(world):
     assert most_lost(world, are_off=True) <= 25
 

@@ -154,6 +154,24 @@ TEST_F(Replacement, FindsAtOnceThatAStationOfTheGateHasGoneFromItsMac) {
   EXPECT_TRUE(known->is_silent()) << "so it has been asked for by broadcast";
 }
 
+TEST_F(Replacement, KnowsWhichNextHopsWereDeadUntilItHasRelearned) {
+  const IpAddress hop = ip("192.168.2.77");
+  add_route(vpn.west, {prefix("10.99.0.0/16"), {hop}});
+  crash_with_a_slow_router();
+  const std::vector<fib::Neighbour> last = gate().vrf().last_neighbours({}, 100);
+  // As with a third party that only a BGP route names, the next sandbox has no reason to ask for it.
+  vpn.west.configure(vpn.now, [](config::Customer& customer) { customer.static_routes.clear(); });
+  vpn.west.start_replacement(vpn.now, 1s);
+  sandbox::Discard nowhere;
+  vpn.west.owner().inherit_neighbours(vpn.now, last, {nowhere, nowhere});
+  for (const Duration wait : {Duration{}, Duration{20s}}) {
+    vpn.run_for(wait);
+    const auto* known = vpn.west.owner().fib_source(vpn.now).links.find_neighbour(Vni{102}, hop);
+    ASSERT_NE(known, nullptr);
+    EXPECT_TRUE(known->is_dead());
+  }
+}
+
 TEST_F(Replacement, TurnsToTheBackupOnceTheRouterIsFoundDead) {
   add_route(vpn.west, {lan, {ip("192.168.2.2")}, 250});
   crash_with_a_slow_router();
