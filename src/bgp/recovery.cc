@@ -67,7 +67,7 @@ void Recovery::advance(Time now, const Progress& progress) {
   // An End-of-RIB that was forced soon after a late start must not end the pacing.
   const bool pacing = given_up && paced() && (progress.feeding || progress.sending);
   // A peer that stays away drops the routes of every earlier session by its own timers.
-  if ((progress.told && !pacing) || now >= began_ + kPromise) stage_ = Stage::over;
+  if ((progress.told && backbone_ && !pacing) || now >= began_ + kPromise) stage_ = Stage::over;
 }
 
 Time Recovery::next_deadline(Time now) const {
