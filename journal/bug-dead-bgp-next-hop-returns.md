@@ -13,6 +13,6 @@ Bug XC4. Fixed. Effect: routing.
 **Fix.** A sandbox tells its gate which neighbours it has found dead, resolved or not. The replacement inherits that with the gate's other entries, and takes them for dead until they answer.
 
 **Test.** `Replacement.KnowsWhichNextHopsWereDeadUntilItHasRelearned`, and `tests/interop/test_dead_bgp_next_hop_returns_after_a_crash.py`.
-That one can fail before the crash: it allows 60 s for the first failover, which by the timers takes up to 66 s.
+That one failed before the crash, as it allowed 60 s for the first failover, which by the timers takes up to 66 s. It now allows 70 s for that, and judges the crash as before.
 
 **Cost.** One more field in a neighbour's entry.

@@ -13,6 +13,7 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 NUMBERS = range(20, 24)
+FOUND_DEAD_WITHIN_S = 70  # a second address of a peer's router is asked for once a minute, and then has 6 s to answer
 
 
 def most_lost(world, are_off):
@@ -34,7 +35,7 @@ def most_lost(world, are_off):
             main.router.machine.run(f"ip address delete 10.0.2.{number}/32 dev lo;"
                                     f"ip address delete 10.{number}.0.1/32 dev lo")
         for stream in streams:
-            eventually(stream.works)
+            eventually(stream.works, within_s=FOUND_DEAD_WITHIN_S)
         wait_until_protected(site)
         for stream in streams:
             running.enter_context(stream)
