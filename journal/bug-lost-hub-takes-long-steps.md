@@ -1,6 +1,6 @@
 # The loss of a hub with a target for each spoke takes a border's host long steps
 
-Bug XD7. Open. Effect: routing.
+Bug XD7. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders' fixes, as part of [XD5](bug-hubs-dead-routes-go-slowly.md).
 
@@ -8,8 +8,8 @@ Bug XD7. Open. Effect: routing.
 
 **Cause.** From reading: `Rib::settle` takes an empty table off all its targets at once, and a walk edits all its sources at once.
 
-**What was tried.** Nothing was built. A table that is removed in slices must be able to take a new route half way, with its subscriptions right.
+**Fix.** An empty table leaves 256 targets in each step of a sweep, and takes each off its subscribers' filters. So it is sound at every step, and can take a new route half way.
 
-**Until it is fixed.** Keep to a few thousand route targets under one RD.
+**Test.** `OneClient.ALostHubLeavesItsTargetsASliceAtATimeAndCanReturnHalfWay` and `tests/interop/test_hubs_dead_routes_go_slowly.py`.
 
-**Test.** `tests/interop/test_hubs_dead_routes_go_slowly.py`.
+**Cost.** None. A table's sources are still marked in one step, and freed in another.

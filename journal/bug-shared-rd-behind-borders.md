@@ -1,6 +1,6 @@
 # Behind borders, a stranger with the same RD hides a route even between offices of one site
 
-Bug BD16. Open. Effect: routing.
+Bug BD16. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD16.
 
@@ -9,6 +9,10 @@ route.
 
 **Cause.** A border chooses one route for each RD and prefix, even among routes that nobody imports.
 
-**Until it is fixed.** Let Perch hand out the RDs, or run `perch check` over the whole fleet.
+**Fix.** A client that shares an RD is sent all the others' routes of it. So it sees the stranger and changes to its replacement RD, as with direct peering.
+Another vendor's route makes no sandbox do that, so it never beats a client's with which it shares no target.
 
-**Test.** `tests/interop/test_shared_rd_behind_borders.py`. No fix has been tried.
+**Test.** `OneClient.ItIsSentAStrangersRoutesUnderItsOwnRdAndItsVpnLosesNoneToThem` and `tests/interop/test_shared_rd_behind_borders.py`. The model in
+`tests/border/rib_test.cc` has both rules.
+
+**Cost.** The route is hidden for as long as the sandbox takes to send it again. That sandbox goes on being sent the stranger's routes, and discards them.

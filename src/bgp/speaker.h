@@ -201,7 +201,10 @@ class Speaker {
   void flush_stale_reflectors(PeerContext& context);
   [[nodiscard]] Recovery::Progress recovery_progress() const;
   void note_work_of(const Peer& peer);
-  [[nodiscard]] bool is_paced(const Peer& peer) const { return recovery_.paced() && peer.is_reflector(); }
+  // A border passes on no route that it has already, and paces the rest itself.
+  [[nodiscard]] bool is_paced(const Peer& peer) const {
+    return recovery_.paced() && peer.is_reflector() && !peer.is_border();
+  }
 
   routing::Table& table_;
   std::shared_ptr<const config::Packed> config_;

@@ -369,6 +369,7 @@ void Border::conclude(Time now) {
   }
   release_held_peers();
   if (restart_.active()) advance_restart(now);
+  end_pause_if_due(now);
 }
 
 void Border::update_status(Ipv4Address address) {
@@ -384,8 +385,8 @@ void Border::update_status(Ipv4Address address) {
               .is_stale = !peer.is_client() && peer.has_stale_routes(),
               .can_read = peer.can_read(rib_),
               .is_backlogged = peer.is_client() && is_half_unread(session),
-              .can_write = can_send_updates(peer) || peer.owes_stale_pes(rib_) ||
-                           peer.can_send_end_of_rib(rib_, restart_),
+              .can_write = can_send_updates(peer, Lane::ordinary) || can_send_updates(peer, Lane::held) ||
+                           peer.owes_stale_pes(rib_) || peer.can_send_end_of_rib(rib_, restart_),
               .is_incomplete = session.established() != nullptr && rib_.lacks_routes_of(address),
               .is_joined = peer.is_joined(),
               .is_held = peer.is_held(),
@@ -393,6 +394,7 @@ void Border::update_status(Ipv4Address address) {
               .is_awaited = peer.is_client() && !peer.is_in_step()});
 }
 
+// Whatever it keeps must be among sums_of_statuses().
 void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& status) {
   const PeerStatus before = std::exchange(entry.status, status);
   if (status.deadline != before.deadline) {

@@ -141,11 +141,12 @@ class Border {
 
   template <class Archive>
   void saved_fields(Archive& archive) {
-    archive(rib_, peers_, outside_, refusals_, restart_, pace_, paused_until_, random_, last_reader_,
-            last_writer_, earlier_resets_, relays_stale_routes_, running_, sibling_, named_senders_,
-            reviewed_targets_, history_);
+    Time no_pause = kNever;  // release 0.2.0 would end one only during a restart
+    archive(rib_, peers_, outside_, refusals_, restart_, pace_, no_pause, random_, last_reader_, last_writer_,
+            earlier_resets_, relays_stale_routes_, running_, sibling_, named_senders_, reviewed_targets_,
+            history_);
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
-                     reflectors_refreshed_at_);
+                     reflectors_refreshed_at_, paused_until_);
   }
 
   bool finish_loading(bool is_sound);
@@ -192,8 +193,12 @@ class Border {
   void read_backlogged_client(PeerContext& context);
   void write(PeerContext& context, Peer& peer, Cost allowance);
   void advance_restart(Time now);
-  [[nodiscard]] bool is_paced(const Peer& peer) const { return restart_.active() && peer.is_reflector(); }
-  [[nodiscard]] bool can_send_updates(const Peer& peer) const;
+  void send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allowance);
+  void end_pause_if_due(Time now);
+  [[nodiscard]] bool is_paced(const Peer& peer, Lane lane) const {
+    return peer.is_reflector() && (lane == Lane::held || restart_.active());
+  }
+  [[nodiscard]] bool can_send_updates(const Peer& peer, Lane lane) const;
 
   std::shared_ptr<const config::Packed> config_;
   config::BorderId id_;
@@ -204,7 +209,7 @@ class Border {
   Sibling sibling_;
   Restart restart_;
   uint32_t reviewed_targets_ = 0;  // of its whole_targets(): those that the peers' statuses allow for
-  TokenBucket pace_;               // of what a restart sends to reflectors
+  TokenBucket pace_;               // of what restarts send to reflectors
   Time paused_until_ = kNever;     // while that waits for tokens
   Random random_;
   Turns last_reader_;
@@ -243,8 +248,8 @@ class Border {
 
   // All that set_status() keeps.
   auto sums_of_statuses() {
-    return std::tie(timers_, stale_since_, readers_, backlogged_, writers_, incomplete_, buffered_bytes_,
-                    established_);
+    return std::tie(timers_, stale_since_, readers_, backlogged_, writers_, incomplete_, held_,
+                    awaited_clients_, buffered_bytes_, established_);
   }
 };
 

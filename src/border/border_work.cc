@@ -59,22 +59,37 @@ void Border::read_backlogged_client(PeerContext& context) {
 }
 
 void Border::write(PeerContext& context, Peer& peer, Cost allowance) {
-  if (can_send_updates(peer) && is_paced(peer)) {
-    const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / config::kBorderIds.size(), 1)};
-    pace_.charge(context.now, pace, peer.send_updates(context, allowance, kPacedPrefixes));
-    if (!pace_.is_ready(context.now, pace)) {
-      paused_until_ = pace_.ready_at(pace);
-      for (const Ipv4Address address : outside_) update_status(address);
-    }
-  } else if (can_send_updates(peer)) {
-    peer.send_updates(context, allowance, SIZE_MAX);
-  }
+  // The lane that goes first may fill the peer's window.
+  const bool is_held_first = can_send_updates(peer, Lane::held) && random_.below(2) == 0;
+  if (is_held_first) send_updates(context, peer, Lane::held, allowance);
+  send_updates(context, peer, Lane::ordinary, allowance);
+  if (!is_held_first) send_updates(context, peer, Lane::held, allowance);
   peer.send_end_of_rib(context);
   peer.name_stale_pes(context, [this](Ipv4Address each) -> const Peer& { return peers_.at(each).peer; });
 }
 
-bool Border::can_send_updates(const Peer& peer) const {
-  return peer.can_send_updates(rib_) && !(is_paced(peer) && paused_until_ != kNever);
+void Border::send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allowance) {
+  if (!can_send_updates(peer, lane)) return;
+  if (!is_paced(peer, lane)) {
+    peer.send_updates(context, lane, allowance, SIZE_MAX);
+    return;
+  }
+  const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / config::kBorderIds.size(), 1)};
+  const size_t most = std::min(kPacedPrefixes, pace.per_s / 10 + 1);
+  pace_.charge(context.now, pace, peer.send_updates(context, lane, allowance, most));
+  if (pace_.is_ready(context.now, pace)) return;
+  paused_until_ = pace_.ready_at(pace);
+  for (const Ipv4Address address : outside_) update_status(address);
+}
+
+bool Border::can_send_updates(const Peer& peer, Lane lane) const {
+  return peer.can_send_updates(rib_, lane) && !(is_paced(peer, lane) && paused_until_ != kNever);
+}
+
+void Border::end_pause_if_due(Time now) {
+  if (now < paused_until_) return;
+  paused_until_ = kNever;
+  for (const Ipv4Address address : outside_) update_status(address);
 }
 
 void Border::advance_restart(Time now) {
@@ -94,10 +109,6 @@ void Border::advance_restart(Time now) {
       if (!restart_.active() && id_ == config::BorderId::b) peer.renew_offer();
     });
   }
-
-  if (paused_until_ == kNever || (now < paused_until_ && restart_.active())) return;
-  paused_until_ = kNever;
-  for (const Ipv4Address address : outside_) update_status(address);
 }
 
 }  // namespace perch::border

@@ -39,6 +39,8 @@ bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
 // Does nothing unless the session is up, with RT constraint.
 void send_membership(Time now, bgp::Session& session, Target target, bool is_announced);
 
+enum class Lane : uint8_t { ordinary, held };  // see Rib::announce()
+
 class Peer {
  public:
   Peer() = default;
@@ -78,8 +80,8 @@ class Peer {
   void read(PeerContext& context, Cost allowance);
 
   // peer_output.cc
-  [[nodiscard]] bool can_send_updates(const Rib& rib) const;
-  size_t send_updates(PeerContext& context, Cost allowance, size_t most_prefixes);
+  [[nodiscard]] bool can_send_updates(const Rib& rib, Lane lane) const;
+  size_t send_updates(PeerContext& context, Lane lane, Cost allowance, size_t most_prefixes);
   [[nodiscard]] bool can_send_end_of_rib(const Rib& rib, const Restart& restart) const;
   void send_end_of_rib(PeerContext& context);
   void send_membership(Time now, Target target, bool is_announced) {

@@ -25,16 +25,18 @@ void Peer::start_export(Rib& rib) const {
                    {channel.families(), channel.received().long_lived.has_value(), only_external_});
 }
 
-bool Peer::can_send_updates(const Rib& rib) const {
+bool Peer::can_send_updates(const Rib& rib, Lane lane) const {
   const bgp::Channel* channel = session_.established();
-  return channel != nullptr && channel->tcp().writable() != 0 && rib.has_updates(address());
+  return channel != nullptr && channel->tcp().writable() != 0 &&
+         (lane == Lane::held ? rib.has_held_updates(address()) : rib.has_updates(address()));
 }
 
-size_t Peer::send_updates(PeerContext& context, Cost allowance, size_t most_prefixes) {
+size_t Peer::send_updates(PeerContext& context, Lane lane, Cost allowance, size_t most_prefixes) {
   bgp::Channel& channel = *session_.established();
   Buffer messages;
-  const size_t prefixes =
-      context.rib.pull(address(), {most_prefixes, channel.tcp().writable(), allowance}, messages);
+  const Rib::PullLimit limit{most_prefixes, channel.tcp().writable(), allowance};
+  const size_t prefixes = lane == Lane::held ? context.rib.pull_held(address(), limit, messages)
+                                             : context.rib.pull(address(), limit, messages);
   if (!messages.empty()) channel.write(context.now, messages);
   return prefixes;
 }

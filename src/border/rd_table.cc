@@ -112,6 +112,7 @@ class RdTable::Edit {
   struct Opened {
     size_t from = 0;
     size_t path = 0;
+    std::optional<RecordNumber> since;
   };
 
   // Kept from one edit to the next, to spare the allocations.
@@ -163,21 +164,37 @@ class RdTable::Edit {
         .prefix = prefix, .old_source = old.source, .old_number = old.number, .old_since = old.since};
     if (candidates.empty()) return changes_.push_back(change);
 
-    // Of equal paths the first stays the best, so a second reflector's copy changes nothing.
-    std::iter_swap(candidates.begin(), std::ranges::min_element(candidates, [&](size_t a, size_t b) {
-                     return compare(decoded(a), decoded(b)) < 0;
-                   }));
+    put_best_first(candidates);
     for (size_t& other : std::span(candidates).subspan(1)) {
       if (other == old_best || is_announced(other)) other = move(other, Rank::alternate, prefix);
     }
     size_t& best = candidates.front();
     if (best == old_best) return;
     change.is_repeated = are_equal(best, old_best);
-    best = move(best, change.is_repeated ? Rank::repeated : Rank::best, prefix);
-    Record& record = scratch_.paths[best];
-    record.since = std::min(record.since, old.since);
-    change.new_source = record.source;
+    best = move(best, change.is_repeated ? Rank::repeated : Rank::best, prefix, old.since);
+    change.new_source = scratch_.paths[best].source;
     changes_.push_back(change);
+  }
+
+  // Of equal paths the first stays the best, so a second reflector's copy changes nothing.
+  //
+  // A path that shares no target with a client's is of another VPN, which has the same RD by mistake. If it
+  // is a sandbox's, the client sees it and changes to another RD. Any other would hide the client's for good.
+  void put_best_first(Candidates& candidates) {
+    const auto kind_of = [&](size_t path) -> auto& {
+      return table_.source(scratch_.paths[path].source).kind;
+    };
+    const auto is_better = [&](size_t a, size_t b) { return compare(decoded(a), decoded(b)) < 0; };
+    size_t* best = std::ranges::min_element(candidates, is_better);
+    size_t* own = nullptr;
+    for (size_t& each : candidates) {
+      if (kind_of(each).from_client && (own == nullptr || is_better(each, *own))) own = &each;
+    }
+    if (own != nullptr && !kind_of(*best).from_client && !is_from_sandbox(decoded(*best))) {
+      const Targets& targets = kind_of(*own).targets;
+      if (std::ranges::find_first_of(targets, kind_of(*best).targets) == targets.end()) best = own;
+    }
+    std::iter_swap(candidates.begin(), best);
   }
 
   // False if the peer's path stays as it is.
@@ -203,20 +220,22 @@ class RdTable::Edit {
 
   [[nodiscard]] bool is_announced(size_t path) const { return announces_ && path == kAnnounced; }
 
-  size_t move(size_t path, Rank rank, Bytes prefix) {
+  size_t move(size_t path, Rank rank, Bytes prefix, std::optional<RecordNumber> since = {}) {
     if (!is_announced(path)) remove(path, prefix);
-    return add(path, rank, prefix);
+    return add(path, rank, prefix, since);
   }
 
-  // To a new record with the same path. Returns that.
-  size_t add(size_t from, Rank rank, Bytes prefix) {
+  // To a new record with the same path. Returns that. Prefixes of different ages share none, or a peer that
+  // is behind would be owed a withdrawal at each flap of a prefix that it never got.
+  size_t add(size_t from, Rank rank, Bytes prefix, std::optional<RecordNumber> since = {}) {
     std::vector<Record>& paths = scratch_.paths;
-    const auto* open = std::ranges::find_if(
-        opened_, [&](const Opened& each) { return each.from == from && paths[each.path].rank == rank; });
+    const auto* open = std::ranges::find_if(opened_, [&](const Opened& each) {
+      return each.from == from && each.since == since && paths[each.path].rank == rank;
+    });
     if (open == opened_.end()) {
       const RecordNumber number = table_.end_++;
-      paths.push_back({number, number, paths[from].source, rank, paths[from].difference});
-      open = &opened_.emplace_back(Opened{from, paths.size() - 1});
+      paths.push_back({number, since.value_or(number), paths[from].source, rank, paths[from].difference});
+      open = &opened_.emplace_back(Opened{from, paths.size() - 1, since});
     }
     scratch_.additions.push_back({open->path, prefix});
     count(paths[open->path], 1);

@@ -16,6 +16,7 @@ constexpr Cost kPathByteCost = 2;
 constexpr Cost kSourceCost = 10;
 constexpr Cost kVisitCost = 40;
 constexpr size_t kRecordsInASweepStep = 128;
+constexpr size_t kTargetsInASweepStep = 256;
 
 // With its entries in the sets that name it.
 constexpr uint64_t kTableBytes = 400;
@@ -26,6 +27,7 @@ constexpr uint64_t kPeerBytes = 500;
 // A VPN may take so many times the memory that is still free, as a port may in a switch's shared buffer. So a
 // lone VPN can have four fifths, and however many flood, a smaller one finds room.
 constexpr uint64_t kShareOfFreeMemory = 4;
+constexpr uint64_t kReserveDivisor = 64;
 
 // Of the sources that need it, the smallest. So a lost Internet gateway's default route goes before its
 // table.
@@ -141,29 +143,43 @@ void Rib::drop_if_unused(Target target) {
 
 // ---- Routes in
 
-bool Rib::keeps_unimported(Ipv4Address peer) const {
-  return memory_bytes_ < unimported_limit_ && !peers_.at(peer).has_rt_constraint;
+// A VPN with many members can take more than its share, as no member is refused a route that is stored. So
+// what the peers are owed never takes the last of the memory that the routes have left.
+uint64_t Rib::free_bytes() const {
+  const TargetUse* all = targets_.find(kEveryTarget);
+  const auto left_by = [&](uint64_t bytes) { return memory_limit_ - std::min(memory_limit_, bytes); };
+  return std::max(left_by(memory_bytes_), left_by(all != nullptr ? all->bytes : 0) / kReserveDivisor);
 }
 
 // A route counts as of the smallest VPN that it is in, since a target for shared services is on many VPNs.
 bool Rib::has_room(const Targets& targets, uint64_t share) const {
-  const uint64_t most = share * (memory_limit_ - std::min(memory_limit_, memory_bytes_));
+  const uint64_t most = share * free_bytes();
   return memory_bytes_ < most || std::ranges::any_of(targets, [&](Target target) {
            const TargetUse* use = targets_.find(target);
-           return (use != nullptr ? use->bytes : 0) < most;
+           return (use != nullptr ? use->bytes + use->subscription_bytes() : 0) < most;
          });
 }
 
-// Whether such routes are kept. If not, their targets are noted, so that they can be asked for again.
-bool Rib::admit(const Source::Kind& kind) {
-  if (!kind.from_client && !keeps_unimported(kind.peer) && !is_imported(kind.targets)) {
-    note_discarded(kind.peer, kind.targets);
-    return false;
+// Of routes for which there is no room, withdraws all but those that replace one, and returns those. They may
+// be longer than before, so they have a limit too.
+std::vector<Prefix> Rib::admit_replacements(const Source::Kind& kind, TableKey key,
+                                            std::span<const Prefix> prefixes) {
+  const RdTable* routes = has_room(kind.targets, 2 * kShareOfFreeMemory) ? routes_of(key) : nullptr;
+  const auto is_own = [&](const Record& record) {
+    return routes->source(record.source).kind.peer == kind.peer;
+  };
+  std::vector<Prefix> admitted;
+  std::vector<Prefix> refused;
+  for (const Prefix& prefix : prefixes) {
+    const bool replaces = routes != nullptr && std::ranges::any_of(routes->records_of(prefix), is_own);
+    (replaces ? admitted : refused).push_back(prefix);
   }
-  if (has_room(kind.targets, kShareOfFreeMemory)) return true;
+  spent_ += kRouteCost * prefixes.size();
+  if (refused.empty()) return admitted;
   for (const Target target : kind.targets) peers_.at(kind.peer).lacking.insert(target);
   news_.peers.insert(kind.peer);
-  return false;
+  withdraw(kind.peer, key, refused);
+  return admitted;
 }
 
 // With half the share, so that a VPN which stays at its limit is not asked for again and again.
@@ -175,19 +191,29 @@ bool Rib::would_gain_by_refresh(Ipv4Address peer) const {
 }
 
 void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::span<const Prefix> prefixes,
-                   bool external) {
+                   bool external, bool is_recovery) {
   Peer& peer = peers_.at(address);
   const Source::Kind kind{.peer = address,
                           .from_client = peer.is_client,
                           .external = external,
                           .long_lived_stale = has_community(path, routing::kLlgrStale),
                           .targets = targets_of(path)};
-  if (!admit(kind)) return withdraw(address, key, prefixes);
+  if (!kind.from_client && !keeps_unimported() && !is_imported(kind.targets)) {
+    note_discarded(address, kind.targets);
+    return withdraw(address, key, prefixes);
+  }
+  std::vector<Prefix> replacements;
+  if (!has_room(kind.targets, kShareOfFreeMemory)) {
+    replacements = admit_replacements(kind, key, prefixes);
+    prefixes = replacements;
+  }
+  if (prefixes.empty()) return;
   catch_up(address, key);
   Table& table = find_or_add_table(key);
   for (const Target target : kind.targets) add_target(key, table, target);
-  if (peer.sourced.insert(key)) table.senders.insert(address);
+  if (peer.sourced.insert(key)) add_sender(key, table, address);
   change(key, table, kind, &path, prefixes);
+  if (is_recovery) hold(key, table);
 }
 
 void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes) {
@@ -211,6 +237,36 @@ void Rib::add_target(TableKey key, Table& table, Target target) {
   use.bytes += table.charged_bytes;
   for (const Ipv4Address address : use.peers) {
     if (Subscription* subscription = subscribe(address, key, table)) subscription->add_new_target(target);
+  }
+}
+
+// The table has no routes, so its subscriptions need no review.
+void Rib::remove_last_target(TableKey key, Table& table) {
+  const Target target = *table.targets.rbegin();
+  table.targets.erase(target);
+  TargetUse& use = targets_.at(target);
+  use.tables.erase(key);
+  use.bytes -= table.charged_bytes;
+  if (!table.subscribers.empty()) {
+    for (const Ipv4Address address : use.peers) {
+      if (Subscription* subscription = table.subscribers.find(address)) subscription->remove_target(target);
+    }
+    spent_ += kVisitCost * use.peers.size();
+  }
+  spent_ += kPathCost;
+  drop_if_unused(target);
+}
+
+// A client that shares its RD is sent the others' routes of it, whatever their targets. If they are a
+// stranger's it then changes to another RD, as only one route for each RD and prefix can be passed on.
+void Rib::add_sender(TableKey key, Table& table, Ipv4Address address) {
+  table.senders.insert(address);
+  if (table.senders.size() == 1) return;
+  for (const Ipv4Address sender : table.senders) {
+    const Peer* peer = std::as_const(peers_).find(sender);
+    if (peer == nullptr || !peer->is_client || (sender != address && table.senders.size() > 2)) continue;
+    review_subscription(sender, key, table);
+    news_.peers.insert(sender);
   }
 }
 
@@ -287,15 +343,16 @@ void Rib::settle(TableKey key, Table& table) {
   if (std::any_of(table.subscribers.begin(), table.subscribers.end(),
                   [](const auto& each) { return each.second.owes_withdrawals(); }))
     return;
+  if (table.targets.size() > kTargetsInASweepStep) {
+    for (size_t step = 0; step < kTargetsInASweepStep; ++step) remove_last_target(key, table);
+    sweeps_.insert(key);
+    return;
+  }
   while (!table.subscribers.empty()) unsubscribe(table.subscribers.first_key(), key);
   for (const Ipv4Address address : table.senders) {
     if (Peer* peer = peers_.find(address)) peer->sourced.erase(key);
   }
-  for (const Target target : table.targets) {
-    targets_.at(target).tables.erase(key);
-    targets_.at(target).bytes -= table.charged_bytes;
-    drop_if_unused(target);
-  }
+  while (!table.targets.empty()) remove_last_target(key, table);
   memory_bytes_ -= table.charged_bytes;
   spent_ += kTableCost;
   sweeps_.erase(key);

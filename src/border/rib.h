@@ -75,9 +75,10 @@ class Rib {
 
   // --- Routes in
 
-  // A route for which there is no room is taken as withdrawn; see has_room().
+  // A route for which there is no room is taken as withdrawn; see has_room(). Those of a client's
+  // recovery are *held* for the peers outside, and leave by pull_held().
   void announce(Ipv4Address peer, TableKey key, const Path& path, std::span<const Prefix> prefixes,
-                bool external = false);
+                bool external = false, bool is_recovery = false);
   void withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes);
 
   // So much is yet to be done for the peer that no more of its messages should be read.
@@ -131,6 +132,10 @@ class Rib {
 
   // Appends UPDATEs until a limit is passed, which the peer is then taken to have. Returns their prefixes.
   size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out);
+  size_t pull_held(Ipv4Address peer, PullLimit limit, Buffer& out);
+  [[nodiscard]] bool has_held_updates(Ipv4Address peer) const {
+    return !peers_.at(peer).held.empty() && !narrowing_.contains(peer);
+  }
   // A peer that exchanges one target for another waits, or it would briefly lose the routes that have both.
   [[nodiscard]] bool has_updates(Ipv4Address peer) const {
     return !peers_.at(peer).to_send.empty() && !narrowing_.contains(peer);
@@ -154,7 +159,7 @@ class Rib {
   [[nodiscard]] RouteCounts counts(Ipv4Address peer) const;
   [[nodiscard]] uint64_t memory_bytes() const { return memory_bytes_; }
   // Routes that no client imports spare a refresh when one comes to. They are kept while the RIB is smaller
-  // than `unimported_bytes`, from peers without RT constraint.
+  // than `unimported_bytes`.
   void set_memory_limits(uint64_t bytes, uint64_t unimported_bytes) {
     memory_limit_ = bytes;
     unimported_limit_ = unimported_bytes;
@@ -163,7 +168,8 @@ class Rib {
   [[nodiscard]] Cost spent() const { return spent_; }  // by this copy
   void charge(Cost cost) { spent_ += cost; }           // for work that is done on its behalf
 
-  // The whole RIB, as every release reads it. That has no place for walks, so they are saved as done.
+  // The whole RIB, as every release reads it. That has no place for walks, so they are saved as done,
+  // nor for tables that are held.
   template <class Archive>
   void fields(Archive& archive) {
     if constexpr (Archive::kLoading) {
@@ -172,6 +178,7 @@ class Rib {
     } else {
       Rib walked = *this;
       walked.advance_walks(kUnlimited);
+      walked.release_held();
       walked.common_fields(archive);
     }
   }
@@ -230,9 +237,11 @@ class Rib {
     PagedSet<TableKey> feeding;     // those of them that it has not caught up with since it asked for them
     PagedSet<TableKey> to_refresh;  // when it has
     TableKey last_sent;
+    PagedSet<TableKey> held;  // such a table is in `to_send` only for its withdrawals
+    std::optional<TableKey> last_held;
 
     auto parts() {
-      return std::tie(interests, sourced, discarded, lacking, subscribed, to_send, feeding, to_refresh);
+      return std::tie(interests, sourced, discarded, lacking, subscribed, to_send, feeding, to_refresh, held);
     }
     [[nodiscard]] static Cost copy_cost() { return kMicrosecond; }
   };
@@ -243,6 +252,9 @@ class Rib {
     uint32_t clients = 0;  // among those
     uint64_t bytes = 0;    // of its tables
 
+    [[nodiscard]] uint64_t subscription_bytes() const {
+      return tables.size() * peers.size() * Subscription::kBytes;
+    }
     auto parts() { return std::tie(tables, peers); }
     [[nodiscard]] static Cost copy_cost() { return kMicrosecond / 2; }
   };
@@ -286,6 +298,8 @@ class Rib {
   // rib.cc
   Table& find_or_add_table(TableKey key);
   void add_target(TableKey key, Table& table, Target target);
+  void remove_last_target(TableKey key, Table& table);
+  void add_sender(TableKey key, Table& table, Ipv4Address address);
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path, Bytes prefixes);
   void change(TableKey key, Table& table, const Source::Kind& kind, const Path* path,
               std::span<const Prefix> prefixes);
@@ -298,8 +312,10 @@ class Rib {
   void settle(TableKey key, Table& table);
   [[nodiscard]] bool is_imported(const Targets& targets) const;
   [[nodiscard]] bool has_room(const Targets& targets, uint64_t share) const;
-  [[nodiscard]] bool keeps_unimported(Ipv4Address peer) const;
-  bool admit(const Source::Kind& kind);
+  [[nodiscard]] uint64_t free_bytes() const;
+  [[nodiscard]] bool keeps_unimported() const { return memory_bytes_ < unimported_limit_; }
+  std::vector<Prefix> admit_replacements(const Source::Kind& kind, TableKey key,
+                                         std::span<const Prefix> prefixes);
   void on_first_import(Target target);
   void on_last_import(Ipv4Address client, Target target);
   void note_discarded(Ipv4Address peer, const Targets& targets);
@@ -331,6 +347,9 @@ class Rib {
   void begin_refresh(Ipv4Address address, TableKey key);
   void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                         std::span<const BestChange> changes);
+  void hold(TableKey key, const Table& table);
+  void release_held();
+  size_t take_turn(Ipv4Address address, TableKey key, PullLimit limit, Buffer& out);
   void on_caught_up(Ipv4Address address, TableKey key, Table& table);
 
   PagedMap<TableKey, Table> tables_;

@@ -36,13 +36,16 @@ void Rib::start_export(Ipv4Address address, ExportRules rules) {
   if (peer.rules == rules) return;
   peer.rules = rules;
   peer.has_rt_constraint = rules.families.has(bgp::AfiSafi::rt_constraint);
-  add_walk(address, {.task = Task::review, .targets = peer.interests});
+  add_walk(address, {.task = Task::review,
+                     .tables = peer.is_client ? peer.sourced : PagedSet<TableKey>(),
+                     .targets = peer.interests});
 }
 
 void Rib::stop_export(Ipv4Address address) {
   Peer& peer = peers_.at(address);
   add_walk(address, {.task = Task::unsubscribe, .tables = peer.subscribed});
-  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
+  for (PagedSet<TableKey>* set :
+       {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh, &peer.held})
     set->clear();
   add_counts(address, {.advertised = counts(address).advertised}, -1);
   narrowing_.erase(address);
@@ -115,7 +118,8 @@ void Rib::unsubscribe(Ipv4Address address, TableKey key) {
   if (!is_subscribed(address, key)) return;
   add_counts(address, {.advertised = ended.advertised()}, -1);
   Peer& peer = peers_.at(address);
-  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
+  for (PagedSet<TableKey>* set :
+       {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh, &peer.held})
     set->erase(key);
   news_.peers.insert(address);
 }
@@ -129,6 +133,7 @@ void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
   for (const Target each : table.targets) {
     if (peer.interests.contains(each)) filter.targets.push_back(each);
   }
+  if (peer.is_client && table.senders.size() > 1 && peer.sourced.contains(key)) filter.add(kEveryTarget);
   spent_ += kSubscriberCost * table.targets.size();
   subscription->wake(table.routes.end());
   subscription->set_filter(std::move(filter), table.routes);
@@ -147,25 +152,49 @@ void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, con
       std::ranges::copy(use->peers, std::back_inserter(concerned));
   }
   std::ranges::copy(narrowing_, std::back_inserter(concerned));
+  if (table.senders.size() > 1) std::ranges::copy(table.senders, std::back_inserter(concerned));
   sort_and_deduplicate(concerned);
   spent_ += (kSubscriberCost + kToldChangeCost * changes.size()) * concerned.size();
   for (const Ipv4Address address : concerned) {
     Subscription* found = table.subscribers.find(address);
     if (found == nullptr) continue;
     Subscription& subscription = *found;
-    if (subscription.wake(old_end) && is_subscribed(address, key)) {
+    const bool was_idle = subscription.wake(old_end);
+    const bool owed_withdrawals = subscription.owes_withdrawals();
+    memory_bytes_ -= subscription.memory_bytes();
+    subscription.on_changes(table.routes, changes);
+    memory_bytes_ += subscription.memory_bytes();
+    if ((was_idle || subscription.owes_withdrawals() != owed_withdrawals) && is_subscribed(address, key)) {
       spent_ += kSubscribeCost;
       peers_.at(address).to_send.insert(key);
       news_.peers.insert(address);
     }
-    memory_bytes_ -= subscription.memory_bytes();
-    subscription.on_changes(table.routes, changes);
-    memory_bytes_ += subscription.memory_bytes();
+  }
+}
+
+// Not for a peer that is being fed the table, as its End-of-RIB has a deadline.
+void Rib::hold(TableKey key, const Table& table) {
+  spent_ += kSubscriberCost * table.subscribers.size();
+  for (const auto& [address, subscription] : table.subscribers) {
+    const Peer* peer = std::as_const(peers_).find(address);
+    if (peer == nullptr || peer->is_client || subscription.is_idle()) continue;
+    if (peer->subscribed.contains(key) && !peer->feeding.contains(key)) peers_.at(address).held.insert(key);
+  }
+}
+
+void Rib::release_held() {
+  for (const auto before = peers_; const auto& [address, was] : before) {
+    if (was.held.empty() && !was.last_held) continue;
+    Peer& peer = peers_.at(address);
+    for (const TableKey key : was.held) peer.to_send.insert(key);
+    peer.held.clear();
+    peer.last_held.reset();
   }
 }
 
 void Rib::count_pending_as_feed(Ipv4Address address) {
   Peer& peer = peers_.at(address);
+  for (const TableKey key : std::exchange(peer.held, {})) peer.to_send.insert(key);
   peer.feeding = peer.to_send;
 }
 
@@ -176,27 +205,50 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
   size_t prefixes = 0;
   while (!peer.to_send.empty() && prefixes < limit.prefixes && out.size() < limit.bytes && spent_ < until) {
     const TableKey key = next_in_turn(peer.to_send, peer.last_sent);
-    Table& table = tables_.at(key);
-    Subscription& subscription = table.subscribers.at(address);
-    memory_bytes_ -= subscription.memory_bytes();
-    const Sent sent = subscription.send(
-        key, table.routes, std::min(kPrefixesInATurn, limit.prefixes - prefixes), limit.bytes, out);
-    memory_bytes_ += subscription.memory_bytes();
-    const uint64_t counted = subscription.advertised();
-    subscription.recount(table.routes);
-    if (subscription.advertised() != counted)
-      add_counts(address, {.advertised = subscription.advertised() - counted});
-    prefixes += sent.prefixes;
-    spent_ += sent.cost;
-    if (subscription.is_idle()) on_caught_up(address, key, table);
+    if (peer.feeding.contains(key)) peer.held.erase(key);
+    if (peer.held.contains(key) && !tables_.at(key).subscribers.at(address).owes_withdrawals()) {
+      peer.to_send.erase(key);
+      spent_ += kSubscribeCost;
+    } else {
+      prefixes += take_turn(address, key, {limit.prefixes - prefixes, limit.bytes}, out);
+    }
   }
   return prefixes;
+}
+
+size_t Rib::pull_held(Ipv4Address address, PullLimit limit, Buffer& out) {
+  Peer& peer = peers_.at(address);
+  const Cost until = spent_ + limit.cost;
+  size_t prefixes = 0;
+  while (!peer.held.empty() && prefixes < limit.prefixes && out.size() < limit.bytes && spent_ < until) {
+    TableKey key = peer.last_held.value_or(TableKey{});
+    peer.last_held = next_in_turn(peer.held, key);
+    prefixes += take_turn(address, key, {limit.prefixes - prefixes, limit.bytes}, out);
+  }
+  return prefixes;
+}
+
+size_t Rib::take_turn(Ipv4Address address, TableKey key, PullLimit limit, Buffer& out) {
+  Table& table = tables_.at(key);
+  Subscription& subscription = table.subscribers.at(address);
+  memory_bytes_ -= subscription.memory_bytes();
+  const Sent sent =
+      subscription.send(key, table.routes, std::min(kPrefixesInATurn, limit.prefixes), limit.bytes, out);
+  memory_bytes_ += subscription.memory_bytes();
+  const uint64_t counted = subscription.advertised();
+  subscription.recount(table.routes);
+  if (subscription.advertised() != counted)
+    add_counts(address, {.advertised = subscription.advertised() - counted});
+  spent_ += sent.cost;
+  if (subscription.is_idle()) on_caught_up(address, key, table);
+  return sent.prefixes;
 }
 
 void Rib::on_caught_up(Ipv4Address address, TableKey key, Table& table) {
   Peer& peer = peers_.at(address);
   peer.to_send.erase(key);
   peer.feeding.erase(key);
+  peer.held.erase(key);
   table.narrowing.erase(address);
   if (table.subscribers.at(address).filter().targets.empty()) unsubscribe(address, key);
   if (peer.to_refresh.erase(key) != 0) begin_refresh(address, key);

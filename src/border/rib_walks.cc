@@ -125,6 +125,7 @@ void Rib::visit(Ipv4Address peer, Walk& walk, TableKey key) {
   if (walk.task == Task::refresh) return refresh_subscription(peer, key);
   if (walk.task == Task::unsubscribe) return drop_ended_subscription(peer, key, *table);
   if (walk.task == Task::flush_stale_beside && !has_live_routes(table->routes, walk.other)) return;
+  bool needs_sweep = false;
   edit_routes(*table, [&] {
     table->routes.edit_kinds([&](Source::Kind& kind) {
       if (kind.action == Action::flush) return;
@@ -132,9 +133,10 @@ void Rib::visit(Ipv4Address peer, Walk& walk, TableKey key) {
       const Action before = kind.action;
       if (kind.peer == peer) walk.edit(kind);
       if (kind.action != before && walk.task != Task::flush_stale_beside) note_if_dead(key, kind);
-      if (kind.action != Action::keep) sweeps_.insert(key);
+      needs_sweep |= kind.action != Action::keep;
     });
   });
+  if (needs_sweep) sweeps_.insert(key);
 }
 
 void Rib::Walk::edit(Source::Kind& kind) const {
@@ -161,8 +163,9 @@ void Rib::note_if_dead(TableKey key, const Source::Kind& kind) {
 }
 
 void Rib::discard_if_unimported(Source::Kind& kind) {
-  if (kind.from_client || !has_peer(kind.peer) || is_imported(kind.targets) || keeps_unimported(kind.peer))
-    return;
+  if (kind.from_client || !has_peer(kind.peer) || is_imported(kind.targets) || keeps_unimported()) return;
+  // Such a peer withdraws them itself, and sends nothing if the target is back before it has begun.
+  if (peers_.at(kind.peer).has_rt_constraint) return;
   kind.action = Action::flush;
   note_discarded(kind.peer, kind.targets);
 }

@@ -11,8 +11,6 @@ constexpr Cost kSentPathCost = 200;
 constexpr Cost kSentByteCost = 3;  // with TCP's work on it
 constexpr size_t kMostRecordsInATurn = 256;
 
-constexpr uint64_t kSubscriptionBytes = 300;  // with its entries in the sets that name it
-
 size_t count_packed(Bytes prefixes) {
   size_t count = 0;
   for (Reader in(prefixes); !in.empty(); ++count) take_packed(in);
@@ -76,7 +74,12 @@ void Filter::add(Target target) {
     targets.insert(std::ranges::lower_bound(targets, target), target);
 }
 
-uint64_t Subscription::memory_bytes() const { return kSubscriptionBytes + withdrawals_.size(); }
+void Filter::remove(Target target) {
+  const auto found = std::ranges::equal_range(targets, target);
+  targets.erase(found.begin(), found.end());
+}
+
+uint64_t Subscription::memory_bytes() const { return kBytes + withdrawals_.size(); }
 
 void Subscription::recount(const RdTable& table) {
   advertised_ = 0;

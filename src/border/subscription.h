@@ -29,6 +29,7 @@ struct Filter {
 
   [[nodiscard]] bool passes(const Source::Kind& kind) const;
   void add(Target target);
+  void remove(Target target);
 };
 
 struct Sent {
@@ -38,12 +39,16 @@ struct Sent {
 
 class Subscription {
  public:
+  static constexpr uint64_t kBytes = 300;  // with its entries in the sets that name it
+
   Subscription() = default;
   // The filter must pass none of the routes that the table has now.
   explicit Subscription(Filter filter) : filter_(std::move(filter)) {}
 
   // No route of the table has had the target yet.
   void add_new_target(Target target) { filter_.add(target); }
+  // The table has no routes.
+  void remove_target(Target target) { filter_.remove(target); }
   // An idle subscription has no cursor, so changes that do not concern it need not visit it. Call this before
   // any of the next three, with the end of the log before the changes. Returns whether it was idle.
   bool wake(RecordNumber end_of_log);

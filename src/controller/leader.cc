@@ -87,6 +87,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
   lead.set_format(raw(cell.fleet.site_format().format));
   for (const Incarnation fenced : fences.committed()) lead.add_fenced(raw(fenced));
   lead.set_recovery_updates_per_s(std::max(budget_.share_of(hello.process().node()), 1u));
+  lead.set_even_recovery_share(budget_.even_share());
   if (hello.role() == proto::ROLE_IO) {
     lead.set_io_nodes(cell.fleet.count_io_nodes());
     lead.set_unix_s(options.wall_clock());

@@ -116,6 +116,8 @@ class Host final : public node::Member {
   SessionLog session_log_{replicas_};
   Scheduler scheduler_;
   RecoveryBudget recovery_;
+  uint32_t recovery_share_ = 0;
+  uint32_t leaderless_share_ = 0;
   RpkiData rpki_{settings().rpki, surroundings_.rpki};
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
 };
@@ -180,7 +182,8 @@ void Host::on_order(Time now, const proto::FromController& order) {
 }
 
 void Host::follow_lead(const proto::Lead& lead) {
-  recovery_.set_rate(lead.recovery_updates_per_s());
+  recovery_share_ = lead.recovery_updates_per_s();
+  leaderless_share_ = std::max(recovery_share_, lead.even_recovery_share());
   rpki_.follow_lead(lead);
   if (lead.memory_share_bytes() != 0)
     surroundings_.room.set_limit(std::min(lead.memory_share_bytes(), settings().memory_bytes));
@@ -267,6 +270,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 
 Time Host::work(Time now, bool liveness_changed) {
   surroundings_.is_leaderless = is_leaderless(now);
+  recovery_.set_rate(surroundings_.is_leaderless ? leaderless_share_ : recovery_share_);
   if (rpki_.refresh() || liveness_changed) agenda_.wake(replicas_.ids());
   if (fabric().take_stall()) {
     for (const CustomerId id : replicas_.ids()) {
@@ -358,7 +362,7 @@ int Host::work_for(Time now, CustomerId id, int most_slices) {
 void Host::recover(Time now, CustomerId id, uint32_t allowance) {
   Replica& replica = *replicas_.find(id);
   const Suspect suspect(id);
-  recovery_.charge(now, replica.work(now, allowance));
+  recovery_.charge(now, replica.work(now, recovery_.allow(allowance)));
   attend(now, id, replica);
 }
 
@@ -374,6 +378,7 @@ void Host::measure(Metrics& metrics) {
 
 void Host::report(Time now, proto::Report& report, bool all) {
   report.set_full(surroundings_.room.is_full(now));
+  report.set_has_budget_to_spare(!recovery_.is_short(now));
   rpki_.report(report);
   report.set_copies_diverged(surroundings_.tally.copies_diverged);
   report.set_last_diverged(raw(surroundings_.tally.last_diverged));

@@ -25,6 +25,11 @@ Prefix prefix_number(Family family, uint32_t number) {
   return prefix;
 }
 
+size_t pull_both_lanes(Rib& rib, Ipv4Address peer, Rib::PullLimit limit, Buffer& out) {
+  const size_t held = rib.pull_held(peer, limit, out);
+  return held + rib.pull(peer, limit, out);
+}
+
 struct Heard {
   size_t messages = 0;
   size_t prefixes = 0;
@@ -54,7 +59,7 @@ Heard apply_updates(Bytes messages, View& view) {
 
 Heard pull(Rib& rib, Ipv4Address peer, View& view, Rib::PullLimit limit = kEverything) {
   Buffer messages;
-  rib.pull(peer, limit, messages);
+  pull_both_lanes(rib, peer, limit, messages);
   return apply_updates(messages, view);
 }
 
@@ -148,6 +153,7 @@ class Trial {
     bool only_external = false;
     bool exporting = false;
     std::set<Target> interests;
+    std::set<TableKey> tables;  // in which it has ever had a route
     View sent;
     std::set<RouteKey> stale;
     View view;
@@ -171,7 +177,9 @@ class Trial {
     if (random_.chance(0.2)) shape.targets.push_back(random_target());
     if (random_.chance(0.1)) shape.communities = {routing::kNoLlgr};
     const bool announces = random_.chance(0.7);
-    announces ? rib_.announce(address, key, path_of(shape), prefixes, is_external(path_of(shape)))
+    if (announces) peer.tables.insert(key);
+    announces ? rib_.announce(address, key, path_of(shape), prefixes, is_external(path_of(shape)),
+                              address.value == 1)
               : rib_.withdraw(address, key, prefixes);
     for (const Prefix& prefix : prefixes) {
       peer.stale.erase({key.rd, prefix});
@@ -229,8 +237,20 @@ class Trial {
            std::ranges::any_of(targets_of(path), [&](Target each) { return peer.interests.contains(each); });
   }
 
+  // It may go on for as long as the table lasts.
+  [[nodiscard]] bool is_sent_whole(Ipv4Address address, TableKey key) const {
+    const ModelPeer& peer = peers_.at(address);
+    if (!peer.is_client || !peer.tables.contains(key)) return false;
+    const Filter* filter = rib_.filter_of(address, key);
+    return (filter != nullptr && std::ranges::count(filter->targets, kEveryTarget) != 0) ||
+           std::ranges::any_of(peer.sent, [&](const auto& each) {
+             return TableKey{each.first.first, each.first.second.family()} == key;
+           });
+  }
+
   [[nodiscard]] View expected_at(Ipv4Address address) const {
     std::map<RouteKey, std::pair<Ipv4Address, Path>> best;
+    decltype(best) of_clients;
     for (const auto& [source, peer] : peers_) {
       for (const auto& [key, path] : peer.sent) {
         const auto imports = [&, &path = path](const auto& each) {
@@ -239,13 +259,20 @@ class Trial {
         if (!peer.is_client && !keeps_unimported_ && std::ranges::none_of(peers_, imports)) continue;
         if (!best.contains(key) || compare(path, best.at(key).second) < 0) best[key] = {source, path};
       }
+      if (peer.is_client) of_clients = best;  // they come first
+    }
+    for (const auto& [key, own] : of_clients) {
+      const Targets targets = targets_of(own.second);
+      if (std::ranges::find_first_of(targets, targets_of(best.at(key).second)) == targets.end())
+        best[key] = own;
     }
     const ModelPeer& peer = peers_.at(address);
     View view;
     for (const auto& [key, route] : best) {
       const auto& [source, path] = route;
       if (peer.exporting && source != address && (peer.is_client || peers_.at(source).is_client) &&
-          wants(peer, path) && (!peer.only_external || is_external(path)) &&
+          (wants(peer, path) || is_sent_whole(address, {key.first, key.second.family()})) &&
+          (!peer.only_external || is_external(path)) &&
           (peer.takes_stale || !has_community(path, routing::kLlgrStale))) {
         view[key] = path;
       }
@@ -460,6 +487,121 @@ TEST_F(OneClient, AChangeCostsTheSameAmongThousandsOfOtherClients) {
     rib.start_export({number}, {kBothFamilies});
   }
   EXPECT_NEAR(cost_of_a_table(2), alone, alone / 100);
+}
+
+TEST_F(OneClient, FlapsBesideASteadyRouteCostAStuckPeerNoMemory) {
+  std::vector<Prefix> prefixes(50);
+  std::ranges::generate(prefixes, [number = 0U]() mutable { return prefix_number(Family::ipv4, number++); });
+  const auto flap = [&](uint32_t round) {
+    for (const uint32_t asn : {1 + 2 * round, 2 + 2 * round})
+      rib.announce(kClient, kTable, path_of({.targets = {target(1)}, .as_path = {asn}}), prefixes);
+    rib.withdraw(kClient, kTable, std::span(prefixes).subspan(1));
+  };
+  flap(0);
+  pull(rib, kOutside, view);
+  const uint64_t before = rib.memory_bytes();
+  for (uint32_t round = 1; round < 200; ++round) flap(round);
+  EXPECT_LT(rib.memory_bytes(), before + 100);
+  EXPECT_EQ(pull(rib, kOutside, view).prefixes, 1);
+}
+
+TEST_F(OneClient, AVpnWithManyMembersCostsNoOtherVpnARoute) {
+  rib.set_memory_limits(4 << 20, 4 << 20);
+  const Prefix prefix = prefix_number(Family::ipv4, 1);
+  const auto add_office = [&](uint32_t rd) {
+    rib.announce(kOutside, {config::RouteDistinguisher{rd}, Family::ipv4}, path_of({{target(2)}}),
+                 {&prefix, 1});
+  };
+  for (uint32_t rd = 100; rd < 200; ++rd) add_office(rd);
+  for (uint32_t member = 10; member < 160; ++member) {
+    rib.add_peer({member}, true);
+    rib.add_interest({member}, target(2));
+    rib.start_export({member}, {kBothFamilies});
+  }
+  rib.sweep(kUnlimited);
+  announce(100, 10);
+  EXPECT_EQ(rib.counts(kClient).received, 100);
+  add_office(200);
+  EXPECT_TRUE(std::ranges::equal(rib.lacking_targets(kOutside), std::set{target(2)}));
+}
+
+TEST_F(OneClient, AVpnThatHasItsShareCanStillChangeTheRoutesThatItHas) {
+  announce(1000, 1);
+  rib.set_memory_limits(rib.memory_bytes() * 23 / 20, 0);
+  announce(1100, 1);
+  const Prefix prefix = prefix_number(Family::ipv4, 1);
+  rib.announce(kClient, kTable, path_of({.targets = {target(1)}, .as_path = {7}}), {&prefix, 1});
+  EXPECT_EQ(rib.counts(kClient).received, 1000);
+}
+
+TEST_F(OneClient, ATargetThatIsImportedAgainLacksNothingOfAPeerWithRtConstraint) {
+  rib.set_memory_limits(1 << 30, 1 << 28);
+  rib.start_export(kOutside, {kBothFamilies | bgp::AfiSafiSet{bgp::AfiSafi::rt_constraint}});
+  rib.add_interest(kClient, target(1));
+  announce(10, 1, kTable, kOutside);
+  rib.remove_interest(kClient, target(1));
+  rib.sweep(kUnlimited);
+  announce(11, 1, kTable, kOutside);  // these were on their way
+  rib.add_interest(kClient, target(1));
+  EXPECT_FALSE(rib.lacks_routes_of(kOutside));
+  EXPECT_EQ(rib.counts(kOutside).received, 11) << "a peer that reads both changes together sends nothing";
+}
+
+TEST_F(OneClient, ItIsSentAStrangersRoutesUnderItsOwnRdAndItsVpnLosesNoneToThem) {
+  for (const bool is_stranger_first : {true, false}) {
+    rib = {};
+    rib.set_memory_limits(1 << 30, 1 << 28);
+    rib.add_peer(kOutside, false);
+    for (const Ipv4Address office : {kClient, Ipv4Address{3}}) {
+      rib.add_peer(office, true);
+      rib.add_interest(office, target(1));
+      rib.start_export(office, {kBothFamilies});
+    }
+    const std::array prefixes{prefix_number(Family::ipv4, 0), prefix_number(Family::ipv4, 1)};
+    if (!is_stranger_first) announce(1, 1);
+    rib.announce(kOutside, kTable, path_of({.targets = {target(2)}, .as_path = {}}), prefixes);
+    if (is_stranger_first) announce(1, 1);
+    rib.sweep(kUnlimited);
+    View at_client;
+    View at_branch;
+    pull(rib, kClient, at_client);
+    pull(rib, {3}, at_branch);
+    EXPECT_TRUE(at_client.contains({kTable.rd, prefixes[1]}));
+    EXPECT_TRUE(at_branch.contains({kTable.rd, prefixes[0]}));
+    EXPECT_EQ(at_branch.size(), 1);
+    rib.withdraw(kOutside, kTable, prefixes);
+    pull(rib, kClient, at_client);
+    EXPECT_TRUE(at_client.empty());
+  }
+}
+
+TEST_F(OneClient, ALostHubLeavesItsTargetsASliceAtATimeAndCanReturnHalfWay) {
+  constexpr uint32_t kSpokes = 5000;
+  const auto add_spoke = [&](uint32_t spoke) {
+    const Prefix prefix = prefix_number(Family::ipv4, spoke);
+    rib.announce(kClient, kTable, path_of({{target(spoke)}}), {&prefix, 1});
+  };
+  rib.add_peer({3}, true);
+  for (const uint32_t spoke : {1U, kSpokes - 1, kSpokes}) rib.add_interest({3}, target(spoke));
+  rib.start_export({3}, {kBothFamilies});
+  for (uint32_t spoke = 1; spoke <= kSpokes; ++spoke) add_spoke(spoke);
+  rib.flush(kClient, Family::ipv4);
+  while (rib.targets_sent_by(kClient).size() == kSpokes) rib.sweep(100 * kMicrosecond);
+  ASSERT_GT(rib.targets_sent_by(kClient).size(), kSpokes - 1000);
+
+  rib.remove_interest({3}, target(kSpokes));
+  for (const uint32_t spoke : {1U, kSpokes - 1, kSpokes}) add_spoke(spoke);
+  rib.sweep(kUnlimited);
+  pull(rib, {3}, view);
+  EXPECT_EQ(view.size(), 2);
+  EXPECT_FALSE(view.contains({kTable.rd, prefix_number(Family::ipv4, kSpokes)}));
+
+  rib.flush(kClient, Family::ipv4);
+  rib.sweep(kUnlimited);
+  pull(rib, {3}, view);
+  rib.sweep(kUnlimited);
+  EXPECT_TRUE(view.empty());
+  EXPECT_EQ(rib.routes_of(kTable), nullptr);
 }
 
 }  // namespace

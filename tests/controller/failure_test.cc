@@ -302,5 +302,16 @@ TEST(Failure, RecoveringHostsGetMostOfTheBudgetAndTheSumNeverExceedsIt) {
   EXPECT_GE(largest, 320'000);
 }
 
+TEST(Failure, TheBudgetGoesToTheRecoveringHostThatHasRoutesWaiting) {
+  TestSite site({.hosts = 4});
+  site.stage.recovery_takes = 1min;
+  site.provision("acme", 12);
+  site.stage.with_budget_to_spare = {"host-1", "host-2", "host-3"};
+  for (const std::string& host : site.names("host")) site.machine(host).kill();
+  for (const std::string& host : site.names("host")) site.start(host);
+  site.run_for(20s);
+  EXPECT_GE(site.scripted("host-0")->recovery_share(), 320'000);
+}
+
 }  // namespace
 }  // namespace perch::controller::test

@@ -58,6 +58,7 @@ struct Stage {
   std::vector<uint64_t> cancelled_queries;
   size_t answer_padding = 0;
   Duration recovery_takes = 2s;
+  std::set<std::string> with_budget_to_spare;
   int copies = 0;
   int report_requests = 0;
   int entries_reported = 0;  // whole ones

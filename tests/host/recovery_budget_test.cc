@@ -34,5 +34,22 @@ TEST(RecoveryBudget, GivesTheOthersTurnsAtATrickle) {
   for (const uint32_t id : {1, 3, 1}) EXPECT_EQ(budget.next_for_trickle(), CustomerId{id});
 }
 
+TEST(RecoveryBudget, KeepsToALowRateAndSaysThatItIsShortOnlyWhileItSends) {
+  RecoveryBudget budget;
+  budget.set_rate(200);
+  budget.set_waiting(kLarge, 900'000);
+  uint32_t sent = 0;
+  Time now{1h};
+  for (; now < Time{1h} + 2s; now += 1ms) {
+    if (now < budget.due_at()) continue;
+    const uint32_t slice = budget.allow(RecoveryBudget::kSlicePrefixes);
+    budget.charge(now, slice);
+    sent += slice;
+  }
+  EXPECT_NEAR(sent, 420, 25);
+  EXPECT_TRUE(budget.is_short(now));
+  EXPECT_FALSE(budget.is_short(now + 2s));
+}
+
 }  // namespace
 }  // namespace perch::host

@@ -26,7 +26,6 @@ def problems_after_the_rollback(world, import_targets):
         return [each["message"] for each in net.problems()]
 
 
-@pytest.mark.known_bug("BD20", "problems_after_the_rollback")
 def test_borders_that_have_every_route_are_not_said_to_lack_any(world):
     assert problems_after_the_rollback(world, ["64500:5"]) == []
 

@@ -54,14 +54,12 @@ def play(world, routes, budget, absent_routers, watch_s):
 
 
 @pytest.mark.parametrize("absent_routers", [True, False], ids=["absent_routers", "control"])
-@pytest.mark.known_bug("LD1", r"play\(world, 900_000, None, absent_routers, 45\) == \[900_000,")
 def test_a_full_table_is_not_withdrawn_under_the_default_budget(world, absent_routers):
     """2 x 900,000 prefixes are 4.5 s of the budget."""
     assert play(world, 900_000, None, absent_routers, 45) == [900_000, 900_000]
 
 
 @pytest.mark.parametrize("absent_routers", [True, False], ids=["absent_routers", "control"])
-@pytest.mark.known_bug("LD1", r"max\(play\(world, 600_000, 100_000, absent_routers, 85\)\) ==")
 def test_the_reflector_keeps_the_table_by_one_border_at_least(world, absent_routers):
     """2 x 600,000 prefixes are 12 s of the budget."""
     assert max(play(world, 600_000, 100_000, absent_routers, 85)) == 600_000

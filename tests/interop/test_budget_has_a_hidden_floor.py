@@ -15,7 +15,6 @@ ROUTES = 200_000
 
 
 @pytest.mark.parametrize("budget", [5_000, 50_000], ids=["low", "control"])
-@pytest.mark.known_bug("LD8", r"0 < rate <= 1\.25 \* budget")
 def test_restarted_sandboxes_keep_to_the_budget(world, budget):
     with closing(Backbone(world, TableRouter, reflector=Bird, hosts=6)) as net:
         site = net.site

@@ -47,7 +47,6 @@ def memory_mb_after_the_flaps(world, steady_of):
         return max(megabytes for _, megabytes in borders)
 
 
-@pytest.mark.known_bug("CR9", "memory_mb_after_the_flaps")
 def test_the_borders_do_not_fill(world):
     assert memory_mb_after_the_flaps(world, lambda group: [f"2001:db8:{group:x}::/64"]) < MEMORY_MB / 4
 

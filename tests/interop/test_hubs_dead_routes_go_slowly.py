@@ -42,7 +42,6 @@ def test_a_lost_hubs_route_is_withdrawn(world, distinct):
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("XD7", "a long step")
 def test_a_lost_hub_takes_short_steps(world):
     _, longest_ms = lose_the_hub(world, distinct=True)
     assert longest_ms <= 5, "a long step"

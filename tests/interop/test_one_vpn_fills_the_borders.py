@@ -18,7 +18,6 @@ CHAIN = {"import_targets": ["64500:7"], "export_targets": ["64500:7"]}
 
 
 @pytest.mark.parametrize("members", [40, 4], ids=["many_members", "control"])
-@pytest.mark.known_bug("LD4", r"assert held\(\) ==")
 def test_a_small_vpn_keeps_its_routes_beside_a_large_one(world, members):
     with closing(BehindBorders(world, reflector=TableReflector, addresses=["100.64.0.1"])) as net:
         site, reflector = net.site, net.reflectors[0]

@@ -53,7 +53,6 @@ def play(world, tables, budget, watch_s):
         return max((announced + withdrawn).values(), default=0)
 
 
-@pytest.mark.known_bug("LD5", r"play\(world, 1, 30_000, 40\) <= 1\.5 \* 30_000")
 def test_a_low_budget_holds(world):
     assert play(world, 1, 30_000, 40) <= 1.5 * 30_000
 
@@ -62,7 +61,6 @@ def test_control_of_a_low_budget(world):
     assert play(world, 1, 100_000_000, 40) == 0
 
 
-@pytest.mark.known_bug("LD5", r"play\(world, 8, None, 55\) <= 1\.5 \* 400_000")
 def test_the_default_budget_holds(world):
     assert play(world, 8, None, 55) <= 1.5 * 400_000
 

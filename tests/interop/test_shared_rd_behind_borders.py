@@ -45,7 +45,6 @@ def prefixes_at_the_branch(world, through_borders):
         return branch.router.prefixes()
 
 
-@pytest.mark.known_bug("BD16", "prefixes_at_the_branch")
 def test_the_banks_offices_keep_each_others_routes_behind_borders(world):
     assert prefixes_at_the_branch(world, through_borders=True) == {SERVERS}
 

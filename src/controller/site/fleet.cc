@@ -410,6 +410,7 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
     node.paths.narrow_peers = std::move(narrow);
   }
   node.full = report.full();
+  node.has_budget_to_spare = report.has_budget_to_spare();
   node.short_of_cpu = report.short_of_cpu();
   node.rpki_problem = absl::CHexEscape(report.rpki().problem());
   node.has_rpki_data = report.rpki().has_data();

@@ -102,8 +102,9 @@ struct Node {
   bool full = false;               // by its own word
   bool overloaded = false;         // likewise
   bool short_of_cpu = false;       // likewise
-  std::set<CustomerId> strays;     // deleted, but it still holds them
-  uint64_t table_bytes = 0;        // of an I/O node's forwarding tables
+  bool has_budget_to_spare = false;
+  std::set<CustomerId> strays;  // deleted, but it still holds them
+  uint64_t table_bytes = 0;     // of an I/O node's forwarding tables
   uint64_t table_capacity_bytes = 0;
   std::string rpki_problem;  // why no cache serves a host
   bool has_rpki_data = false;

@@ -18,6 +18,9 @@ std::map<std::string, uint32_t> fair_shares(const Cell& cell, uint32_t budget) {
     const Process* owner = cell.customers.at(id).serving();
     if (owner && shares.contains(owner->node)) recovering.insert(owner->node);
   }
+  // One with an absent router is recovering for minutes, with nothing to send.
+  const auto has_enough = [&](const std::string& name) { return cell.fleet.find(name)->has_budget_to_spare; };
+  if (!std::ranges::all_of(recovering, has_enough)) std::erase_if(recovering, has_enough);
   const uint32_t for_all = recovering.empty() ? budget : budget / kStandbyDivisor;
   for (auto& [name, share] : shares) {
     share = for_all / static_cast<uint32_t>(shares.size());
@@ -35,7 +38,8 @@ void RecoveryBudget::tick(const Cell& cell) {
   std::erase_if(shares_, [&](const auto& entry) { return !fair.contains(entry.first); });
 
   // What an earlier leader granted is not known. An even share is the likeliest.
-  const auto inherited = static_cast<uint32_t>(shares_.empty() && !fair.empty() ? budget / fair.size() : 0);
+  even_share_ = static_cast<uint32_t>(fair.empty() ? 0 : budget / fair.size());
+  const uint32_t inherited = shares_.empty() ? even_share_ : 0;
   int64_t free = budget;
   for (const auto& [name, wanted] : fair) {
     Share& share = shares_.try_emplace(name, Share{inherited, inherited}).first->second;

@@ -50,7 +50,7 @@ bool Router::takes(const Sent& frame) const {
 
 std::vector<Sent> Router::run_round(Time now) {
   if (!owner_) return {};
-  if (owner_->has_work(true)) owner_->work(now + skew_, 1000, out());
+  if (owner_->has_work(backbone_allowance != 0)) owner_->work(now + skew_, backbone_allowance, out());
   if (owner_->next_deadline() <= now + skew_) owner_->poll(now + skew_, out());
   if (owner_->has_journal()) ship_journal(now, false);
   if (copy_) copy_chunk(now);

@@ -51,6 +51,7 @@ class Router {
 
   // If set, batches go here and not to the shadow.
   std::function<void(Buffer)> divert_journal;
+  uint32_t backbone_allowance = 1000;  // for each slice
 
  private:
   struct Copy {

@@ -1,0 +1,68 @@
+// The budget of recoveries, where the first border's peer outside is a reflector.
+
+#include <gtest/gtest.h>
+
+#include "sites.h"
+
+namespace perch::test {
+namespace {
+
+class Pacing : public Sites {
+ protected:
+  static constexpr uint32_t kTable = 5000;
+
+  void SetUp() override {
+    Sites::SetUp();
+    set_routes(west, kTable);
+    edit_west_borders([](config::Site& site) {
+      site.recovery_updates_per_s = 2000;
+      site.borders->peers[0].role = config::PeerRole::reflector;
+      site.borders->peers[0].vpns = config::Vpns::all;
+    });
+    run_for(5s);
+  }
+
+  uint64_t at_reflector() { return seen_outside()["received"]; }
+
+  void restart_west_after_its_routes_have_gone() {
+    west->crash();
+    run_for(115s);
+    ASSERT_EQ(at_reflector(), kRoutes);
+    west->start_replacement(now, 115s);
+    ASSERT_TRUE(run_until([&] { return borders[0]->owner().summary().routes > kTable; }));
+  }
+};
+
+TEST_F(Pacing, ASandboxNeedsNoAllowanceToSendTheBordersItsTable) {
+  const uint64_t updates = updates_outside();
+  west->crash();
+  west->backbone_allowance = 0;
+  west->start_replacement(now, 0s);
+  run_for(100s);
+  EXPECT_EQ(updates_outside(), updates);
+}
+
+TEST_F(Pacing, ABorderPacesTheRoutesOfARestartThatItNoLongerHad) {
+  restart_west_after_its_routes_have_gone();
+  run_for(2s);
+  EXPECT_NEAR(at_reflector(), kRoutes + 2000, 400);
+  give_shadow(borders[0]);
+  borders[0]->hand_over(now);
+  run_for(4s);
+  EXPECT_EQ(at_reflector(), kRoutes + kTable);
+}
+
+TEST_F(Pacing, NeitherWithdrawalsNorOtherCustomersWaitForThat) {
+  restart_west_after_its_routes_have_gone();
+  run_for(3s);
+  const uint64_t before = at_reflector();
+  set_routes(west_annex, kRoutes + kTable);
+  run_for(200ms);
+  EXPECT_GE(at_reflector(), before + kTable);
+  set_routes(west, 0);
+  run_for(200ms);
+  EXPECT_EQ(at_reflector(), kRoutes + kTable);
+}
+
+}  // namespace
+}  // namespace perch::test
