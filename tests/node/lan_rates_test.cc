@@ -4,6 +4,7 @@
 
 #include "../forwarding/frames.h"
 #include "gate_and_host.h"
+#include "wire/head.h"
 #include "wire/vxlan.h"
 
 namespace perch::node {
@@ -18,30 +19,33 @@ size_t count_sent(GateAndHost& site, const Buffer& part) {
   });
 }
 
+void offer(const GateAndHost& site, const test::Sent& frame) {
+  Buffer datagram(wire::kVxlanHeaderBytes);
+  Writer out(datagram);
+  wire::write_vxlan(out, kLan.vni);
+  append(datagram, frame.bytes);
+  site.gate.deliver(datagram, {kLan.via, 4789}, runtime::Socket::outside);
+}
+
 TEST(Gate, PassesArpAndDhcpBesideAMulticastStream) {
   GateAndHost site(/*host_owns=*/true);
   for (int round = 0; round < 20; ++round) site.run_round();
-  const auto offer = [&](const test::Sent& frame) {
-    Buffer datagram(wire::kVxlanHeaderBytes);
-    Writer out(datagram);
-    wire::write_vxlan(out, kLan.vni);
-    append(datagram, frame.bytes);
-    site.gate.deliver(datagram, {kLan.via, 4789}, runtime::Socket::outside);
-  };
   const wire::Hop to_all{kLan, test::mac(0x99), MacAddress::broadcast()};
-  for (int i = 0; i < 10'000; ++i) offer(test::frame_of(to_all, test::udp({"192.0.2.2", "239.1.1.1", 5004})));
+  for (int i = 0; i < 10'000; ++i)
+    offer(site, test::frame_of(to_all, test::udp({"192.0.2.2", "239.1.1.1", 5004})));
   for (const test::Sent& request :
        {test::arp(to_all, wire::ArpOperation::request, test::ip("192.0.2.2"), test::ip("192.0.2.1")),
         test::frame_of(to_all, test::udp({"0.0.0.0", "255.255.255.255", 67}))}) {
-    offer(request);
+    offer(site, request);
     EXPECT_EQ(count_sent(site, request.bytes), 1);
   }
 }
 
-TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
+void expect_copies_to_be_paced(wire::RecordKind kind) {
   constexpr uint16_t kFrames = 30;
   constexpr uint32_t kSwitches = 256;
   GateAndHost site(/*host_owns=*/true, [](config::Router& router) {
+    router.site.forwarding = config::Forwarding::host;
     for (uint32_t number = 1; number < kSwitches; ++number)
       router.customer.circuits[0].switches.push_back({{100 + number}, 4789});
   });
@@ -50,11 +54,19 @@ TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
     const Buffer frame = test::frame_of({kLan, MacAddress{{2}}, test::mac(0x77)},
                                         test::udp({"192.0.2.1", "192.0.2.2", 68, number}))
                              .bytes;
-    Buffer record(wire::RecordHeader::kBytes + frame.size());
+    Buffer payload;
+    if (kind == wire::RecordKind::splice) {
+      offer(site,
+            test::frame_of({kLan, test::mac(0x99), MacAddress{{2}}}, test::udp({"10.1.0.1", "192.0.2.2"})));
+      payload.resize(wire::Splice::kBytes);
+      Writer splice(payload);
+      wire::write(splice, wire::Splice{wire::Ticket{number}, 50, 60});
+    }
+    append(payload, frame);
+    Buffer record(wire::RecordHeader::kBytes + payload.size());
     Writer out(record);
-    Writer(wire::write(out, {wire::RecordKind::frame, GateAndHost::kCustomer, Epoch{2}, {kLan.vni}},
-                       frame.size()))
-        .bytes(frame);
+    Writer(wire::write(out, {kind, GateAndHost::kCustomer, Epoch{2}, {kLan.vni}}, payload.size()))
+        .bytes(payload);
     site.gate.deliver(site.gate.bundle_from(GateAndHost::kHost.incarnation, record));
   }
   const Buffer client = copy_of(test::mac(0x77).octets);
@@ -65,6 +77,11 @@ TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
     copies = count_sent(site, client);
   }
   EXPECT_EQ(copies, kFrames * kSwitches);
+}
+
+TEST(Gate, PacesTheCopiesOfAUnicastFrameWhoseSwitchIsUnknown) {
+  expect_copies_to_be_paced(wire::RecordKind::frame);
+  expect_copies_to_be_paced(wire::RecordKind::splice);
 }
 
 }  // namespace

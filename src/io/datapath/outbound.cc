@@ -16,9 +16,14 @@ std::optional<wire::Ticket> ticket_in(const wire::Record& record) {
   return wire::Ticket{Reader(record.payload).u32()};
 }
 
-[[gnu::noinline]] void capture_leaving(Time now, const Outbound::Leaver& leaver, Bytes start, Bytes rest) {
+Buffer joined(Bytes start, Bytes rest) {
   Buffer whole = copy_of(start);
   append(whole, rest);
+  return whole;
+}
+
+[[gnu::noinline]] void capture_leaving(Time now, const Outbound::Leaver& leaver, Bytes start, Bytes rest) {
+  const Buffer whole = joined(start, rest);
   leaver.customer->capture->add(now, Capture::Direction::out, {leaver.record.header.port, whole});
 }
 
@@ -173,13 +178,17 @@ void Outbound::splice(Time now, const node::Bundle& bundle, const Leaver& leaver
   if (to > place->size || in.remaining() + to - from > wire::kMaxPayloadBytes) return drop(Drop::malformed);
   const bool is_deferred = in.empty() && wire::Splice{ticket, from, to} == wire::Splice::deferring(ticket);
   if (!is_deferred) customer.count_received(place->frame());
-  if (to == 0 && !in.empty() && is_wide_broadcast(leaver, Reader(in).rest())) [[unlikely]] {
-    broadcast(now, leaver, in.rest(),
-              {bundle.from->incarnation(), leaver.record.header.epoch, bundle.expires_at});
-  } else if (!in.empty()) {
+  if (!in.empty()) {
     // Only the fast path uses the parked payload, and it sends no verdict.
     if (to != 0) customer.counters.count_forwarded();
-    send(now, leaver, in.rest(), place->bytes().first(to).subspan(from));
+    const Bytes start = in.rest();
+    const Bytes rest = place->bytes().first(to).subspan(from);
+    if (is_wide_broadcast(leaver, start)) [[unlikely]] {
+      broadcast(now, leaver, joined(start, rest),
+                {bundle.from->incarnation(), leaver.record.header.epoch, bundle.expires_at});
+    } else {
+      send(now, leaver, start, rest);
+    }
   } else if (wire::Splice{ticket, from, to} == wire::Splice::keeping(ticket)) {
     dispatcher_.grant(customer, *bundle.from, ticket);
     if (leaver.record.header.port == wire::kAlwaysSequel)
