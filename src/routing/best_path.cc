@@ -31,6 +31,8 @@ class Contest {
 
   // MEDs compare only between routes from the same neighbouring AS.
   void keep_lowest_meds() {
+    const auto med_of = [](const Candidate& c) { return c.path->merit.med; };
+    if (std::ranges::adjacent_find(left_, std::not_equal_to(), med_of) == left_.end()) return;
     sort([](const Candidate& c) { return std::pair(c.path->merit.neighbour, c.path->merit.med); });
     const Merit* lowest = nullptr;
     drop(Step::med, [&](const Candidate& candidate) {

@@ -151,6 +151,37 @@ Held<Entry> Paths::entry_of(PathIds paths, uint8_t max_paths) {
   return {*this, entry_of(intern(PathList{std::move(paths), max_paths}).leak())};
 }
 
+// Only for the paths of other PEs, which are what makes a list long. One that loses to the best can matter in
+// two ways: it shares the traffic, or its MED rules out a path that would otherwise win or share it.
+bool Paths::keeps_choice(ListId id, PathId removed, PathId added, uint8_t max_paths) const {
+  const PathList& list = (*this)[id];
+  if (list.max_paths != max_paths || list.best == kNoPath || !is_fresh(source_of(list.best))) return false;
+  const auto is_of_no_account = [&](PathId path) {
+    if (path == kNoPath) return true;
+    if (path == list.best || is_own(source_of(path))) return false;
+    const Choice duel = choose(*this, std::array{list.best, path}, max_paths);
+    if (duel.best != list.best || duel.forwards[1] || duel.lost_at[1] == Step::distance) return false;
+    if (duel.lost_at[1] < Step::med) return true;
+    if (hops(list.hops).size() > 1) return false;
+    const Merit& merit = (*this)[path].merit;
+    return path != removed || std::ranges::none_of(list.paths, [&](PathId other) {
+             return (*this)[other].merit.neighbour == merit.neighbour && (*this)[other].merit.med > merit.med;
+           });
+  };
+  return is_of_no_account(added) && is_of_no_account(removed);
+}
+
+Held<Entry> Paths::entry_like(ListId model, PathIds paths) {
+  PathList list = (*this)[model];
+  list.paths = std::move(paths);
+  list.carries_targets.reset();
+  Held<ListId> id = add<ListId>(std::move(list), [&](PathList& added) {
+    for (const PathId path : added.paths) retain(path);
+    retain(added.hops.several());
+  });
+  return {*this, entry_of(std::move(id).leak())};
+}
+
 uint64_t Paths::allocated_bytes() const {
   return heap_bytes_ + std::apply([](const auto&... pool) { return (pool.allocated_bytes() + ...); }, pools_);
 }

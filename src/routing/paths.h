@@ -262,6 +262,10 @@ class Paths {
 
   // For any number of paths, in the order of their names.
   Held<Entry> entry_of(PathIds paths, uint8_t max_paths);
+  // Whether a list's choice is sure to stand without one path and with another; either may be kNoPath. If so,
+  // entry_like() spares judging all of them again.
+  [[nodiscard]] bool keeps_choice(ListId id, PathId removed, PathId added, uint8_t max_paths) const;
+  Held<Entry> entry_like(ListId model, PathIds paths);
   [[nodiscard]] Entry entry_of(PathId path) const { return {path, (*this)[path].hops()}; }
   [[nodiscard]] Entry entry_of(ListId list) const { return {list, (*this)[list].hops}; }
 

@@ -7,6 +7,8 @@ namespace perch::routing {
 namespace {
 
 constexpr Cost kListedPathCost = 60;  // to copy, hash and compare it with the others
+constexpr Cost kCopiedPathCost = 15;  // only to copy and hash it
+constexpr size_t kShortList = 4;
 
 // As a rule they do when a second reflector sends the same route. Whether a packet from the backbone may go
 // back to it depends on the route's targets.
@@ -64,10 +66,16 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
 Held<Entry> RouteWriter::with_path(Entry entry, PathName name, PathId path) {
   const auto name_of = [&](PathId id) { return table_.paths.source_of(id).name(); };
   PathIds paths = table_.paths.paths_of(entry);
-  table_.spent += kListedPathCost * paths.size();
+  const size_t listed = paths.size();
   auto place = std::ranges::lower_bound(paths, name, {}, name_of);
-  if (place != paths.end() && name_of(*place) == name) place = paths.erase(place);
+  const PathId removed = place != paths.end() && name_of(*place) == name ? *place : kNoPath;
+  if (removed != kNoPath) place = paths.erase(place);
   if (path != kNoPath) paths.insert(place, path);
+  if (paths.size() > kShortList && table_.paths.keeps_choice(entry.list(), removed, path, table_.max_paths)) {
+    table_.spent += kCopiedPathCost * paths.size();
+    return table_.paths.entry_like(entry.list(), std::move(paths));
+  }
+  table_.spent += kListedPathCost * listed;
   return table_.paths.entry_of(std::move(paths), table_.max_paths);
 }
 
@@ -79,8 +87,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   if (to.empty()) table_.entries.erase(prefix);
   table_.paths.retain(to);
   table_.paths.release(from);
-  count(from, prefix.family(), -1);
-  count(to, prefix.family(), 1);
+  count(from, to, prefix.family());
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
@@ -88,20 +95,39 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   if (step_.changes_vpn_space) request_recheck(table_, prefix);
 }
 
-void RouteWriter::count(Entry entry, Family family, int sign) {
-  if (entry.is_list()) table_.spent += kListedPathCost / 6 * table_.paths[entry.list()].paths.size();
-  table_.paths.for_each_path(entry, [&](PathId id) {
-    const Path& path = table_.paths[id];
-    const Source& source = table_.paths[path.source];
-    if (source.peer == kNoPeer) return;
-    table_.next_hops.count_paths(source, sign);
-    Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
-    tally.received += sign;
-    const int accepted = path.verdict.accepted() ? sign : 0;
-    tally.accepted += accepted;
-    table_.routes += sign;
-    table_.count_next_hop(source.via, sign, accepted);
-  });
+// Two lists differ in a few neighbouring paths as a rule, and only those are counted.
+void RouteWriter::count(Entry from, Entry to, Family family) {
+  const Paths& paths = table_.paths;
+  if (!from.is_list() || !to.is_list()) {
+    paths.for_each_path(from, [&](PathId id) { count(id, family, -1); });
+    paths.for_each_path(to, [&](PathId id) { count(id, family, 1); });
+    return;
+  }
+  std::span<const PathId> gone = paths[from.list()].paths;
+  std::span<const PathId> added = paths[to.list()].paths;
+  const auto [first_gone, first_added] = std::ranges::mismatch(gone, added);
+  gone = {first_gone, gone.end()};
+  added = {first_added, added.end()};
+  const auto [last_gone, last_added] =
+      std::mismatch(gone.rbegin(), gone.rend(), added.rbegin(), added.rend());
+  gone = {gone.begin(), last_gone.base()};
+  added = {added.begin(), last_added.base()};
+  table_.spent += kListedPathCost / 6 * (gone.size() + added.size());
+  for (const PathId id : gone) count(id, family, -1);
+  for (const PathId id : added) count(id, family, 1);
+}
+
+void RouteWriter::count(PathId id, Family family, int sign) {
+  const Path& path = table_.paths[id];
+  const Source& source = table_.paths[path.source];
+  if (source.peer == kNoPeer) return;
+  table_.next_hops.count_paths(source, sign);
+  Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
+  tally.received += sign;
+  const int accepted = path.verdict.accepted() ? sign : 0;
+  tally.accepted += accepted;
+  table_.routes += sign;
+  table_.count_next_hop(source.via, sign, accepted);
 }
 
 void RouteWriter::log(const Prefix& prefix) {

@@ -33,7 +33,8 @@ class RouteWriter {
   void plan(Entry from, Held<Entry> to);
   Held<Entry> with_path(Entry entry, PathName name, PathId path);
   void take_step(const Prefix& prefix, uint64_t& cell);
-  void count(Entry entry, Family family, int sign);
+  void count(Entry from, Entry to, Family family);
+  void count(PathId id, Family family, int sign);
   void log(const Prefix& prefix);
   void publish_change();
 

@@ -27,7 +27,6 @@ def seconds_to_learn_all_offices(world, other_prefixes):
         return took
 
 
-@pytest.mark.known_bug("CR10", "seconds_to_learn_all_offices")
 def test_shared_prefixes_are_learned_as_fast_as_others(world):
     assert seconds_to_learn_all_offices(world, lambda own: ["0.0.0.0/0", "192.168.1.0/24"]) < 10
 

@@ -4,6 +4,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
+#include "routing/best_path.h"
+
 namespace perch::routing {
 namespace {
 
@@ -64,6 +67,40 @@ TEST_F(PathsTest, AListKeepsWhetherItCarriesTheTargetsUntilTheyChange) {
   EXPECT_EQ(paths[two_hops].carries_targets, true);
   EXPECT_TRUE(paths.carries_all(paths.entry_of(one_hop), both));
   EXPECT_FALSE(paths.carries_all(paths.entry_of(two_hops), both));
+}
+
+TEST_F(PathsTest, MostChangesOfALongListKeepItsChoiceAndNoneIsWronglySaidTo) {
+  Random random{1};
+  const auto draw = [&](uint64_t limit) { return static_cast<uint32_t>(random.below(limit)); };
+  const auto office = [&](uint32_t number) {
+    Source source;
+    source.peer = PeerId{1};
+    source.protocol = Protocol::ibgp;
+    source.via.next_hop = {NextHop::Kind::backbone, IpAddress::from(Ipv4Address{1 + draw(3)})};
+    source.via.router_id = Ipv4Address{draw(50)};
+    source.via.rd = config::RouteDistinguisher{number};
+    Path added;
+    added.source = paths.intern(source).leak();
+    added.received = paths.intern(PackedAttributes(Attributes())).leak();
+    return paths.intern(added, Merit{.local_pref = 100 + draw(2), .med = draw(3), .neighbour = draw(4)})
+        .leak();
+  };
+  for (const uint8_t max_paths : {1, 2}) {
+    PathIds all;
+    while (all.size() < 20) all.push_back(office(all.size()));
+    int kept = 0;
+    for (uint32_t number = 20; number < 5000; ++number) {
+      const ListId before = paths.intern(PathList{all, max_paths}).leak();
+      const PathId added = office(number);
+      const PathId removed = std::exchange(all[draw(all.size())], added);
+      if (!paths.keeps_choice(before, removed, added, max_paths)) continue;
+      ++kept;
+      const Choice choice = choose(paths, all, max_paths);
+      ASSERT_EQ(choice.best, paths[before].best);
+      ASSERT_TRUE(std::ranges::equal(choice.hops, paths.hops(paths[before].hops)));
+    }
+    EXPECT_GT(kept, max_paths == 1 ? 2500 : 1000);
+  }
 }
 
 }  // namespace

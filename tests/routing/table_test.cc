@@ -389,5 +389,20 @@ TEST_F(TableTest, ACopyWithAChunkMissingIsRefused) {
   }
 }
 
+TEST_F(TableTest, AnotherOfficeOfAPrefixThatThousandsShareIsNotJudgedWithThemAll) {
+  const PeerId reflector = add_peer(Protocol::ibgp);
+  const auto cost_of_office = [&](uint32_t number) {
+    const Cost before = table.spent();
+    Via via{.next_hop = {NextHop::Kind::backbone, IpAddress::from(Ipv4Address{1 + number % 200})}};
+    via.rd = config::RouteDistinguisher{number};
+    table.announce(reflector, via, through({1}), std::vector{kPrefix});
+    return table.spent() - before;
+  };
+  for (uint32_t number = 1; number < 3000; ++number) cost_of_office(number);
+  EXPECT_LT(cost_of_office(3000), 60 * kMicrosecond);
+  EXPECT_EQ(table.routes(), 3000);
+  EXPECT_EQ(table.remote_pes().size(), 200);
+}
+
 }  // namespace
 }  // namespace perch::routing::testing
