@@ -52,7 +52,10 @@ class IoNode final : public node::Member {
       : Member(settings, proto::ROLE_IO, network),
         fib_(fib),
         on_control_round_(std::move(on_control_round)),
-        egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {}
+        egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {
+    egress_.follow(reachability_.advice());
+    reachability_.set_detour_listener(settings.set_source_ports);
+  }
 
  private:
   void on_outside(Time now, const Datagram& datagram) override { inbound_.on_datagram(now, datagram); }

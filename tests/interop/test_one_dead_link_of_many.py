@@ -87,7 +87,6 @@ def resets_after_one_link_dies(world, bfd, links, carries_session=True):
 
 @pytest.mark.parametrize("bfd, links", [(False, 16), (True, 4)],
                          ids=["hold-time-9-s-16-links", "bfd-3x1000-ms-4-links"])
-@pytest.mark.known_bug("PB3", "resets_after_one_link_dies")
 def test_one_dead_link_resets_no_session(world, bfd, links):
     assert resets_after_one_link_dies(world, bfd, links) == 0
 

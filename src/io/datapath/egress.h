@@ -5,6 +5,7 @@
 
 #include "config/circuit.h"
 #include "io/datapath/drops.h"
+#include "io/underlay/source_ports.h"
 #include "runtime/node.h"
 #include "wire/ecn.h"
 #include "wire/ethernet.h"
@@ -20,6 +21,8 @@ class Egress {
   Egress(const Egress&) = delete;
   Egress& operator=(const Egress&) = delete;
 
+  void follow(const PathAdvice& advice) { advice_ = &advice; }
+
   // The frames that are added from here on were found fresh at this time.
   void note_check(Time at) {
     last_check_ = at;
@@ -32,11 +35,13 @@ class Egress {
     const size_t tag_bytes = tag_bytes_of(circuit);
     const MutableBytes room = add_room(framing, to, circuit, tag_bytes + size, traffic_class);
     write(room.subspan(tag_bytes));
+    if (traffic_class >= wire::kNetworkControl && framing == config::Framing::plain) [[unlikely]]
+      return finish_control_frame(to, circuit, traffic_class, room);
     wire::insert_tags(room, circuit, traffic_class);
   }
 
   // For the plain frame that has just been added.
-  void set_flow(uint64_t hash) { batch_.set_flow(hash); }
+  void set_flow(uint64_t hash) { batch_.set_flow(flow_ = hash); }
 
   void flush() {
     batch_.flush();
@@ -56,12 +61,16 @@ class Egress {
     return wire::add_bundled_frame_within(limit, batch_, to, vni, size, dscp);
   }
 
+  void finish_control_frame(Endpoint to, CircuitKey circuit, uint8_t traffic_class, MutableBytes room);
   void send(std::span<const Datagram> datagrams);
 
   runtime::Network& network_;
   const wire::SwitchMtus& mtus_;
   Drops& drops_;
+  const PathAdvice* advice_ = nullptr;
   wire::Batcher batch_;
+  std::vector<Datagram> diverted_;
+  uint64_t flow_ = 0;          // of the latest frame that had one
   Time first_check_ = kNever;  // of the frames in the batch
   Time last_check_ = kNever;
 };

@@ -40,7 +40,7 @@ void EchoSender::use_next_address() {
 }
 
 void EchoSender::send(const ProbeTarget& gateway, MacAddress from, MacAddress to, uint8_t number,
-                      size_t mtu) {
+                      uint8_t flow_port, size_t mtu) {
   constexpr size_t kUdpBytes = wire::kUdpHeaderBytes + kPayloadBytes;
   const IpAddress own = IpAddress::from(addresses_.at(in_use_));
   const size_t packet_bytes = std::max(mtu, wire::ip_header_bytes(Family::ipv4) + kUdpBytes);
@@ -57,20 +57,11 @@ void EchoSender::send(const ProbeTarget& gateway, MacAddress from, MacAddress to
   out.u64(secret_);
   ++sent_;
   if (mtu == 0) {
-    unsent_.emplace_back(gateway.its_switch, std::move(datagram));
+    unsent_.push_back({gateway.its_switch, std::move(datagram), flow_port});
   } else {
     network_.send_unfragmented(runtime::Socket::outside,
                                {gateway.its_switch, datagram, wire::kNetworkControl});
   }
-}
-
-void EchoSender::flush() {
-  if (unsent_.empty()) return;
-  const uint8_t flow_port = Datagram::flow_port_for(mix(sent_));
-  std::vector<Datagram> datagrams;
-  for (const auto& [to, bytes] : unsent_) datagrams.push_back({to, bytes, wire::kNetworkControl, flow_port});
-  network_.send(runtime::Socket::outside, datagrams);
-  unsent_.clear();
 }
 
 }  // namespace perch::io

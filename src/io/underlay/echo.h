@@ -48,8 +48,9 @@ class EchoSender {
 
   // At the next flush(), or at once if it is padded to the length of a frame with an IP packet of `mtu`
   // bytes.
-  void send(const ProbeTarget& gateway, MacAddress from, MacAddress to, uint8_t number, size_t mtu = 0);
-  void flush();
+  void send(const ProbeTarget& gateway, MacAddress from, MacAddress to, uint8_t number, uint8_t flow_port,
+            size_t mtu = 0);
+  void flush() { send_all(network_, unsent_); }
 
   [[nodiscard]] bool has_sent(const Echo& echo) const { return echo.secret == secret_; }
   [[nodiscard]] uint64_t sent() const { return sent_; }
@@ -59,7 +60,7 @@ class EchoSender {
   uint64_t secret_;
   std::map<CustomerId, Ipv4Address> addresses_;
   CustomerId in_use_{};  // among those, if there are any
-  std::vector<std::pair<Endpoint, Buffer>> unsent_;
+  std::vector<UnsentProbe> unsent_;
   uint64_t sent_ = 0;
 };
 

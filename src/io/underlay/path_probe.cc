@@ -66,19 +66,25 @@ MacAddress probe_mac(std::string_view node, Ipv4Address its_switch) {
   return mac;
 }
 
-void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
-                       std::optional<MacAddress> to) {
-  ++sent_;
-  unsent_.emplace_back(target.its_switch, make_probe(target, from, reply_to, to));
+void send_all(runtime::Network& network, std::vector<UnsentProbe>& probes) {
+  if (probes.empty()) return;
+  std::vector<Datagram> datagrams;
+  for (const auto& [to, bytes, flow_port] : probes)
+    datagrams.push_back({to, bytes, wire::kNetworkControl, flow_port});
+  network.send(runtime::Socket::outside, datagrams);
+  probes.clear();
 }
 
-// Probes use the same source ports as customers' flows, so a dead member of a bonded link shows as loss.
+void ProbeSender::send(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
+                       std::optional<MacAddress> to, std::optional<uint8_t> flow_port) {
+  ++sent_;
+  unsent_.push_back({target.its_switch, make_probe(target, from, reply_to, to),
+                     flow_port.value_or(Datagram::flow_port_for(mix(flushes_)))});
+}
+
 void ProbeSender::flush() {
-  const uint8_t flow_port = Datagram::flow_port_for(mix(++flushes_));
-  std::vector<Datagram> datagrams;
-  for (const auto& [to, bytes] : unsent_) datagrams.push_back({to, bytes, wire::kNetworkControl, flow_port});
-  if (!datagrams.empty()) network_.send(runtime::Socket::outside, datagrams);
-  unsent_.clear();
+  ++flushes_;
+  send_all(network_, unsent_);
 }
 
 void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to,

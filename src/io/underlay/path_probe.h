@@ -54,6 +54,15 @@ inline bool has_probe_destination(Bytes frame) {
   return frame.size() >= wire::kEthernetHeaderBytes && load_be<uint16_t>(frame.data()) == kProbeMacPrefix;
 }
 
+struct UnsentProbe {
+  Endpoint to;
+  Buffer bytes;
+  uint8_t flow_port = 0;
+};
+
+// Leaves the list empty.
+void send_all(runtime::Network& network, std::vector<UnsentProbe>& probes);
+
 // Sends plain VXLAN, which every switch takes, even one that takes bundles too.
 class ProbeSender {
  public:
@@ -61,7 +70,7 @@ class ProbeSender {
 
   // At the next flush(); by broadcast unless `to` is given.
   void send(const ProbeTarget& target, MacAddress from, MacAddress reply_to,
-            std::optional<MacAddress> to = {});
+            std::optional<MacAddress> to = {}, std::optional<uint8_t> flow_port = {});
   void flush();
 
   // At once, in a frame as long as that of an IP packet of `mtu` bytes.
@@ -71,7 +80,7 @@ class ProbeSender {
 
  private:
   runtime::Network& network_;
-  std::vector<std::pair<Endpoint, Buffer>> unsent_;
+  std::vector<UnsentProbe> unsent_;
   uint64_t flushes_ = 0;
   uint64_t sent_ = 0;
 };

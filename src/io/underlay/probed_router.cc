@@ -9,12 +9,15 @@ constexpr Duration kLongestRoundTrip = 1s;
 
 }  // namespace
 
-uint8_t ProbedRouter::note_probe(Time now, Duration slack, Random& random) {
+ProbedRouter::Source ProbedRouter::note_probe(Time now, Duration slack, Random& random, SourcePorts& ports) {
+  std::optional<uint8_t> trial;
   if (is_overdue(now)) misses_ = std::min(misses_ + 1, kMissesUntilSilent);
   if (overdue_at_ == kNever) {
     previous_address_ = address_;
     address_ = static_cast<uint8_t>((address_ + 1 + random.below(kProbeAddresses - 1)) % kProbeAddresses);
     previous_ = std::exchange(present_, {});
+    if (has_answered()) trial = ports.next_for_trial();
+    previous_port_on_trial_ = std::exchange(port_on_trial_, trial);
     asked_at_ = now;
     overdue_at_ = now + timeout(slack);
   }
@@ -22,7 +25,7 @@ uint8_t ProbedRouter::note_probe(Time now, Duration slack, Random& random) {
   ++present_.lost;
   distrust_ = std::max(distrust_ - 1, 0);
   used_at_[address_] = now;
-  return address_;
+  return {address_, trial ? *trial : ports.next_for_retry()};
 }
 
 ProbedRouter::Reply ProbedRouter::take_reply(Time now, uint8_t address, std::optional<MacAddress> from) {
@@ -47,7 +50,8 @@ ProbedRouter::Reply ProbedRouter::take_reply(Time now, uint8_t address, std::opt
   if (from) mac_ = from;
   overdue_at_ = kNever;
   proven_at_ = asked_at_;
-  return {.was_awaited = true, .settled = std::exchange(previous_, {})};
+  return {
+      .was_awaited = true, .settled = std::exchange(previous_, {}), .settled_port = previous_port_on_trial_};
 }
 
 }  // namespace perch::io

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "io/underlay/path_probe.h"
+#include "io/underlay/source_ports.h"
 #include "node/link_verdict.h"
 
 namespace perch::io {
@@ -23,12 +24,18 @@ class ProbedRouter {
     bool was_awaited = false;
     // If the reply shows that the path works now: what became of the probes from the address before.
     std::optional<node::ProbeCount> settled;
+    std::optional<uint8_t> settled_port;  // that was on trial with the first of them
   };
 
   explicit ProbedRouter(const ProbeTarget& its_target) : target(its_target) {}
 
-  // Returns the number of the address to send it from. A probe that follows an overdue one makes that a miss.
-  uint8_t note_probe(Time now, Duration slack, Random& random);
+  // Returns the numbers of the address and port to send it from. A probe that follows an overdue one makes
+  // that a miss.
+  struct Source {
+    uint8_t address = 0;
+    uint8_t port = 0;
+  };
+  Source note_probe(Time now, Duration slack, Random& random, SourcePorts& ports);
   // An echo has no `from`.
   Reply take_reply(Time now, uint8_t address, std::optional<MacAddress> from);
 
@@ -68,6 +75,8 @@ class ProbedRouter {
   std::array<Time, kProbeAddresses> used_at_{};
   node::ProbeCount present_;
   node::ProbeCount previous_;
+  std::optional<uint8_t> port_on_trial_;
+  std::optional<uint8_t> previous_port_on_trial_;
   int misses_ = 0;
   int64_t answers_since_miss_ = INT32_MAX;
   int distrust_ = 0;                    // in probes

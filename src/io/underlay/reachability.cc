@@ -56,6 +56,8 @@ void Reachability::set_switches(Time now, const proto::Switches& switches) {
     urgent_.erase({entry.due_at, address});
     paced_.erase({entry.due_at, address});
     overdue_.erase(address);
+    advice_.in_doubt.erase(address);
+    if (entry.path.ports().dead() != 0) set_detours(entry.path.routers().front().target.its_switch, {});
   }
   std::erase_if(carries_traffic_until_, [now](const auto& entry) { return now >= entry.second; });
   mtus_have_changed_ |= !before.empty();
@@ -141,7 +143,11 @@ void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchP
   SwitchPath& path = entry.path;
   const SwitchPath::Findings before = path.findings();
   const int64_t measured = path.measurement().count.sent;
+  const uint32_t dead_ports = path.ports().dead();
   action(path);
+  if (path.ports().dead() != dead_ports) set_detours(path.routers().front().target.its_switch, path.ports());
+  advice_.in_doubt.erase(its_switch);
+  if (path.is_in_doubt()) advice_.in_doubt.insert(its_switch);
   if (path.findings() != before) note_changes(its_switch, before, path.findings());
   if (path.measurement().count.sent != measured) unreported_.insert(its_switch);
   has_core_news_ |= path.is_of_core();
@@ -154,6 +160,13 @@ void Reachability::update(Ipv4Address its_switch, absl::FunctionRef<void(SwitchP
   const bool is_urgent =
       entry.is_for_bfd || path.is_of_core() || path.is_hurried() || path.findings().is_stale;
   (is_urgent ? urgent_ : paced_).emplace(entry.due_at, its_switch);
+}
+
+void Reachability::set_detours(Endpoint its_switch, const SourcePorts& ports) {
+  const Detours detours = ports.detours();
+  advice_.detours.erase(its_switch.address);
+  if (ports.dead() != 0) advice_.detours.emplace(its_switch.address, detours);
+  if (on_detours_) on_detours_(its_switch, detours);
 }
 
 bool Reachability::on_reply(Time now, const wire::Frame& frame, bool is_bundled) {

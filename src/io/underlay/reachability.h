@@ -96,6 +96,11 @@ class Reachability {
     return std::exchange(returns_, {});
   }
 
+  [[nodiscard]] const PathAdvice& advice() const { return advice_; }
+  // For the kernel program, which cannot read that.
+  using DetourListener = std::function<void(Endpoint its_switch, std::span<const uint8_t> detours)>;
+  void set_detour_listener(DetourListener listener) { on_detours_ = std::move(listener); }
+
   [[nodiscard]] const wire::SwitchMtus& mtus() const { return mtus_; }
   [[nodiscard]] bool take_change_of_mtus();
 
@@ -126,6 +131,7 @@ class Reachability {
   void note_reply_on_core(const wire::Frame& frame);
   void take_turn(Time now, Ipv4Address its_switch);
   void share_out(Time now, Ipv4Address its_switch);
+  void set_detours(Endpoint its_switch, const SourcePorts& ports);
   void review_core(Time now);
   void note_changes(Ipv4Address its_switch, const SwitchPath::Findings& from, const SwitchPath::Findings& to);
   void describe_path(Ipv4Address its_switch, proto::SwitchPath& entry) const;
@@ -147,6 +153,8 @@ class Reachability {
   absl::flat_hash_set<Ipv4Address> overdue_;  // and not down, with no frame from there since the last probe
   std::map<Ipv4Address, Time> carries_traffic_until_;  // of the switches that have never answered
   wire::SwitchMtus mtus_;
+  PathAdvice advice_;
+  DetourListener on_detours_;
 
   std::map<Ipv4Address, Duration> demands_;
   int io_nodes_ = 1;

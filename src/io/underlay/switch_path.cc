@@ -163,14 +163,17 @@ void SwitchPath::on_reply(Time now, ProbedRouter& router, uint8_t address, std::
   if (address >= kProbeAddresses) return mtu_.on_padded_reply(router, address);
   const bool has_missed = router.misses() > 0;
   const bool spans_outage = router.proven_at() < returned_at_;
-  const auto [was_awaited, settled] = router.take_reply(now, address, from);
+  const auto [was_awaited, settled, port] = router.take_reply(now, address, from);
   if (was_awaited && router.is_in_use) --count_.lost;
   if (was_awaited) heard_at_ = now;
   if (!settled) return;
   if (from) router.is_echoed = false;  // ARP has been answered where echoes were not
   router.is_in_use = true;
   on_answer(now, router, socket);
-  if (settled->lost == 0 || !socket.has_overflowed(now)) count_losses(now, *settled, spans_outage);
+  if (settled->lost == 0 || !socket.has_overflowed(now)) {
+    count_losses(now, *settled, spans_outage);
+    if (port) ports_.note_trial(*port, settled->lost > 0);
+  }
   review_mtu(now, router, has_missed);
 }
 
@@ -353,7 +356,7 @@ const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
 
 ProbedRouter* SwitchPath::send_padded(Time now) {
   return mtu_.send(now, routers_, [this](const ProbedRouter& to, uint8_t address, size_t mtu) {
-    if (to.is_echoed) return echoes_.send(to.target, mac_, to.mac(), address, mtu);
+    if (to.is_echoed) return echoes_.send(to.target, mac_, to.mac(), address, /*flow_port=*/0, mtu);
     out_.send_padded(to.target, numbered_probe_mac(mac_, address), to.probe_destination(), mtu);
   });
 }
@@ -366,7 +369,8 @@ Time SwitchPath::trial_echo_at() const {
 void SwitchPath::send_trial_echoes(Time now) {
   tried_echoes_at_ = now;
   for (const ProbedRouter& router : routers_) {
-    if (awaits_trial_echo(router)) echoes_.send(router.target, mac_, router.mac(), kTrialEcho);
+    if (awaits_trial_echo(router))
+      echoes_.send(router.target, mac_, router.mac(), kTrialEcho, ports_.next_for_retry());
   }
 }
 
@@ -455,15 +459,15 @@ void SwitchPath::probe_for_gate(Time now, uint32_t router_digest, int credit) {
 
 void SwitchPath::probe(Time now, ProbedRouter& router) {
   if (router.is_in_use) count_ = {count_.sent + 1, count_.lost + 1};
-  const uint8_t address = router.note_probe(now, slack_, random_);
+  const auto [address, port] = router.note_probe(now, slack_, random_, ports_);
   if (router.is_echoed) {
     if (router.misses() == kMissesUntilEchoIsDoubted) echoes_.use_next_address();
-    echoes_.send(router.target, mac_, router.mac(), address);
+    echoes_.send(router.target, mac_, router.mac(), address, port);
     if (router.misses() < kMissesUntilEchoIsDoubted || !is_arp_due(now, router)) return;
   }
   router.arp_sent_at = now;
   const MacAddress from = numbered_probe_mac(mac_, address);
-  out_.send(router.target, from, from, router.probe_destination());
+  out_.send(router.target, from, from, router.probe_destination(), port);
 }
 
 void SwitchPath::expect_reply(Time now, const ProbedRouter& router) {

@@ -101,6 +101,11 @@ class SwitchPath {
   [[nodiscard]] bool is_overdue() const { return is_overdue_; }
   [[nodiscard]] bool is_hurried() const { return evidence_credit_ > 0; }
   [[nodiscard]] int credit() const;
+  [[nodiscard]] const SourcePorts& ports() const { return ports_; }
+  [[nodiscard]] bool is_in_doubt() const {
+    return has_ever_answered() && found_.state != PathState::down &&
+           (is_overdue_ || samples_wanted_ > 0 || found_.grade != node::Grade::clean);
+  }
 
   // Since the start. A reply that is late counts as lost until it comes.
   [[nodiscard]] node::ProbeCount count() const { return count_; }
@@ -150,6 +155,7 @@ class SwitchPath {
   int routers_in_use_ = 1;  // at least
   Findings found_;
   SwitchMtu mtu_;
+  SourcePorts ports_;
 
   ProbeShare share_;
   ExtraProbes extra_;
