@@ -1,6 +1,6 @@
 # Full-size packets to a tagged or jumbo circuit vanish in a narrow underlay, with no ICMP, while the status says `healthy`
 
-Bug CT4. Open. Effect: routing.
+Bug CT4. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT4.
 
@@ -8,6 +8,8 @@ Bug CT4. Open. Effect: routing.
 
 **Cause.** The leader chooses whom to probe by `mtu` without the tags, and not at all for circuits that name no router.
 
-**Until it is fixed.** Make sure that the underlay carries each circuit's `mtu` with its tags and 50 bytes.
+**Fix.** The leader ranks routers by their circuit's MTU and tags. A gate reports any host that speaks on a circuit wider than two customers' probed routers have, and the widest are kept.
 
-**Test.** `tests/interop/test_narrow_path_goes_unmeasured.py`. No fix has been tried.
+**Test.** `tests/controller/widest_router_test.cc`; `tests/io/reachability_test.cc`: `AHostIsReportedIfItsCircuitIsWiderThanThoseThatAreProbed`; `tests/interop/test_narrow_path_goes_unmeasured.py`.
+
+**Cost.** A few more hosts get probes.

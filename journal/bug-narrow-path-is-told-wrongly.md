@@ -1,6 +1,6 @@
 # For a narrow path, `perch trace` shows the configured MTU, and the status advises a tagged circuit the `mtu` that it already has
 
-Bug CT11. Open. Effect: status.
+Bug CT11. Fixed. Effect: status.
 
 **Found by** an independent test of the circuits, CT11.
 
@@ -8,6 +8,8 @@ Bug CT11. Open. Effect: status.
 
 **Cause.** The trace notes the circuit's MTU, and the advice leaves out the tags.
 
-**Until it is fixed.** Take 4 bytes for each tag off the advised `mtu`.
+**Fix.** The trace notes the MTU that forwarding uses, and the status says to subtract the tags.
 
-**Test.** `tests/interop/test_narrow_path_is_told_wrongly.py`. No fix has been tried.
+**Test.** `tests/forwarding/narrow_trace_test.cc`; `tests/interop/test_narrow_path_is_told_wrongly.py`.
+
+**Cost.** None.

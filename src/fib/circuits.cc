@@ -283,8 +283,9 @@ uint64_t Circuits::way_to(Vni vni, Ipv4Address its_switch) const {
   const auto to =
       switches.size() == 1 ? switches.begin() : std::ranges::find(switches, its_switch, &Endpoint::address);
   if (to == switches.end()) return 0;
-  const size_t mtu = std::min<size_t>(account_.at<CircuitRecord>(found->second.record).mtu,
-                                      fib_.mtus_.toward(to->address) - tag_bytes_of(vni));
+  const size_t mtu = std::min<size_t>(
+      account_.at<CircuitRecord>(found->second.record).mtu,
+      fib_.mtus_.toward(to->address, CustomerId{account_.at<VrfRecord>(vrf_).customer}) - tag_bytes_of(vni));
   return uint64_t{to->address.value} << 32 | uint64_t{to->port} << 16 | mtu;
 }
 

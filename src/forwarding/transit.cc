@@ -80,6 +80,8 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   enter(Stage::mtu);
   const auto hop = forwarder_.links_.neighbours().hop_to(*exit.interface, exit.neighbour);
   const size_t mtu = hop ? exit.mtu(out_, hop->port.via) : exit.mtu();
+  if (trace_ != nullptr) [[unlikely]]
+    trace_->mtu = mtu;
   const bool fits = packet.bytes.size() <= mtu;
   if (!fits && !may_fragment(packet, mtu)) return refuse(packet, Drop::too_big, wire::kTooBig, mtu);
 

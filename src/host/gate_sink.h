@@ -25,7 +25,7 @@ class GateSink final : public wire::FrameSink {
   }
 
   [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override {
-    return gate_->switch_mtus().toward(its_switch);
+    return gate_->switch_mtus().toward(its_switch, customer_);
   }
 
   [[nodiscard]] bool takes_sequels_of(wire::Original original) const override {

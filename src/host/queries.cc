@@ -38,7 +38,7 @@ void Queries::work(Time now, CustomerId customer, const wire::SwitchMtus& mtus) 
   std::deque<Open>& open = found->second;
   auto [query, page] = std::move(open.front());
   open.pop_front();
-  auto slice = sandbox->query(now, page.what(), page.arguments(), mtus);
+  auto slice = sandbox->query(now, page.what(), page.arguments(), mtus.of(customer));
   if (!slice) {
     reply_(query, slice.error());
   } else if (page.add(now, *std::move(slice))) {

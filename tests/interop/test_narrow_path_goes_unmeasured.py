@@ -53,7 +53,6 @@ def send_full_size(world, other_routers, add_receiver, size, **circuit):
             print(site.perch(f"trace acme {sender.ipv4} {receiver.ipv4} --size {size}", check=False))
 
 
-@pytest.mark.known_bug("CT4", r"\(send\(size\), \[each\[.kind.\] for each in status\[.problems.\]")
 def test_a_tagged_circuit_beside_32_untagged_ones_is_measured(world):
     send_full_size(world, 32, add_router, 1500, vlans=(7,))
 
@@ -62,7 +61,6 @@ def test_control_a_tagged_circuit_beside_31_untagged_ones_is_measured(world):
     send_full_size(world, 31, add_router, 1500, vlans=(7,))
 
 
-@pytest.mark.known_bug("CT4", r"\(send\(size\), \[each\[.kind.\] for each in status\[.problems.\]")
 def test_a_jumbo_circuit_of_plain_hosts_is_measured(world):
     send_full_size(world, 2, add_station, 9000)
 

@@ -37,13 +37,11 @@ def advised_mtu(message):
 
 
 @pytest.mark.parametrize("narrow", [{"mtu": 9000}], indirect=True)
-@pytest.mark.known_bug("CT11", r".1500. in narrow\[1\]")
 def test_the_trace_shows_the_mtu_in_force(narrow):
     assert "1500" in narrow[1], narrow[1]
 
 
 @pytest.mark.parametrize("narrow", [{"mtu": 1500, "vlans": (7,)}], indirect=True)
-@pytest.mark.known_bug("CT11", "advised_mtu")
 def test_the_status_advises_an_mtu_that_fits_a_tagged_circuit(narrow):
     assert advised_mtu(narrow[0]) == 1496 or "tag" in narrow[0], narrow[0]
 

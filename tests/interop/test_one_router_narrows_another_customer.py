@@ -38,7 +38,6 @@ def send_a_jumbo_packet(world, other_routers_mtu):
         assert is_delivered, f"too big, with an MTU of {told}\n" + site.perch("status", check=False)
 
 
-@pytest.mark.known_bug("CT18", "with an MTU of")
 def test_one_customer_s_router_sets_no_limit_for_another(world):
     send_a_jumbo_packet(world, other_routers_mtu=1500)
 

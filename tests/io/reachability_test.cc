@@ -83,6 +83,19 @@ class Path final : public runtime::Network, wire::FrameSink {
       replies_.insert(replies_.end(), detained.begin(), detained.end());
     };
   }
+  // Whether the node tells the leader of a host that speaks on a new circuit.
+  bool reports_host(uint32_t customer, size_t mtu) {
+    const Vni vni{100 + mtu};
+    Buffer frame(wire::kArpFrameBytes);
+    Writer out(frame);
+    wire::write_arp_frame(out, MacAddress::broadcast(), {wire::ArpOperation::request, kRouterMac, kRouter});
+    node.note_neighbour(now_, CustomerId{customer}, {{vni, kSwitch}, frame}, mtu);
+    proto::Report report;
+    report.set_complete(true);
+    node.report(report);
+    return std::ranges::count(report.switch_paths().paths(0).heard(), raw(vni),
+                              &proto::Switch::Router::vni) != 0;
+  }
   void stall(Duration time) { now_ += time; }
   [[nodiscard]] size_t mtu() const { return node.mtus().toward(kSwitch); }
   [[nodiscard]] PathState state() const { return findings().state; }
@@ -524,6 +537,36 @@ TEST(Reachability, AnswersAGateByArpInTheRoundInWhichItsLastCustomerLeft) {
   path.node.update(kSwitch, [&](SwitchPath& asked) { asked.probe_for_gate(asked_at, 0, /*credit=*/1); });
   path.run_for(2ms);
   EXPECT_GT(path.node.find(kSwitch)->answered_at(), asked_at);
+}
+
+TEST(PathMtu, OneCustomersLimitHoldsForNoOtherUntilASecondShowsIt) {
+  Path path(2);
+  path.set_owners({{1, 9000}, {2, 1400}});
+  path.underlay_mtu = 1550;
+  const auto at_host = [&](uint32_t customer) {
+    Buffer bytes(path.node.mtus().encoded_bytes());
+    Writer out(bytes);
+    path.node.mtus().write(out);
+    Reader in(bytes);
+    return wire::SwitchMtus::read(in).toward(kSwitch, CustomerId{customer});
+  };
+  path.run_for(10s);
+  EXPECT_EQ(at_host(1), 1500);
+  EXPECT_EQ(at_host(3), wire::kMaxFrameBytes);
+  path.set_owners({{1, 9000}, {2, 9000}});
+  path.run_for(10s);
+  EXPECT_EQ(at_host(3), 1500);
+}
+
+TEST(PathMtu, AHostIsReportedIfItsCircuitIsWiderThanThoseThatAreProbed) {
+  for (const uint32_t first : {0, 1}) {
+    Path path(2);
+    path.set_owners({{first, 1500}, {2, 1500}});
+    path.run_for(3s);
+    EXPECT_FALSE(path.reports_host(3, 1500));
+    EXPECT_TRUE(path.reports_host(3, 4000));
+    EXPECT_TRUE(path.reports_host(3, 9000));
+  }
 }
 
 }  // namespace

@@ -10,10 +10,12 @@ std::string names_of(const NarrowPaths& paths) { return list_some({paths.nodes.b
 
 void add_paths_to_switches(const Cell& cell, std::vector<NarrowPaths>& found) {
   std::map<size_t, NarrowPaths> by_mtu;
+  std::set<size_t> confirmed;  // by more than one customer
   for (const auto& [name, node] : cell.fleet.nodes()) {
     for (const auto& [address, path] : node.paths.reported) {
       if (!node.up || path.mtu() == 0) continue;
       by_mtu[path.mtu()].nodes.insert(name);
+      if (path.mtu_witness() == 0) confirmed.insert(path.mtu());
       ++by_mtu[path.mtu()].switches[address];
     }
   }
@@ -21,9 +23,12 @@ void add_paths_to_switches(const Cell& cell, std::vector<NarrowPaths>& found) {
     paths.mtu = mtu + kVxlanOverhead;
     std::set<Ipv4Address> switches;
     for (const auto& [address, nodes] : paths.switches) switches.insert(address);
-    paths.message =
-        fmt::format("the underlay from {} to {} has an MTU of {}; raise it, or set `mtu` there to {}",
-                    names_of(paths), cell.switches.names_of(switches), paths.mtu, mtu);
+    paths.message = fmt::format(
+        "the underlay from {} to {} has an MTU of {}; raise it, or set `mtu` there to {}, less 4 for each "
+        "VLAN tag",
+        names_of(paths), cell.switches.names_of(switches), paths.mtu, mtu);
+    if (!confirmed.contains(mtu))
+      paths.message += "; only one customer's routers show this, so check their own MTU too";
     found.push_back(std::move(paths));
   }
 }

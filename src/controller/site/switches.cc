@@ -87,7 +87,7 @@ void Switches::set_customer(CustomerId id, const config::Customer& config) {
         Switch& entry = switches_[its_switch.address];
         entry.on_circuits[rank] = {its_switch.port, circuit.vni, router.address,
                                    circuit.mtu,     id,          wire::arp_sender_on(router)};
-        entry.widest_first.emplace(-circuit.mtu, rank);
+        entry.widest_first.emplace(-entry.on_circuits[rank].width(), rank);
       }
     }
   }
@@ -120,7 +120,7 @@ std::vector<Ipv4Address> Switches::remove_routers(CustomerId id) {
     Switch& its_switch = switches_[address];
     std::erase_if(its_switch.kept, [id](const Router& router) { return router.customer == id; });
     for (Rank rank{0, id}; const auto router = its_switch.on_circuits.extract(rank); ++rank.within_customer)
-      its_switch.widest_first.erase({-router.mapped().mtu, rank});
+      its_switch.widest_first.erase({-router.mapped().width(), rank});
   }
   return std::move(entry.mapped());
 }
@@ -159,13 +159,18 @@ void Switches::keep(const Heard& heard, const std::function<const config::Custom
   std::map<Ipv4Address, std::vector<Router>> kept;
   for (const auto& [address, its_switch] : switches_) kept[address];
   for (const auto& [address, routers] : heard) {
-    std::vector<Router> found;
+    std::vector<Router> known;
     for (const proto::Switch::Router& each : routers) {
       const config::Customer* config = config_of(CustomerId{each.customer()});
-      const auto router = config ? find_router(*config, address, each) : std::nullopt;
-      if (router && found.size() < kMostKept && std::ranges::count(found, *router) == 0 &&
-          std::ranges::count(found, router->customer, &Router::customer) < kMostKeptEach)
-        found.push_back(*router);
+      if (const auto router = config ? find_router(*config, address, each) : std::nullopt)
+        known.push_back(*router);
+    }
+    std::ranges::stable_sort(known, std::greater{}, &Router::width);
+    std::vector<Router> found;
+    for (const Router& router : known) {
+      if (found.size() < kMostKept && std::ranges::count(found, router) == 0 &&
+          std::ranges::count(found, router.customer, &Router::customer) < kMostKeptEach)
+        found.push_back(router);
     }
     std::ranges::sort(found, {}, [](const Router& router) { return std::pair(router.vni, router.address); });
     if (!found.empty()) kept[address] = std::move(found);
@@ -202,9 +207,9 @@ void Switches::choose_routers(Ipv4Address address) {
     if (next == routers.end()) next = routers.begin();
     probed.push_back(next->second);
   }
-  const uint16_t widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::mtu).mtu;
-  for (size_t n = 0; const auto& [negated_mtu, rank] : its_switch.widest_first) {
-    if (n++ == kWidestRouters || -negated_mtu <= widest) break;
+  const int widest = probed.empty() ? 0 : std::ranges::max(probed, {}, &Router::width).width();
+  for (size_t n = 0; const auto& [negated_width, rank] : its_switch.widest_first) {
+    if (n++ == kWidestRouters || -negated_width <= widest) break;
     probed.push_back(routers.at(rank));
   }
   if (!probed.empty()) add_second_witness(its_switch, probed);
@@ -223,12 +228,12 @@ void Switches::choose_routers(Ipv4Address address) {
 // An I/O node takes one customer's word for an MTU only if no other customer's is larger, so it must know of
 // the largest that another has.
 void Switches::add_second_witness(const Switch& its_switch, std::vector<Router>& probed) {
-  const CustomerId first = std::ranges::max(probed, {}, &Router::mtu).customer;
+  const CustomerId first = std::ranges::max(probed, {}, &Router::width).customer;
   const auto other = std::ranges::find_if(its_switch.widest_first,
                                           [&](const auto& entry) { return entry.second.customer != first; });
   if (other == its_switch.widest_first.end()) return;
   const Router& second = its_switch.on_circuits.at(other->second);
-  const auto is_as_good = [&](const Router& r) { return r.customer != first && r.mtu >= second.mtu; };
+  const auto is_as_good = [&](const Router& r) { return r.customer != first && r.width() >= second.width(); };
   if (std::ranges::none_of(probed, is_as_good)) probed.push_back(second);
 }
 

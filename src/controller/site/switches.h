@@ -28,6 +28,7 @@ class Switches {
     CustomerId customer{};  // none on the core
     Ipv4Address arp_sender;
 
+    [[nodiscard]] int width() const { return mtu + static_cast<int>(tag_bytes_of(vni)); }
     [[nodiscard]] proto::Switch::Router to_proto() const;
     bool operator==(const Router&) const = default;
   };
@@ -91,7 +92,7 @@ class Switches {
   struct Switch {
     std::vector<Router> on_core;  // all are probed, as the config does not say which is behind which switch
     absl::btree_map<Rank, Router> on_circuits;           // a large site has millions in all
-    absl::btree_set<std::pair<int, Rank>> widest_first;  // by the negated MTU
+    absl::btree_set<std::pair<int, Rank>> widest_first;  // by the negated width
     Rank first_probed;
     Rank next_named;  // where next_routers() goes on
     size_t next_kept = 0;

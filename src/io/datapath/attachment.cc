@@ -89,6 +89,7 @@ Attachment::Attachment(const config::Router& config)
   for (const config::Circuit& from : config.customer.circuits) {
     Circuit& circuit = circuits_.emplace_back(
         Circuit{from.vni, from.framing, false, 0, 0, {from.switches.begin(), from.switches.end()}});
+    circuit.mtu = from.mtu;
     circuit.is_filtered = from.urpf != config::Urpf::off || !from.acl_in.empty() || from.rate_kbps != 0;
     for (const Prefix& address : from.addresses) circuit.addresses.push_back(address.address);
   }

@@ -26,6 +26,7 @@ struct Circuit {
   absl::InlinedVector<Endpoint, 2> switches;
   absl::InlinedVector<IpAddress, 2> addresses;  // the sandbox's own
   bool is_filtered = false;                     // by uRPF, an inbound ACL or a policer
+  uint16_t mtu = 0;                             // not of the core
 
   [[nodiscard]] const Endpoint* find_switch(Ipv4Address address) const {
     const auto* const found = std::ranges::find(switches, address, &Endpoint::address);

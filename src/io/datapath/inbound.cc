@@ -218,7 +218,7 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     end_bypass(customer, frame.port);
   if (*plane == Plane::control) {
     if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
-    if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame);
+    if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
     if (!is_multicast(frame)) reachability_.note_unicast(now, frame);
     dispatcher_.answer_for_absent_owner(now, customer, circuit, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {

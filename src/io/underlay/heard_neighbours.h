@@ -12,11 +12,18 @@ namespace perch::io {
 
 class HeardNeighbours {
  public:
-  // Returns whether that is news. A customer has one place for each switch, so it crowds out no other.
+  // Returns whether that is news. A customer has one place for each switch, so it crowds out no other. A
+  // wider circuit takes the place of a narrower.
   bool note(Time now, const ProbeTarget& neighbour) {
     std::vector<Entry>& entries = by_switch_[neighbour.its_switch.address];
     const auto is_its = [&](const Entry& entry) { return entry.neighbour.customer == neighbour.customer; };
-    if (entries.size() >= kMostEach || std::ranges::any_of(entries, is_its)) return false;
+    auto place = std::ranges::find_if(entries, is_its);
+    if (place == entries.end() && entries.size() >= kMostEach)
+      place = std::ranges::min_element(entries, {}, [](const Entry& entry) { return entry.neighbour.mtu; });
+    if (place != entries.end()) {
+      if (place->neighbour.mtu >= neighbour.mtu) return false;
+      entries.erase(place);
+    }
     entries.push_back({neighbour, now + kKeptFor});
     expire_at_ = std::min(expire_at_, now + kKeptFor);
     return true;

@@ -211,20 +211,19 @@ void Reachability::note_reply_on_core(const wire::Frame& frame) {
   if (const auto router = wire::sender_of_reply(*ethernet)) arp_pacer_.note_answer(router->v4());
 }
 
-void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Frame& frame) {
-  const SwitchPath* path = find(frame.port.via);
-  if (path != nullptr && path->findings().state != PathState::down) {
-    const std::optional<ProbeTarget>& witness = path->findings().sole_witness;
-    if (!witness || witness->customer == customer) return;
-  }
+void Reachability::note_neighbour(Time now, CustomerId customer, const wire::Frame& frame,
+                                  size_t circuit_mtu) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   const auto sender = ethernet ? sender_of(*ethernet) : std::nullopt;
+  if (!sender) return;
+  const ProbeTarget heard{
+      {frame.port.via}, frame.port.vni, *sender, circuit_mtu + tag_bytes_of(frame.port.vni), customer};
   const auto is_sender = [&](const ProbedRouter& router) {
     return router.target.vni == frame.port.vni && router.target.router == sender;
   };
-  if (!sender || (path != nullptr && std::ranges::any_of(path->routers(), is_sender))) return;
-  const ProbeTarget heard{
-      .its_switch = {frame.port.via}, .vni = frame.port.vni, .router = *sender, .customer = customer};
+  const SwitchPath* path = find(frame.port.via);
+  if (path != nullptr && (!path->wants_witness(heard) || std::ranges::any_of(path->routers(), is_sender)))
+    return;
   if (neighbours_.note(now, heard)) unreported_.insert(frame.port.via);
 }
 
@@ -304,7 +303,8 @@ bool Reachability::take_change_of_mtus() {
   if (!std::exchange(mtus_have_changed_, false)) return false;
   mtus_ = {};
   for (const auto& [address, entry] : paths_) {
-    if (const auto mtu = entry.path.findings().mtu) mtus_.set(address, *mtu);
+    if (const auto mtu = entry.path.findings().mtu)
+      mtus_.set(address, *mtu, entry.path.findings().mtu_witness);
   }
   return true;
 }
@@ -360,7 +360,7 @@ void Reachability::note_changes(Ipv4Address its_switch, const SwitchPath::Findin
   doubts_uplink_ |= from.state == PathState::up && is_silent(to.state);
   if ((from.grade == node::Grade::clean) != (to.grade == node::Grade::clean))
     spdlog::warn("event=path_{} switch={}", to.grade == node::Grade::clean ? "sound" : "lossy", its_switch);
-  if (from.mtu != to.mtu) {
+  if (from.mtu != to.mtu || from.mtu_witness != to.mtu_witness) {
     spdlog::warn("event=path_mtu switch={} mtu={}", its_switch, to.mtu ? std::to_string(*to.mtu) : "enough");
     mtus_have_changed_ = true;
   }

@@ -66,7 +66,7 @@ class Reachability {
   void note_unicast(Time now, const wire::Frame& frame);
 
   // For an ARP or neighbour discovery frame on a customer's circuit.
-  void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame);
+  void note_neighbour(Time now, CustomerId customer, const wire::Frame& frame, size_t circuit_mtu);
 
   // Sends the probes that are due.
   void poll(Time now);

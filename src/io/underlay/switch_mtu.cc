@@ -115,7 +115,13 @@ SwitchMtu::Next SwitchMtu::confirm(std::span<const ProbedRouter> routers) {
   const bool affects_only_witnesses = std::ranges::all_of(routers, [this](const ProbedRouter& router) {
     return router.target.mtu <= passes_ || witnesses_.contains(router.target.customer);
   });
-  if (affects_only_witnesses || witnesses_.size() > 1 || witnesses_.contains(CustomerId{})) limit_ = passes_;
+  if (witnesses_.size() > 1 || witnesses_.contains(CustomerId{})) {
+    limit_ = passes_;
+    sole_witness_ = {};
+  } else if (limit_ != passes_ && affects_only_witnesses) {
+    limit_ = passes_;
+    sole_witness_ = *witnesses_.begin();  // others may have circuits on which nobody is probed
+  }
   return Next::recheck;
 }
 

@@ -21,6 +21,8 @@ class SwitchMtu {
  public:
   // The largest IP packet that the path carries in a frame, if that is less than a circuit's MTU.
   [[nodiscard]] std::optional<size_t> limit() const { return limit_; }
+  // The customer whose routers alone show that limit, and for which alone it holds. None if it is for all.
+  [[nodiscard]] CustomerId sole_witness() const { return limit_ ? sole_witness_ : CustomerId{}; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
 
   [[nodiscard]] Time due_at() const { return due_at_; }
@@ -64,6 +66,7 @@ class SwitchMtu {
 
   Phase phase_ = Phase::verify;
   std::optional<size_t> limit_;
+  CustomerId sole_witness_{};
   size_t passes_ = 0;
   size_t fails_ = 0;
   int losses_ = 0;  // in a row

@@ -189,6 +189,7 @@ void SwitchPath::review_mtu(Time now, const ProbedRouter& router, bool has_misse
        .is_lossy = loss_.grade() != Grade::clean,
        .has_missed = has_missed});
   found_.mtu = mtu_.limit();
+  found_.mtu_witness = mtu_.sole_witness();
   found_.is_measured = mtu_.is_measured();
 }
 
@@ -258,14 +259,30 @@ void SwitchPath::review_routers() {
 }
 
 std::vector<ProbeTarget> SwitchPath::witnesses() const {
-  std::vector<ProbeTarget> witnesses;
+  std::vector<ProbeTarget> answering;
   for (const ProbedRouter& router : routers_) {
-    if (!router.is_in_use) continue;
-    if (router.target.customer == CustomerId{}) return {};
-    if (witnesses.empty() || (witnesses.size() == 1 && witnesses[0].customer != router.target.customer))
-      witnesses.push_back(router.target);
+    if (router.is_in_use) answering.push_back(router.target);
+  }
+  std::ranges::stable_sort(answering, std::greater{}, &ProbeTarget::mtu);
+  std::vector<ProbeTarget> witnesses;
+  for (const ProbeTarget& target : answering) {
+    if (target.customer == CustomerId{} || witnesses.size() == 2) break;
+    if (witnesses.empty() || witnesses[0].customer != target.customer) witnesses.push_back(target);
   }
   return witnesses;
+}
+
+bool SwitchPath::wants_witness(const ProbeTarget& candidate) const {
+  if (found_.state == PathState::down) return true;
+  std::optional<CustomerId> first;
+  for (const ProbedRouter& router : routers_) {
+    if (!router.is_in_use || router.target.mtu < candidate.mtu) continue;
+    const CustomerId customer = router.target.customer;
+    if (customer == CustomerId{} || customer == candidate.customer || customer != first.value_or(customer))
+      return false;
+    first = customer;
+  }
+  return true;
 }
 
 Time SwitchPath::next_deadline() const {

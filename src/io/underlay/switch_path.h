@@ -41,6 +41,7 @@ class SwitchPath {
     std::optional<ProbeTarget> sole_loser;  // likewise, for the grade
 
     std::optional<size_t> mtu;  // see SwitchMtu
+    CustomerId mtu_witness{};
     bool is_measured = false;
     bool is_stale = false;  // this node is about to use the path, and has yet to test it again
     uint64_t checked = 0;   // the latest of the leader's checks that `state` is newer than
@@ -114,8 +115,11 @@ class SwitchPath {
   // what it likes.
   [[nodiscard]] bool is_loss_widespread(Time now, int probes) const;
 
-  // Routers that answer, of two customers if there are that many. None if one of the core does.
+  // The routers with the widest circuits that answer, of two customers if there are that many. None that one
+  // of the core makes needless.
   [[nodiscard]] std::vector<ProbeTarget> witnesses() const;
+  // Whether that station would be among them, if it answered.
+  [[nodiscard]] bool wants_witness(const ProbeTarget& candidate) const;
 
  private:
   void on_reply(Time now, ProbedRouter& router, uint8_t address, std::optional<MacAddress> from,
