@@ -1,6 +1,6 @@
 # A customer whose gate has died waits for a fence if no other I/O node reaches its owner
 
-Bug P12. Open. Effect: outage.
+Bug P12. Fixed. Effect: outage.
 
 **Found by** a developer, with random seeds of the simulator.
 
@@ -13,12 +13,10 @@ A tester then found the same wait with processes, when both hosts crashed while 
 [Q2](bug-gate-and-host-lost.md). Unlike there, the leader hears the owner. In the second case the hosts may be serving through the standby, so the next gate needs the word of
 both gate and standby, and no I/O node hears both.
 
-**Tried.** Such an owner is moved 3 s after the cut, which leaves those seconds. To close them, the owner's word that it has left would have to reach the next
-gate by way of the leader, with the expiry of rule 4 carried across two more clocks. That is a new rule of ownership, and was not built. The second case needs it too: two terms in turn, one at each side of the cut,
-do not help, since each gate gathers its own evidence and the second would have to hear the first.
+**Fix.** Once a link has been down for 1.5 s, `LeaveRequest` and `LeaveAck` go by way of the leader too, which passes them on for a customer that is not served.
+That was first thought to need a new rule, to carry the expiry across two more clocks. It needs none: each such time is one that remains, and is counted from the signal's arrival, and the model already lets any signal be late.
+A host whose gate has long been silent now also leaves for a gate that it does not hear, if another host is to be the owner. Silence on both paths still proves nothing.
 
-**Test.** Expected to fail: `tests/sim/better_witness_test.cc`: `LastIoNodeCutFromTheOwner.TakesOverFromADeadGate`, `BetterWitness.IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoNode`.
+**Test.** `tests/sim/better_witness_test.cc`: `LastIoNodeCutFromTheOwner.*` and `BetterWitness.IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoNode`. The case has not been shown again on processes.
 
-**Cost.** None known.
-
-**Until it is fixed.** Fence the gate, as `perch status` advises, or give the site a power-status hook. A gate whose process is restarted needs neither. The same wait follows if both hosts are lost while the gate reaches no other I/O node: restart or fence the hosts, or mend a link.
+**Cost.** A new field in reports and a new order, which older nodes skip. The leader names such a term only after 3 s, so the sessions may have been reset by then.

@@ -8,6 +8,7 @@
 #include "controller/planning/planner.h"
 #include "controller/site/dispatch.h"
 #include "controller/site/leases.h"
+#include "controller/site/passed_signals.h"
 #include "controller/site/reports.h"
 #include "controller/site/site_format.h"
 #include "controller/site/trials.h"
@@ -141,6 +142,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   }
   eras.check(*node, report);
   take_report(cell, *node, report);
+  pass_signals_on(cell, *node, report);
   if (node->record.role == Role::io) {
     node->lease.report_read_at = cell.now();
     paths.on_report(*node, report);

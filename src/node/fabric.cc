@@ -194,6 +194,7 @@ void Fabric::write_header(Link& to) {
 void Fabric::send(const ownership::Process& to, CustomerId customer, const ownership::Signal& signal) {
   Link& link = *link_to(to);
   if (link.liveness_ == Liveness::gone) return;
+  if (link.liveness_ >= Liveness::long_down) add_detour(link, customer, signal);
   const Buffer bytes = save(signal);
   if (is_unread(link, customer, bytes)) return;
   std::ranges::copy(bytes, add(link, {wire::RecordKind::signal, customer}, bytes.size()).begin());
@@ -238,6 +239,7 @@ Time Fabric::poll(Time now) {
     if (link.watched_) link.used_at_ = now;
     if (now - link.used_at_ > kForgetAfter) {
       end_probe(link);
+      detours_.erase(entry->first);
       entry = links_.erase(entry);
       continue;
     }

@@ -87,6 +87,10 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   // Adds the peers to which the path carries less than `bundle_bytes`.
   void report_mtus(proto::PeerMtus& report) const;
 
+  // fabric_detour.cc
+  void report_detours(proto::Report& report);
+  std::optional<Bundle> receive(const proto::PassedSignal& passed);
+
   // fabric_report.cc
   [[nodiscard]] LinkVerdict verdict(Incarnation peer) const;
   void report_links(proto::Report& report) const;
@@ -185,6 +189,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   void end_probe(Link& link);
   void take_renewal(Time now, Link& link, const wire::LeaseRenewal& renewal);
 
+  void add_detour(const Link& to, CustomerId customer, const ownership::Signal& signal);
+
   // fabric_loss.cc
   void count_arrival(Time now, Link& link, const wire::FabricHeader& header);
   void sample_losses(Time now);
@@ -213,6 +219,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   runtime::Network& network_;
   SocketWatch socket_{network_, runtime::Socket::fabric};
   std::vector<std::tuple<Incarnation, CustomerId, Buffer>> repeats_;  // this round's signals on lossy links
+  // Until the next report, by receiver; then by customer, term and kind.
+  std::map<Incarnation, std::map<std::tuple<CustomerId, Epoch, size_t>, Buffer>> detours_;
   Time sampled_at_{};
   bool has_new_verdict_ = false;
   wire::Batcher batcher_;

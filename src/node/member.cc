@@ -91,6 +91,8 @@ void Member::on_message(runtime::StreamId stream, Bytes message) {
   if (order->has_lead()) on_lead(now, order->lead());
   if (order->has_assign()) vouch_for_all_in(order->assign(), fabric_);
   if (order->has_trials()) on_trials(order->trials());
+  if (const auto bundle = order->has_signal() ? fabric_.receive(order->signal()) : std::nullopt)
+    on_bundle(now, *bundle);
   report_wanted_ |= order->has_report_request();
   on_order(now, *order);
 }
@@ -176,6 +178,7 @@ Time Member::send_report(Time now) {
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];
   if (all) fabric_.report_mtus(*body.mutable_peer_mtus());
   fabric_.report_links(body);
+  fabric_.report_detours(body);
   filter_.apply(body);
   window_.on_sent(network_.now(), body);
   controllers_.send_report(std::move(body));

@@ -26,10 +26,12 @@ bool HostFsm::may_leave(Time now, const Process& asker, const LeaveRequest& requ
   const bool is_running = current_ && current_->epoch == request.term;
   if (!is_running || request.gate_unexpired) return true;
   // A host never leaves a gate that it hears, unless that gate asks it to, nor for a gate that it does not
-  // hear.
+  // hear. But once its own has long been lost, it makes way for another owner, by way of the leader.
   const bool is_asked_to = now < gate_wants_to_leave_until_ && current_->has_standby_term(request.next);
+  const bool makes_way = port_.liveness(current_->gate) >= Liveness::long_down &&
+                         request.next == latest_term() && !port_.is_self(latest_->members.owner);
   if ((port_.liveness(current_->gate) < Liveness::silent && !is_asked_to) ||
-      port_.liveness(asker) != Liveness::up)
+      (port_.liveness(asker) != Liveness::up && !makes_way))
     return false;
   // The owner leaves only with the next term in hand.
   return !is_owner() || (resolve(request.next) &&

@@ -1,6 +1,6 @@
-// A term that never started can be fenced only by an I/O node that reaches its gate.
+// The next gate does not reach a member whose word it needs.
 
-#include "../known_bug.h"
+#include "fence_check.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -37,7 +37,6 @@ TEST_F(BetterWitness, BecomesTheGateWhenBothHostsAreLostAndTheGateIsCutFromItsSt
 }
 
 TEST_F(BetterWitness, IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoNode) {
-  const KnownBug bug("P12", "waiting");
   start_customers();
   const std::array hosts{&holder_of("owner"), &holder_of("shadow")};
   cut(holder_of("gate"), {&holder_of("standby"), &spare(site.io_nodes())});
@@ -48,25 +47,33 @@ TEST_F(BetterWitness, IsNotNeededWhenBothHostsAreLostAndTheGateReachesNoOtherIoN
 
 class LastIoNodeCutFromTheOwner : public SeatsTest {
  protected:
-  LastIoNodeCutFromTheOwner() : SeatsTest({.name = "c"}, {.io_nodes = 2, .hosts = 4}, {.pps = 20}) {
+  LastIoNodeCutFromTheOwner() : SeatsTest({.name = "c"}, {.io_nodes = 2, .hosts = 4}, {.pps = 20}) {}
+
+  void lose_the_gate(bool leader_hears_owner) {
+    for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
     start_customers();
+    Machine& owner = holder_of("owner");
     gate = &holder_of("gate");
-    cut(holder_of("standby"), {&holder_of("owner")});
+    cut(holder_of("standby"), {&owner});
     timeline.run_for(600ms);
+    if (!leader_hears_owner) cut(owner, site.controllers());
     gate->power_off();
     timeline.run_for(20s);
   }
 
+  FenceCheck fence{[](const std::string& what) { ADD_FAILURE() << what; }};
   Machine* gate = nullptr;
 };
 
 TEST_F(LastIoNodeCutFromTheOwner, TakesOverFromADeadGate) {
-  const KnownBug bug("P12", "waiting");
+  lose_the_gate(/*leader_hears_owner=*/true);
   EXPECT_EQ(get(customer)["state"], "serving");
 }
 
-// The control.
+// Silence on both paths is no proof.
 TEST_F(LastIoNodeCutFromTheOwner, TakesOverOnceTheGateIsFencedAsTheStatusAdvises) {
+  lose_the_gate(/*leader_hears_owner=*/false);
+  EXPECT_NE(get(customer)["state"], "serving");
   EXPECT_NE(get("status")["problems"].dump().find("perch fence " + gate->name()), std::string::npos);
   call("POST", "fence", {{"nodes", {gate->name()}}});
   EXPECT_TRUE(becomes(customer, "/state", "serving"));

@@ -92,6 +92,9 @@ class Repairer {
         missing.clear();
       }
     }
+    if (!missing.empty() && overdue() && !is_served(customer_, fleet_) &&
+        missing_witnesses(customer_, *gate, fleet_, /*by_way_of_leader=*/true).empty())
+      missing.clear();
     if (!missing.empty()) return {.obstacle = "it waits for a fence", .waiting_for = std::move(missing)};
     if (keeper) {
       return {.next = Members{.gate = *gate, .owner = *keeper, .shadow = surviving_shadow(*keeper, *gate)},
@@ -424,9 +427,11 @@ Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
   return customer.latest() ? repairer.next_term() : repairer.first_term();
 }
 
-std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet) {
+std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet,
+                                       bool by_way_of_leader) {
   const Process* relieved = customer.relieved ? customer.seated(*customer.relieved) : nullptr;
   const auto answers = [&](const Process& p) {
+    if (by_way_of_leader && fleet.up(p) && fleet.up(gate) && fleet.share_a_build(p, gate)) return true;
     return p == gate || ((fleet.up(p) || (relieved && p == *relieved)) && !fleet.cut(gate, p));
   };
   const auto is_out = [&](const Process& p) { return answers(p) || fleet.proven_gone(p); };

@@ -21,6 +21,7 @@ struct Repair {
 Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now);
 
 // The silent processes for whose word `gate` would have to wait before it could start a term after `term`.
-std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet);
+std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet,
+                                       bool by_way_of_leader = false);
 
 }  // namespace perch::controller
