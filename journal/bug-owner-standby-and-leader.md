@@ -8,6 +8,9 @@ Bug RC11. Open. Effect: outage.
 
 **Cause.** The shadow needs a new term, and the election before it outlasts BFD.
 
+**Tried.** These were argued, and not built. The gate could repeat the owner's last BFD packets. But owner, standby and leader may be serving behind a partition from 0.5 s on, and a later packet would draw
+the switches from them. That buys 1.4 s in all, which an election can outlast. To hold the owner's pledge in advance for every customer with BFD would make each loss of a gate with its shadow wait for a fence.
+
 **Until it is fixed.** Keep the controllers out of the racks of I/O nodes.
 
-**Test.** `tests/interop/test_owner_standby_and_leader.py`. No fix has been tried.
+**Test.** `tests/interop/test_owner_standby_and_leader.py`.

@@ -1,6 +1,7 @@
 // A customer loses its owner and its shadow together, and its routers are slow to come back. Its last routes
 // are in a reserve if hosts forward, and otherwise at its gate.
 
+#include "../known_bug.h"
 #include "fib/stream.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
@@ -218,6 +219,13 @@ TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesWithTheStandbyToo) {
   EXPECT_TRUE(forwards_after(500ms));
 }
 
+TEST_F(LostHostsOfAGatesTable, LeaveTheLastRoutesForwardingThoughTheStandbyIsLostToo) {
+  const KnownBug bug("KN89", "forwards_after");
+  holder_of("standby").power_off();
+  for (Machine* host : site.hosts()) host->power_off();
+  EXPECT_TRUE(forwards_after(2s));
+}
+
 // The third I/O node has never had the customer's table.
 class LastRoutes : public LostHostsOfAGatesTable {
  protected:
@@ -228,6 +236,9 @@ class LastRoutes : public LostHostsOfAGatesTable {
     timeline.run_for(6s);
     third = spare(site.io_nodes()).name();
   }
+
+  // Returns their header.
+  wire::IpHeader expect_large_packets_to_be_fragmented_or_refused();
 
   std::string third;
 };
@@ -269,7 +280,7 @@ TEST_F(LastRoutes, MustReachTheStandbyBeforeTheCustomerIsProtected) {
   EXPECT_FALSE(becomes(customer, "/protected", true));
 }
 
-TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {
+wire::IpHeader LastRoutes::expect_large_packets_to_be_fragmented_or_refused() {
   constexpr size_t kPayloadBytes = 8000;
   const Json circuit = lab_config()["circuits"][0];
   const Vni vni{circuit["vni"].get<uint32_t>()};
@@ -291,9 +302,9 @@ TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {
       own = ethernet.source;
     });
   });
-  ASSERT_TRUE(timeline.run_until(1s, [&] { return header.has_value(); }));
+  EXPECT_TRUE(timeline.run_until(1s, [&] { return header.has_value(); }));
   for (const uint16_t fragmentation : {uint16_t{0}, wire::kDontFragment}) {
-    header->fragmentation = fragmentation;
+    header.value().fragmentation = fragmentation;
     Buffer datagram(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + wire::kIpv4HeaderBytes +
                     kPayloadBytes);
     Writer out(datagram);
@@ -307,9 +318,21 @@ TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {
   gate.set_tap({});
   EXPECT_EQ(fragmented_bytes, kPayloadBytes);
   EXPECT_EQ(errors, std::vector{wire::kTooBig.ipv4});
+  return *header;
+}
 
-  const Json trace = get(
-      fmt::format("{}/show/trace?source={}&destination={}", customer, header->source, header->destination));
+TEST_F(LastRoutes, CarryLargePacketsWithNoHostToo) {
+  const KnownBug bug("KN20", "fragmented_bytes|errors");
+  for (Machine* host : site.hosts()) {
+    if (host->is_up()) host->kill();
+  }
+  expect_large_packets_to_be_fragmented_or_refused();
+}
+
+TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {
+  const wire::IpHeader header = expect_large_packets_to_be_fragmented_or_refused();
+  const Json trace =
+      get(fmt::format("{}/show/trace?source={}&destination={}", customer, header.source, header.destination));
   EXPECT_EQ(trace.value("verdict", ""), "forwarded") << trace;
 }
 

@@ -234,6 +234,14 @@ TEST_F(TwoMembersLost, TheShadowTakesOverFromOwnerAndStandbyIfTheControllersAreL
   expect_to_be_served_without_a_reset();
 }
 
+TEST_F(TwoMembersLost, TheOthersTakeOverFromAGateAndAnOwnerThatAreSilent) {
+  const KnownBug bug("RC12", "waiting");
+  gate->power_off();
+  owner->power_off();
+  timeline.run_for(10s);
+  EXPECT_EQ(get(customer)["state"], "serving");
+}
+
 TEST_F(TwoMembersLost, OwnerAndStandbyAreReplacedWhenTheControllersReturn) {
   switch_off_controllers();
   owner->power_off();
