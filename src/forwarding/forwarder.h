@@ -80,6 +80,7 @@ class Forwarder {
     if (!gate_routes_) gate_routes_ = std::make_shared<GateRoutes>();
     gate_routes_->add(now, lookup);
   }
+  void share_gate_routes_of(const Forwarder& other) { gate_routes_ = other.gate_routes_; }
   void forget_gate_routes() { gate_routes_.reset(); }
   [[nodiscard]] const GateRoutes::Route* gate_route(Time now, const IpAddress& address,
                                                     Ipv4Address sender = {}) const {

@@ -39,7 +39,7 @@ std::optional<uint32_t> token_in(Family family, const wire::IcmpMessage& message
 Trace Forwarder::trace(Time now, const wire::Frame& frame, const wire::SwitchMtus& mtus) const {
   Forwarder twin(links_, table_);
   twin.meters_ = meters_;
-  twin.gate_routes_ = gate_routes_;
+  twin.share_gate_routes_of(*this);
   Trace trace;
   Recorder recorder(trace, mtus);
   trace.for_control =

@@ -74,7 +74,7 @@ forwarding::Meters with_debts(Time now, forwarding::Meters meters, const forward
   return meters;
 }
 
-Result<json> trace(Time now, const ControlPlane& control, const forwarding::Meters& meters,
+Result<json> trace(Time now, const ControlPlane& control, const forwarding::Forwarder& own,
                    const wire::SwitchMtus& mtus, json arguments) {
   // A client's arguments are all strings, so these can only be the leader's.
   json debts = json::array();
@@ -84,7 +84,8 @@ Result<json> trace(Time now, const ControlPlane& control, const forwarding::Mete
   }
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
   forwarding::Forwarder forwarder(control.links(), control.table());
-  PERCH_CHECK(forwarder.set_meters(with_debts(now, meters, interfaces, debts)));
+  forwarder.share_gate_routes_of(own);
+  PERCH_CHECK(forwarder.set_meters(with_debts(now, own.meters(), interfaces, debts)));
   return show_trace(now, control.table(), interfaces, forwarder, mtus, arguments);
 }
 
@@ -106,7 +107,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   const ControlPlane& control = state_->control;
   if (what == "bmp") return control.speaker().describe_monitor();
   const forwarding::Interfaces& interfaces = *control.links().interfaces();
-  if (what == "trace") return trace(state_->clock(now), control, state_->forwarder.meters(), mtus, arguments);
+  if (what == "trace") return trace(state_->clock(now), control, state_->forwarder, mtus, arguments);
   const auto question = read_question(arguments);
   if (!question) return question.error();
 
