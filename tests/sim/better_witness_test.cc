@@ -53,6 +53,7 @@ class LastIoNodeCutFromTheOwner : public SeatsTest {
     for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
     start_customers();
     Machine& owner = holder_of("owner");
+    owners_name = owner.name();
     gate = &holder_of("gate");
     cut(holder_of("standby"), {&owner});
     timeline.run_for(600ms);
@@ -63,6 +64,7 @@ class LastIoNodeCutFromTheOwner : public SeatsTest {
 
   FenceCheck fence{[](const std::string& what) { ADD_FAILURE() << what; }};
   Machine* gate = nullptr;
+  std::string owners_name;
 };
 
 TEST_F(LastIoNodeCutFromTheOwner, TakesOverFromADeadGate) {
@@ -74,7 +76,8 @@ TEST_F(LastIoNodeCutFromTheOwner, TakesOverFromADeadGate) {
 TEST_F(LastIoNodeCutFromTheOwner, TakesOverOnceTheGateIsFencedAsTheStatusAdvises) {
   lose_the_gate(/*leader_hears_owner=*/false);
   EXPECT_NE(get(customer)["state"], "serving");
-  EXPECT_NE(get("status")["problems"].dump().find("perch fence " + gate->name()), std::string::npos);
+  EXPECT_NE(get("status")["problems"].dump().find("perch fence " + owners_name + " " + gate->name()),
+            std::string::npos);
   call("POST", "fence", {{"nodes", {gate->name()}}});
   EXPECT_TRUE(becomes(customer, "/state", "serving"));
 }
