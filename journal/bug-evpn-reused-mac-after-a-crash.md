@@ -10,6 +10,9 @@ Bug KN24. Fixed. Effect: outage.
 
 **Fix.** A gate [starts above every route](bug-evpn-conflict-outlasts-the-move.md) that it has heard for the address.
 
-**Test.** `tests/node/evpn_test.cc`: `AGateStartsAboveTheRoutesThatOthersHaveForItsSandbox`; `tests/interop/test_evpn_reused_mac_after_a_crash.py`.
+The same record named two more faults. A customer's loop lasted until the gate was moved, which that fix also ends. And a new leader forgot how often an address had moved, so drains
+could get it frozen. A customer's I/O nodes now keep those times for the next leader.
 
-**Cost.** None of its own.
+**Test.** `tests/sim/mac_moves_test.cc`: `ANewLeaderGoesOnCountingTheMovesOfAMac`; `tests/node/evpn_test.cc`: `AGateStartsAboveTheRoutesThatOthersHaveForItsSandbox`; `tests/interop/test_evpn_reused_mac_after_a_crash.py`.
+
+**Cost.** One new field each in an I/O node's orders and in its first report to a leader.

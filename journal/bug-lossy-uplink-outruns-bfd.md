@@ -20,6 +20,7 @@ A standby that is not yet clean now vouches against a gate that loses half, or h
 | Runs of a minute in which a gate moved, though the switch lost 20 to 70% for every node | 31 of 360 | 58 | 30 |
 
 Those rules have since given way to [a comparison probe for probe](probes-on-a-budget.md), which ignores earlier losses. The second cause remains: to leave a path that loses half each way takes 250 ms on average.
+The gate now [sends BFD twice](bug-one-dead-link-of-many.md) from the first lost probe, which helps on the way out. What the router sends it cannot repeat, and to wait longer for that would break the agreed detection time.
 
 **Test.** `tests/sim/lossy_link_test.cc`: `LossyLink.ToASwitchIsGivenUpBeforeBfdNoticesThoughTheOtherNodesHaveJustBeenLossy`, `ASwitchThatLosesMuchForEveryNodeAgainAndAgainMovesNoGate`.
 The first of those also runs under `LossyLinkUnderFastBfd`.

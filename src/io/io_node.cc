@@ -393,7 +393,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   dropped_.remove(customer.id);
   customer.gate.keep_pledge(order.keeps_pledge());
   customer.crashes.set_short_hold(order.short_hold_s());
-  customer.mac_sequence.offset = std::max(customer.mac_sequence.offset, order.mac_sequence_offset());
+  evpn_routes_.on_order(now, customer, order);
   pass_on(order, customer.gate);
   customer.relieve_epoch = Epoch{order.relieve_epoch()};
   if (order.captured()) captures_.keep(now, customer);

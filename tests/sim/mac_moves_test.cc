@@ -10,9 +10,11 @@ namespace {
 class EvpnSite : public OperationsTest {
  protected:
   EvpnSite() : OperationsTest(1, {}) {}
+
+  void drain_five_gates(bool changes_leader);
 };
 
-TEST_F(EvpnSite, DrainsInQuickSuccessionNeverMoveAMacFiveTimesIn180Seconds) {
+void EvpnSite::drain_five_gates(bool changes_leader) {
   start_customers();
   outside.shard().stop_load(timeline.now());
   Json config = call("GET", "config")["site"];
@@ -23,6 +25,14 @@ TEST_F(EvpnSite, DrainsInQuickSuccessionNeverMoveAMacFiveTimesIn180Seconds) {
 
   std::vector<Time> moved_at;
   while (moved_at.size() < 5) {
+    if (changes_leader && moved_at.size() == 4) {
+      const std::string leader = call("GET", "status")["leader"];
+      Machine& controller = **std::ranges::find(site.all(), leader, &Machine::name);
+      controller.kill();
+      timeline.run_for(10s);
+      controller.start();
+      timeline.run_for(10s);
+    }
     const std::string gate = seat("gate");
     drain({gate});
     ASSERT_TRUE(within(200s, [&] { return seat("gate") != gate || drain_of(gate)["state"] != "draining"; }));
@@ -35,6 +45,12 @@ TEST_F(EvpnSite, DrainsInQuickSuccessionNeverMoveAMacFiveTimesIn180Seconds) {
   EXPECT_LT(moved_at[3] - moved_at[0], 60s);
   EXPECT_GT(moved_at[4] - moved_at[0], 179s);
 }
+
+TEST_F(EvpnSite, DrainsInQuickSuccessionNeverMoveAMacFiveTimesIn180Seconds) {
+  drain_five_gates(/*changes_leader=*/false);
+}
+
+TEST_F(EvpnSite, ANewLeaderGoesOnCountingTheMovesOfAMac) { drain_five_gates(/*changes_leader=*/true); }
 
 }  // namespace
 }  // namespace perch::sim

@@ -191,6 +191,7 @@ class Dispatcher {
       for (const Process* learner : learners_) to_proto(*learner, *assign.add_learners());
       term_.members.for_each_host([&](const Process& host) { to_proto(host, *assign.add_learners()); });
     }
+    for (const uint32_t age : customer_.mac_moves.ms_ago(cell_.now())) assign.add_mac_moves_ms_ago(age);
     add_earlier_leases(cell_, term_, assign);
     assign.set_captured(cell_.now() < customer_.captured_until);
     // Any term but the first may follow one that served unseen.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <vector>
 
 #include "base/time.h"
 
@@ -17,6 +18,23 @@ class MacMoves {
     if (sequence <= sequence_) return;
     if (sequence_ != 0) *std::ranges::min_element(counts_until_) = now + kWindow;
     sequence_ = sequence;
+  }
+
+  // The I/O nodes keep these for the next leader, which believes the one that knows of most.
+  [[nodiscard]] std::vector<uint32_t> ms_ago(Time now) const {
+    std::vector<uint32_t> ages;
+    for (const Time until : counts_until_) {
+      if (now <= until) ages.push_back(static_cast<uint32_t>((now + kWindow - until) / 1ms));
+    }
+    return ages;
+  }
+  void recall(Time now, const std::vector<uint32_t>& ms_ago) {
+    MacMoves told;
+    for (const uint32_t age : ms_ago) {
+      Time& oldest = *std::ranges::min_element(told.counts_until_);
+      oldest = std::max(oldest, now + kWindow - age * 1ms);
+    }
+    if (told.count(now) > count(now)) counts_until_ = told.counts_until_;
   }
 
   // See io/handover/mac_sequence.h. Returns whether that is news.

@@ -320,6 +320,10 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
       intake.take(gate);
       if (const Customer* customer = cell.find(CustomerId{gate.customer()})) relay_counters(cell, *customer);
     }
+    for (const proto::Vtep::MacMoves& moves : report.vtep().mac_moves()) {
+      if (Customer* customer = cell.find(CustomerId{moves.customer()}))
+        customer->mac_moves.recall(cell.now(), {moves.ms_ago().begin(), moves.ms_ago().end()});
+    }
   } else {
     for (const Replica& replica : report.replicas()) intake.take(replica);
     for (const proto::SessionEvents& events : report.session_events()) intake.take(events);

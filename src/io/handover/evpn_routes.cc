@@ -96,6 +96,12 @@ void EvpnRoutes::announce_probes(const proto::Switches& switches) {
   for (auto& [mac, station] : stations) vtep_->set_station(mac, std::move(station));
 }
 
+void EvpnRoutes::on_order(Time now, Customer& customer, const proto::Assign& order) {
+  customer.mac_sequence.offset = std::max(customer.mac_sequence.offset, order.mac_sequence_offset());
+  moved_at_.erase(customer.id);
+  for (const uint32_t age : order.mac_moves_ms_ago()) moved_at_[customer.id].push_back(now - age * 1ms);
+}
+
 Time EvpnRoutes::follow(Time now, Customer& customer) {
   const MacAddress mac = customer.attachment.mac();
   // A new customer may have been given the address of a deleted one that is still here.
@@ -105,6 +111,7 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
     customer.mac_sequence.epoch = 0;
     customer.rival_vtep = {};
     customer.awaits_fabric = false;
+    moved_at_.erase(customer.id);
     forget(customer.id);
     return kNever;
   }
@@ -115,6 +122,7 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
   if (const uint32_t epoch = is_new ? 0 : epoch_for_sequence(now, customer); epoch != sequence.epoch) {
     tell_vtep(now, customer, *config_);  // which must know the VNIs to look in
     sequence.epoch = epoch;
+    if (Epoch{epoch} > ownership::kFirstEpoch) moved_at_[customer.id].push_back(now);
     if (epoch != 0) sequence.outbid(vtep_->highest_sequence_of(mac));
   }
   tell_vtep(now, customer, *config_);
@@ -225,6 +233,12 @@ Time EvpnRoutes::poll(Time now) {
 void EvpnRoutes::report(Time now, proto::Report& report, bool all) {
   if (!config_ || !(all || has_news_)) return;
   has_news_ = false;
+  for (const auto& [id, times] : report.complete() ? moved_at_ : decltype(moved_at_){}) {
+    proto::Vtep::MacMoves& entry = *report.mutable_vtep()->add_mac_moves();
+    entry.set_customer(raw(id));
+    for (const Time at : times)
+      entry.add_ms_ago(static_cast<uint32_t>(std::min<Duration>(now - at, 1h) / 1ms));
+  }
   report.mutable_vtep()->set_routes(static_cast<uint32_t>(vtep_->count_routes()));
   for (const auto& [address, peer] : vtep_->peers()) {
     proto::Vtep::Session& entry = *report.mutable_vtep()->add_sessions();

@@ -28,6 +28,8 @@ class EvpnRoutes {
   bool set_switches(Time now, const proto::Switches& switches);
   [[nodiscard]] const std::optional<config::Evpn>& config() const { return config_; }
 
+  void on_order(Time now, Customer& customer, const proto::Assign& order);
+
   // After any change of the customer's config, term or steering. Keeps its fields in HandoverState. Returns
   // when to call it again.
   Time follow(Time now, Customer& customer);
@@ -72,6 +74,7 @@ class EvpnRoutes {
   std::optional<config::Evpn> config_;
   absl::flat_hash_map<CustomerId, Told> told_;
   absl::flat_hash_map<MacAddress, CustomerId> customer_of_;
+  std::map<CustomerId, std::vector<Time>> moved_at_;  // by the leader, and then to this node
   std::vector<MacAddress> probe_macs_;
   std::set<Ipv4Address> established_;
   bool has_news_ = false;
