@@ -1,6 +1,6 @@
 # A gate that is too slow for its control traffic alone loses its sessions
 
-Bug G503. Open. Effect: overload.
+Bug G503. Fixed. Effect: overload.
 
 **Found by** `large-site.yaml`, and then in the simulator.
 
@@ -19,8 +19,17 @@ Bug G503. Open. Effect: overload.
 
 Reading more only moves the queue to the fabric. With shedding, one of three real cold starts of 75,000 sessions also had 66 expired hold timers, where four without it had none.
 
-What is left to try is back pressure: an owner that reads no UPDATEs while its gate is behind would merge many changes into each segment.
+**Fix.** Back pressure. A host knows by the gate's echo which of its segments are unread (`node/segment_window.h`). While more than eight are, and have waited for 15 ms,
+its sandboxes read no UPDATEs. So many changes share each segment, and TCP slows the peers. Timers go on, and so do keepalives and BFD.
 
-**Test.** Expected to fail: `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.
+| the window closes at | a sandbox works anyway after | sessions reset in the test |
+| --- | --- | --- |
+| 32 segments and 40 ms | 2 s | 1,200 |
+| 8 segments and 10 ms, or 15 ms | 6 s | 0 |
 
-**Until it is fixed.** Have enough I/O nodes that each one's main thread stays under half a core, so that it can take on a lost node's sessions.
+With the wider window, retransmissions began before the brake did, and then kept the gate full by themselves. That can still happen to a gate that is far
+slower than the test's. Borders and recovering sandboxes are not held back, as they have deadlines.
+
+**Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.
+
+**Cost.** While a gate stays behind, its customers' routing gets as little as one slice in 6 s.

@@ -82,19 +82,21 @@ void Outbox::release_through(Time now, uint64_t index) {
     held.kind = kind;
     awaiting_table_.splice(awaiting_table_.end(), held_, held_.begin());
   }
-  send_released();
+  send_released(now);
 }
 
-void Outbox::set_gates_table(uint64_t applied_through) {
+void Outbox::set_gates_table(Time now, uint64_t applied_through) {
   table_through_ = applied_through;
-  send_released();
+  send_released(now);
 }
 
-void Outbox::send_released() {
+void Outbox::send_released(Time now) {
   while (!awaiting_table_.empty() && awaiting_table_.front().provenance.position.index <= table_through_) {
     Held& held = awaiting_table_.front();
-    held.segments.drain(
-        [&](const wire::Frame& frame) { sink_.add_segment(held.kind, held.provenance, frame); });
+    held.segments.drain([&](const wire::Frame& frame) {
+      sink_.add_segment(held.kind, held.provenance, frame);
+      gate_->on_segment_sent(now);
+    });
     awaiting_table_.pop_front();
   }
 }

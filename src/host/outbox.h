@@ -35,11 +35,12 @@ class Outbox {
   [[nodiscard]] bool has_released(uint64_t batch) const { return released_through_ >= batch; }
 
   // No segment of a later batch than this leaves.
-  void set_gates_table(uint64_t applied_through);
+  void set_gates_table(Time now, uint64_t applied_through);
 
   // Lets go what the shadow has caught up with, or everything if it is no use waiting.
   Time release(Time now, Feed::Status shadow, uint64_t head, bool hears_gate);
 
+  [[nodiscard]] bool is_gate_behind(Time now) const { return gate_ && gate_->is_behind_with_segments(now); }
   [[nodiscard]] bool empty() const { return held_.empty() && awaiting_table_.empty(); }
 
   // As of the last release(): the shadow has the journal behind every segment that has left, and is waited
@@ -65,7 +66,7 @@ class Outbox {
   };
 
   void release_through(Time now, uint64_t index);
-  void send_released();
+  void send_released(Time now);
 
   GateSink sink_;
   node::Watch gate_;

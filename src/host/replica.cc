@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kCorrectionGap = ownership::kRepeat;
 constexpr uint32_t kBatchesPerChunk = 64;
-constexpr Duration kLongestBrake = 500ms;  // between two slices of routing, for a copy's sake
+constexpr Duration kLongestBrake = 500ms;     // between two slices of routing, for a copy's sake
+constexpr Duration kLongestWaitForGate = 6s;  // likewise, if keepalives alone keep the gate behind
 
 constexpr uint32_t kNoLimit = ~uint32_t{0};
 
@@ -212,19 +213,27 @@ Time Replica::attend(Time now) {
     deadline = follower_.poll(now, fsm_.epoch(), fsm_.owner());
   }
   // Work that is due already is the scheduler's.
-  for (const Time due : {holding_.upload_due_at(), follower_.work_due_at(), braked_until()}) {
+  for (const Time due : {holding_.upload_due_at(), follower_.work_due_at(), braked_until(now)}) {
     if (due > now) deadline = std::min(deadline, due);
   }
   deadline = std::min({deadline, go_by_, starvation_at, fsm_.poll(now)});
   return is_stirred() ? now : deadline;
 }
 
-Time Replica::braked_until() const { return std::min(holding_.brakes_until(), worked_at_ + kLongestBrake); }
+// Routing that waits for a slow gate merges many changes into each segment, and lets TCP slow the peers.
+// Timers go on meanwhile, so keepalives and BFD pass.
+Time Replica::braked_until(Time now) const {
+  const Time for_copies = std::min(holding_.brakes_until(), worked_at_ + kLongestBrake);
+  if (!outbox_.is_gate_behind(now) || !sandbox()->has_work(true)) return for_copies;
+  // These have deadlines, after which live routes are withdrawn.
+  if (is_recovering() || sandbox()->config().outline().border()) return for_copies;
+  return std::max(for_copies, std::min(now + ownership::kHeartbeat, worked_at_ + kLongestWaitForGate));
+}
 
 bool Replica::has_own_work(Time now, bool with_allowance) const {
   return is_running() && !deaf_since_ && !hold_.has_begun() && sandbox()->has_work(with_allowance) &&
          !waits_for_followers(now) && !(publication_ && publication_->is_gate_far_behind()) &&
-         now >= braked_until();
+         now >= braked_until(now);
 }
 
 bool Replica::has_work(Time now) const {

@@ -156,7 +156,7 @@ class Replica final : public ownership::ReplicaControl {
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
-  [[nodiscard]] Time braked_until() const;
+  [[nodiscard]] Time braked_until(Time now) const;
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   [[nodiscard]] bool waits_for_followers(Time now) const {
     return feed_.is_crowded(now) && brake_.may_wait(now);

@@ -117,7 +117,6 @@ TEST_F(Twin, AFloodThatOverloadsGatesThatForwardHarmsNobodyElse) {
 
 // Packets may be lost meanwhile, so the lab's verdict does not count.
 TEST_F(Twin, GatesThatAreTooSlowForTheChurnKeepTheirSessions) {
-  const KnownBug bug("G503", "session_resets");
   const Result<lab::Scenario> scenario =
       lab::load_scenario("tests/scenarios/files/gates-too-slow-for-bgp.yaml");
   ASSERT_TRUE(scenario);
