@@ -13,11 +13,12 @@ namespace {
 // Promise 4, whatever the product's own timers are.
 constexpr Duration kRoutesDeadline = 120s;
 
-// A gate answers for an absent owner, under the same lease. It may neither ask nor announce.
-bool is_arp_answer(const auto& ethernet) {
+// A gate answers and asks for an absent owner, under the same lease. It may not announce.
+bool is_arp_for_owner(const auto& ethernet) {
   const auto arp = ethernet.type == wire::EtherType::arp ? wire::parse_arp(ethernet.payload) : std::nullopt;
-  return arp && arp->operation == wire::ArpOperation::reply && arp->sender_mac == ethernet.source &&
-         !ethernet.destination.is_multicast();
+  if (!arp || arp->sender_mac != ethernet.source) return false;
+  return arp->operation == wire::ArpOperation::reply ? !ethernet.destination.is_multicast()
+                                                     : arp->sender != arp->target;
 }
 
 }  // namespace
@@ -109,7 +110,7 @@ bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
   const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
-  if (!ethernet || (!is_data && !is_arp_answer(*ethernet)) || gate.kernel() == nullptr ||
+  if (!ethernet || (!is_data && !is_arp_for_owner(*ethernet)) || gate.kernel() == nullptr ||
       !gate.kernel()->has_table(ethernet->source))
     return false;
   for (auto& [id, customer] : customers_) {
