@@ -240,6 +240,25 @@ TEST_F(GrantedPacket, IsNotSentAgainIfItLeftAfterAMove) {
   EXPECT_EQ(delivered, 1);
 }
 
+TEST_F(GrantedPacket, IsNotSentAgainByAFormerGateThatTakesOverWithThePromotedShadow) {
+  timeline.run_for(3s);
+  Machine& next_gate = holder_of("standby");
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", next_gate.name()}});
+  ASSERT_TRUE(becomes(customer, "/gate", next_gate.name()));
+  Machine& owner = holder_of("owner");
+  answer_arp();
+  timeline.run_for(100ms);
+  ASSERT_EQ(delivered, 1);
+  switch_off_controllers();
+  owner.kill();
+  timeline.run_for(300ms);
+  next_gate.kill();
+  timeline.run_for(2s);
+  EXPECT_EQ(delivered, 1);
+}
+
 // The parameter is the limit, of which the packets use half.
 class PolicedPacket : public WaitingPacket {};
 

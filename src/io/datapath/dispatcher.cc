@@ -383,7 +383,8 @@ void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ti
 void Dispatcher::on_owner(Time now, Customer& customer, Epoch owner) {
   using enum GrantedFrames::Succession;
   GrantedFrames::Succession how = customer.gate.was_handed_over() ? handover : failure;
-  if (customer.gate.is_new_gate() && owner == ownership::term_of(owner)) how = by_other_gate;
+  if (customer.gate.is_new_gate() && granted_.owner_of(customer.id) < ownership::term_of(owner))
+    how = by_other_gate;
   Backlog frames = granted_.on_owner(now, customer.id, owner, how);
   if (frames.empty()) return;
   release_deferred(now);  // which came later

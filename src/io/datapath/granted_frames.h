@@ -27,6 +27,12 @@ class GrantedFrames {
   // The customer's frames go to an owner of that epoch. Returns those that it must be sent again.
   [[nodiscard]] Backlog on_owner(Time now, CustomerId customer, Epoch owner, Succession how);
 
+  // That keeps the packets of the customer's copies. Zero if there are none.
+  [[nodiscard]] Epoch owner_of(CustomerId customer) const {
+    const auto found = by_customer_.find(customer);
+    return found != by_customer_.end() ? found->second.owner : Epoch{};
+  }
+
   void sweep(Time now);
   [[nodiscard]] bool empty() const { return by_customer_.empty(); }
 
