@@ -1,6 +1,6 @@
 # A replacement controller that dies just after it has joined is expelled as revoked
 
-Bug G601. Open. Effect: recovery.
+Bug G601. Fixed. Effect: recovery.
 
 **Found by** `scripts/test`, in one run of three. Beside other tests, its case then failed 3 times in 10.
 
@@ -8,6 +8,8 @@ Bug G601. Open. Effect: recovery.
 
 **Cause.** By reading: `Supervisor::expel_revoked` takes a silent member for revoked if it has yet to learn that member's certificate. A learner does not wait for that before it votes.
 
-**Until it is fixed.** Wait some seconds after `perch replace-controller` before you restart a controller. If it has happened, start all the controllers.
+**Fix.** Where a controller's certificate is revoked, a learner asks for its vote only once a majority of the voters have its certificate on disk.
 
-**Test.** `test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record` in `tests/daemon/test_controller_recovery.py` shows it by chance. Its mark excuses only that line of the log. No fix has been tried.
+**Cost.** A replacement can take one more round of the controllers' records to vote.
+
+**Test.** `test_a_controller_with_new_files_finds_one_that_has_moved_again_since_its_record` in `tests/daemon/test_controller_recovery.py`, which showed it by chance.

@@ -31,6 +31,11 @@ bool is_predecessor(const Member& member, const NodeConfig& config) {
   return member.name == config.name && std::ranges::count(config.replaces, member.address) != 0;
 }
 
+size_t voters_among(const std::vector<Member>& members) {
+  return static_cast<size_t>(std::ranges::count_if(
+      members, [](const Member& each) { return !each.is_learner && !each.is_retired(); }));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Supervisor>> Supervisor::start(const NodeConfig& config) {
@@ -346,7 +351,7 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
   if (!has_same_data_) {
     if (const auto checked = check_copy(member, *members, others); !checked) return checked.error();
   }
-  if (has_same_data_) ask_for_promotion(*quorum);
+  if (has_same_data_ && trust_.is_known_to_most(others, voters_among(*members))) ask_for_promotion(*quorum);
   return Ok{};
 }
 
@@ -358,9 +363,7 @@ Result<> Supervisor::check_copy(Client& learner, const std::vector<Member>& memb
     if (std::optional<Client> voter = others_.find_quorum({other}))
       answering.emplace(other.name, *std::move(voter));
   }
-  const auto voters = std::ranges::count_if(
-      members, [](const Member& each) { return !each.is_learner && !each.is_retired(); });
-  const Result<Copy> copy = judge_copy(learner, answering, static_cast<size_t>(voters));
+  const Result<Copy> copy = judge_copy(learner, answering, voters_among(members));
   if (!copy) return Ok{};
   has_same_data_ = *copy == Copy::fit;
   if (has_same_data_) return Ok{};

@@ -53,6 +53,19 @@ bool Trust::admits(Ipv4Address address, std::optional<std::string_view> name) co
   });
 }
 
+bool Trust::is_known_to_most(const std::vector<Standing>& others, size_t voters) const {
+  if (!config_.credentials || revoked() == 0) return true;
+  const auto knowing = std::ranges::count_if(others, [this](const Standing& other) {
+    return other.state == State::voting &&
+           std::ranges::any_of(other.record.certificates, [this](const std::string& pem) {
+             const auto holder = known_.find(pem);
+             return holder != known_.end() && holder->second.identity.address == config_.address &&
+                    !holder->second.standing.revoked();
+           });
+  });
+  return 2 * static_cast<size_t>(knowing) > voters;
+}
+
 // The proxy reads the list for each connection, and gets a copy that is known to be good.
 Result<> Trust::save_list() {
   if (!config_.credentials) return Ok{};

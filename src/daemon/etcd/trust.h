@@ -33,6 +33,10 @@ class Trust {
   // controller's counts. From any thread.
   [[nodiscard]] bool admits(Ipv4Address address, std::optional<std::string_view> name = {}) const;
 
+  // Whether a majority of the voters have this controller's certificate on disk, or none is revoked. If they
+  // have not, they would take it for a thief as soon as it fell silent.
+  [[nodiscard]] bool is_known_to_most(const std::vector<Standing>& others, size_t voters) const;
+
   // Brings the proxy's copy of the list up to date.
   Result<> save_list();
 
