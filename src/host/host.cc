@@ -184,7 +184,7 @@ void Host::on_order(Time now, const proto::FromController& order) {
 void Host::follow_lead(const proto::Lead& lead) {
   recovery_share_ = lead.recovery_updates_per_s();
   leaderless_share_ = std::max(recovery_share_, lead.even_recovery_share());
-  rpki_.follow_lead(lead);
+  rpki_.follow_lead(lead, !replicas_.ids().empty());
   if (lead.memory_share_bytes() != 0)
     surroundings_.room.set_limit(std::min(lead.memory_share_bytes(), settings().memory_bytes));
   if (!lead.has_solos() || !settings().run_solos) return;

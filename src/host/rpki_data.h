@@ -15,7 +15,7 @@ class RpkiData {
       : source_(std::move(source)), snapshot_(snapshot) {}
 
   // The leader names the caches to every host, so that one has the data before it is given a customer.
-  void follow_lead(const proto::Lead& lead);
+  void follow_lead(const proto::Lead& lead, bool has_sandboxes);
   // Returns whether the snapshot has changed.
   bool refresh();
 
@@ -26,7 +26,11 @@ class RpkiData {
   std::shared_ptr<rpki::Source> source_;
   rpki::Snapshot& snapshot_;
   uint64_t version_ = 0;
+  bool has_followed_ = false;
   bool has_caches_ = false;
+  bool is_loading_ = false;
+  bool has_run_without_caches_ =
+      false;  // so its sandboxes have no verdicts to protect by waiting for the data
 };
 
 }  // namespace perch::host

@@ -36,7 +36,6 @@ def delay_of_a_withdrawal(world, verdict):
         return delay
 
 
-@pytest.mark.known_bug("CR3", "delay_of_a_withdrawal")
 def test_routing_goes_on_while_the_caches_are_silent(world):
     assert delay_of_a_withdrawal(world, "drop") < 3
 
