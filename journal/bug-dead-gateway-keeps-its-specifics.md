@@ -1,6 +1,6 @@
 # When a site with an Internet gateway loses power, other sites send part of their Internet traffic to it for 85 s
 
-Bug RV9. Open. Effect: routing.
+Bug RV9. Fixed. Effect: routing.
 
 **Found by** an independent test of recoveries, RV9.
 
@@ -9,6 +9,8 @@ announced, for 85 s.
 
 **Cause.** A dead gateway's routes only become a last resort, which does nothing where they are the longest match.
 
-**Until it is fixed.** Have all gateways announce the same prefixes.
+**Fix.** A default route that is a last resort, for silence, failed BFD or LLGR_STALE, puts its gateway in service only if no other has a better one (`Table::gateways_in_service`).
 
-**Test.** `tests/interop/test_dead_gateway_keeps_its_specifics.py`. No fix has been tried.
+**Cost.** None.
+
+**Test.** `tests/interop/test_dead_gateway_keeps_its_specifics.py`, and `ASilentGatewayIsLeftAlsoWhereItHasTheLongestMatch` in `tests/border/internet_test.cc`.

@@ -1,6 +1,6 @@
 # A drained gateway goes on getting the traffic of a customer that has a default route of its own
 
-Bug BD17. Open. Effect: routing.
+Bug BD17. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD17.
 
@@ -8,6 +8,8 @@ Bug BD17. Open. Effect: routing.
 
 **Cause.** For a customer with its own default route, a drained gateway's routes only become a last resort.
 
-**Until it is fixed.** Have the upstream withdraw all its routes, not only the defaults.
+**Fix.** Such a customer filters a drained gateway's routes. That takes the loss of its default routes in both families: a gateway that lacks only one still gets this customer's traffic for its longer matches.
 
-**Test.** `tests/interop/test_drained_gateway_keeps_its_specifics.py`. No fix has been tried.
+**Cost.** Those routes are withdrawn from the customer's routers while the drain lasts.
+
+**Test.** `tests/interop/test_drained_gateway_keeps_its_specifics.py`, and `ADefaultRouteOfItsOwnLeavesADrainedGatewayNotEvenTheLongestMatch` in `tests/border/internet_test.cc`.

@@ -1,6 +1,6 @@
 # A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn
 
-Bug BD8. Open. Effect: routing.
+Bug BD8. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD8.
 
@@ -8,6 +8,8 @@ Bug BD8. Open. Effect: routing.
 
 **Cause.** A gateway is in service while it has a default route of either family, and `::/0` is withdrawn last.
 
-**Until it is fixed.** Withdraw a gateway's default routes before you end its session.
+**Fix.** Service is judged for each family, in the sandbox and at the gate, and a flush takes both default routes before the rest.
 
-**Test.** `tests/interop/test_dual_stack_gateway_is_left_late.py`. No fix has been tried.
+**Cost.** A field in the gate's table, which an earlier gate skips. A gateway that lacks one family's default route no longer gets that family's traffic.
+
+**Test.** `tests/interop/test_dual_stack_gateway_is_left_late.py`, and `AGatewayIsLeftInTheFamilyWhoseDefaultRouteItLacks` in `tests/border/internet_test.cc`.

@@ -1,6 +1,6 @@
 # The Internet's route beats a customer's own backup route
 
-Bug BD15. Open. Effect: routing.
+Bug BD15. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD15.
 
@@ -9,6 +9,8 @@ dropped.
 
 **Cause.** A route from the Internet has the distance of another PE's.
 
-**Until it is fixed.** Give such a route a distance under 200.
+**Fix.** A floating route that works has the Internet's route to its prefix filtered, as any route of the VPN has those inside it. A floating default route stays a backup for the Internet's, which a greater distance for the Internet would have broken.
 
-**Test.** `tests/interop/test_internet_beats_a_backup_route.py`. No fix has been tried.
+**Cost.** None.
+
+**Test.** `tests/interop/test_internet_beats_a_backup_route.py`, and `AFloatingRouteBeatsTheInternetsUnlessItIsADefaultRoute` in `tests/border/internet_test.cc`.

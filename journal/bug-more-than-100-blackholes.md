@@ -1,6 +1,6 @@
 # After a session to one border is reset, 200 blackholes are exported
 
-Bug BD21. Open. Effect: routing.
+Bug BD21. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD21.
 
@@ -9,6 +9,8 @@ allowed.
 
 **Cause.** Each session to a border chooses its own 100.
 
-**Until it is fixed.** Limit blackholes at the upstream too.
+**Fix.** The two sessions share the room for 100, and each is sent what the other has.
 
-**Test.** `tests/interop/test_more_than_100_blackholes.py`. No fix has been tried.
+**Cost.** None. If both sessions are reset at once, the 100 are chosen afresh.
+
+**Test.** `tests/interop/test_more_than_100_blackholes.py`, and `BothBordersAreSentTheSameHundredBlackholes` in `tests/border/internet_test.cc`.

@@ -1,6 +1,6 @@
 # Rejecting `unverified`, as the guide advises, filters every private route of a customer with Internet access
 
-Bug CT12. Open. Effect: routing.
+Bug CT12. Fixed. Effect: routing.
 
 **Found by** an independent test of the circuits, CT12.
 
@@ -8,6 +8,8 @@ Bug CT12. Open. Effect: routing.
 
 **Cause.** `OriginCheck::validate` says `unverified` of prefixes that it is not meant to validate.
 
-**Until it is fixed.** Limit that term to the public prefixes.
+**Fix.** A route that is not validated has no verdict, and no condition on `rpki` matches it.
 
-**Test.** `tests/interop/test_private_routes_are_unverified.py`. No fix has been tried.
+**Cost.** Such a route is listed with no verdict. A term that rejects `unverified` no longer rejects the routes of a neighbour whose validation is off.
+
+**Test.** `tests/interop/test_private_routes_are_unverified.py`, and `ThatAreNotValidatedMatchNoVerdict` in `tests/sandbox/origin_validation_test.cc`.

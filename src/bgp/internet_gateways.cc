@@ -2,25 +2,24 @@
 
 #include <set>
 
-#include "routing/report.h"
-
 namespace perch::bgp {
 
 bool InternetGateways::review(routing::Table& table) {
   const InternetGateways before = std::exchange(*this, {});
   std::set<Ipv4Address> present;
+  routing::ByFamily<std::vector<Ipv4Address>> serving;
   for (const Family family : kFamilies) {
-    const Prefix everything{{family}};
-    const auto part = table.read_part(everything, {});
-    if (!part || part->route.prefix != everything) continue;
-    for (const routing::PathReport& path : part->route.paths) {
-      if (!path.via.next_hop.is_internet) continue;
-      present.insert(path.via.next_hop.address.v4());
-      is_default_unused_ |= std::ranges::none_of(part->route.next_hops, &routing::NextHop::is_internet);
-    }
+    serving[family] = table.gateways_in_service(family);
+    present.insert(serving[family].begin(), serving[family].end());
+    is_default_unused_ |= !serving[family].empty() &&
+                          std::ranges::none_of(table.default_route(family), &routing::NextHop::is_internet);
   }
-  for (const Ipv4Address gateway : before.in_service_) table.set_leaving(gateway, !present.contains(gateway));
-  for (const Ipv4Address gateway : present) table.set_leaving(gateway, false);
+  const auto mark = [&](Ipv4Address gateway) {
+    table.set_leaving(gateway, {!std::ranges::binary_search(serving.ipv4, gateway),
+                                !std::ranges::binary_search(serving.ipv6, gateway)});
+  };
+  std::ranges::for_each(before.in_service_, mark);
+  std::ranges::for_each(present, mark);
   in_service_.assign(present.begin(), present.end());
   return !std::ranges::equal(preferred(), before.preferred());
 }

@@ -1,8 +1,8 @@
 #pragma once
 
-// An Internet gateway is in service while it sends a default route. Packets for any other follow the default
-// route instead. That drains a gateway, and it leaves a lost one before its table has been withdrawn, as a
-// border withdraws the default route first. See journal/internet-access.md.
+// An Internet gateway is in service, in each family, while it sends a default route that works. Packets for
+// any other follow the default route instead. That drains a gateway, and it leaves a lost one before its
+// table has been withdrawn, as a border withdraws the default route first. See journal/internet-access.md.
 
 #include "routing/table.h"
 

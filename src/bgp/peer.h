@@ -107,7 +107,9 @@ class Peer {
   void start_export_if_allowed(PeerContext& context);
   [[nodiscard]] bool can_send_updates(const routing::Table& table) const;
   [[nodiscard]] bool can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const;
-  Effort send_updates(PeerContext& context, size_t limit);
+  Effort send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling);
+  [[nodiscard]] const PublicRoutes* public_routes() const;  // if it is a border that is being sent routes
+  void review_blackholes(const PublicRoutes& sibling);
   void send_end_of_rib(PeerContext& context);
   [[nodiscard]] bool holds_queues(const routing::Table& table) const {
     return exporting_ && table.holds_queues(id_);

@@ -74,7 +74,7 @@ void Peer::leave_configured_rd() {
   refreshes_ = {true, true};
 }
 
-Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
+Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling) {
   start_refreshes(context.table);
   const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
   const routing::ByFamily<IpAddress> next_hops{config_.own_next_hop(Family::ipv4).value_or(IpAddress{}),
@@ -90,7 +90,7 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
   context.table.pull(id_, pull_limit, render, [&](const routing::Batch& batch) {
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
-    if (config_.is_border()) public_routes_.write(config_.router(), batch, messages);
+    if (config_.is_border()) public_routes_.write(config_.router(), batch, sibling, messages);
     if (is_reflector() && config_.router().customer.internet == config::Internet::gateway) {
       if (public_routes_.has_left_its_vpn()) writer.withdraw(batch.prefixes);
     } else if (batch.attributes.empty()) {
@@ -106,11 +106,23 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit) {
       !context.table.has_updates(id_))
     rd_choice_ = RdChoice::by_address;
   if (!context.table.has_updates(id_)) public_routes_.on_refreshed();
-  if (public_routes_.take_refresh_request()) refreshes_ = {true, true};
+  if (config_.is_border() && !context.table.is_sweeping(id_) &&
+      public_routes_.is_presence_outdated(config_.router())) {
+    public_routes_.write_presence(
+        config_.router(), config_.export_view(context.table, *session_.established()).rewrite, messages);
+  }
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);
   return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
+}
+
+const PublicRoutes* Peer::public_routes() const {
+  return exporting_ && config_.is_border() ? &public_routes_ : nullptr;
+}
+
+void Peer::review_blackholes(const PublicRoutes& sibling) {
+  if (public_routes_.take_refresh_request(sibling)) refreshes_ = {true, true};
 }
 
 bool Peer::can_send_end_of_rib(const routing::Table& table, const Recovery& recovery) const {

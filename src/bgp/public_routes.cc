@@ -1,6 +1,7 @@
 #include "bgp/public_routes.h"
 
 #include "bgp/attribute.h"
+#include "bgp/render.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
 #include "bgp/update_writer.h"
@@ -72,6 +73,15 @@ Buffer retarget(const config::Router& config, Bytes attributes, std::vector<Exte
   return result;
 }
 
+UpdateWriter public_writer(const config::Router& config, Family family, Buffer& out) {
+  const config::Identity& identity = config.customer.identity;
+  const config::Label label = identity.label.value_or(config::Label{});
+  return {out,
+          vpn(family),
+          IpAddress::from(identity.address.value_or(Ipv4Address{})),
+          {config::public_rd(identity), is_gateway(config) ? label : config::public_label(label)}};
+}
+
 }  // namespace
 
 bool PublicRoutes::configure(const config::Router& before, const config::Router& after) {
@@ -86,18 +96,55 @@ bool PublicRoutes::configure(const config::Router& before, const config::Router&
   return true;
 }
 
-bool PublicRoutes::admit_blackhole(const Prefix& host) {
-  const bool has_room = blackholes_.size() < kMostBlackholes;
-  if (has_room) blackholes_.push_back(host);
+bool PublicRoutes::has_room_for_blackhole(const PublicRoutes& sibling) const {
+  if (std::max(blackholes_.size(), sibling.blackholes_.size()) >= kMostBlackholes) return false;
+  std::vector<Prefix> both = blackholes_;
+  both.insert(both.end(), sibling.blackholes_.begin(), sibling.blackholes_.end());
+  std::ranges::sort(both);
+  return both.size() - std::ranges::unique(both).size() < kMostBlackholes;
+}
+
+bool PublicRoutes::admit_blackhole(const Prefix& host, const PublicRoutes& sibling) {
+  // Behind one that waits, it waits for the same refresh.
+  const bool has_room = std::ranges::count(sibling.blackholes_, host) != 0
+                            ? blackholes_.size() < kMostBlackholes
+                            : !has_withheld_blackhole_ && has_room_for_blackhole(sibling);
   has_withheld_blackhole_ |= !has_room;
   return has_room;
 }
 
-bool PublicRoutes::take_refresh_request() {
-  return blackholes_.size() < kMostBlackholes && std::exchange(has_withheld_blackhole_, false);
+bool PublicRoutes::take_refresh_request(const PublicRoutes& sibling) {
+  return has_withheld_blackhole_ && has_room_for_blackhole(sibling) &&
+         std::exchange(has_withheld_blackhole_, false);
 }
 
-void PublicRoutes::write(const config::Router& config, const routing::Batch& batch, Buffer& out) {
+std::optional<ExtendedCommunity> PublicRoutes::due_presence(const config::Router& config) const {
+  const auto targets = targets_of(config);
+  if (!targets || exported_space(config).empty() || !whole_.empty()) return std::nullopt;
+  return is_gateway(config) ? targets->defaults : targets->customers;
+}
+
+bool PublicRoutes::is_presence_outdated(const config::Router& config) const {
+  return presence_ != due_presence(config);
+}
+
+void PublicRoutes::write_presence(const config::Router& config, routing::Rewrite rewrite, Buffer& out) {
+  presence_ = due_presence(config);
+  Buffer prefixes;
+  Appender list(prefixes);
+  routing::pack(list, config::presence_prefix());
+  UpdateWriter writer = public_writer(config, Family::ipv4, out);
+  if (!presence_) return writer.withdraw(prefixes);
+  rewrite.backbone_filter = {};
+  routing::Attributes attributes;
+  const config::Set edit{.add_communities = {.standard = {routing::kNoExport}}};
+  Buffer rendered;
+  render(rewrite, {Family::ipv4, routing::Protocol::static_route, attributes, edit}, rendered);
+  writer.announce(retarget(config, rendered, {*presence_}), prefixes);
+}
+
+void PublicRoutes::write(const config::Router& config, const routing::Batch& batch,
+                         const PublicRoutes& sibling, Buffer& out) {
   const std::span<const Prefix> space = exported_space(config);
   if (space.empty() && former_.empty()) return;
   Buffer announced;
@@ -105,10 +152,15 @@ void PublicRoutes::write(const config::Router& config, const routing::Batch& bat
   Buffer withdrawn;
   batch.for_each_prefix([&](const Prefix& prefix) {
     const bool was_blackholed = std::erase(blackholes_, prefix) != 0;
-    const bool is_exported =
-        covers(space, prefix) && (is_gateway(config) || is_short_enough(space, prefix) ||
-                                  (is_blackholed_host(prefix, batch.attributes) && admit_blackhole(prefix)));
+    const bool is_allowed = covers(space, prefix) && (is_gateway(config) || is_short_enough(space, prefix));
+    const bool is_blackhole = !is_allowed && covers(space, prefix) &&
+                              is_blackholed_host(prefix, batch.attributes) &&
+                              (was_blackholed || admit_blackhole(prefix, sibling));
+    if (is_blackhole) blackholes_.push_back(prefix);
+    const bool is_exported = is_allowed || is_blackhole;
+    std::erase(whole_, prefix);
     if (is_exported && !batch.attributes.empty()) {
+      if (std::ranges::count(space, prefix) != 0) whole_.push_back(prefix);
       Appender list(is_gateway(config) && prefix.length == 0 ? default_route : announced);
       routing::pack(list, prefix);
     } else if (is_exported || was_blackholed || covers(former_, prefix)) {
@@ -117,11 +169,7 @@ void PublicRoutes::write(const config::Router& config, const routing::Batch& bat
     }
   });
 
-  const config::Identity& identity = config.customer.identity;
-  const config::Label label = identity.label.value_or(config::Label{});
-  UpdateWriter writer(
-      out, vpn(batch.family), IpAddress::from(identity.address.value_or(Ipv4Address{})),
-      {config::public_rd(identity), is_gateway(config) ? label : config::public_label(label)});
+  UpdateWriter writer = public_writer(config, batch.family, out);
   writer.withdraw(withdrawn);
   const config::InternetTargets targets = targets_of(config).value_or(config::InternetTargets{});
   if (!announced.empty()) {

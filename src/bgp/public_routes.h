@@ -21,27 +21,38 @@ class PublicRoutes {
     has_left_its_vpn_ = false;
   }
 
-  // Whether the table must be sent again, as there is now room for a blackhole route that was withheld.
-  bool take_refresh_request();
+  // Whether the table must be sent again, as there is now room for a blackhole route that was withheld. The
+  // room is shared with `sibling`, the session to the other border.
+  bool take_refresh_request(const PublicRoutes& sibling);
 
   // It has become a gateway, which has no VPN of its own, and the peer may still hold routes of that.
   [[nodiscard]] bool has_left_its_vpn() const { return has_left_its_vpn_; }
 
   // Appends the UPDATEs that follow from `batch`.
-  void write(const config::Router& config, const routing::Batch& batch, Buffer& out);
+  void write(const config::Router& config, const routing::Batch& batch, const PublicRoutes& sibling,
+             Buffer& out);
+  // Whether config::presence_prefix() is to be announced or withdrawn. It stands in while none of the listed
+  // prefixes, or of a gateway's default routes, is exported.
+  [[nodiscard]] bool is_presence_outdated(const config::Router& config) const;
+  void write_presence(const config::Router& config, routing::Rewrite rewrite, Buffer& out);
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(former_, blackholes_, has_left_its_vpn_, has_withheld_blackhole_);
+    archive.advisory(whole_, presence_);
   }
 
  private:
-  bool admit_blackhole(const Prefix& host);
+  [[nodiscard]] bool has_room_for_blackhole(const PublicRoutes& sibling) const;
+  bool admit_blackhole(const Prefix& host, const PublicRoutes& sibling);
+  [[nodiscard]] std::optional<config::ExtendedCommunity> due_presence(const config::Router& config) const;
 
   std::vector<Prefix> former_;      // within these, the border may hold routes from an earlier config
   std::vector<Prefix> blackholes_;  // exported, though too long to be exported otherwise
   bool has_left_its_vpn_ = false;
   bool has_withheld_blackhole_ = false;
+  std::vector<Prefix> whole_;                          // the listed prefixes that are exported as they stand
+  std::optional<config::ExtendedCommunity> presence_;  // its target, while it is announced
 };
 
 }  // namespace perch::bgp

@@ -25,6 +25,16 @@ Time review_borders(const PeerContext& context, const config::Site& site, const 
   return context.table.review_borders(context.now, borders);
 }
 
+// What the other border has been sent.
+const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
+  static const PublicRoutes kNone;
+  if (peer.public_routes() == nullptr) return kNone;
+  for (const Peer& other : peers) {
+    if (&other != &peer && other.public_routes() != nullptr) return *other.public_routes();
+  }
+  return kNone;
+}
+
 }  // namespace
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
@@ -45,8 +55,12 @@ uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) 
     readers_awaited_until_ = kNever;
   review(context);
 
-  if (config_->outline().customer.internet != config::Internet::none && internet_gateways_.review(table_))
-    review_backbone_imports(now);
+  if (config_->outline().customer.internet != config::Internet::none) {
+    if (internet_gateways_.review(table_)) review_backbone_imports(now);
+    for (Peer& peer : peers_) {
+      if (peer.public_routes() != nullptr) peer.review_blackholes(sibling_of(peer, peers_));
+    }
+  }
   if (monitor_) monitor_->work(now, config_->outline(), peers_, table_);
 
   has_work_ = now >= readers_awaited_until_;  // no timer is left to end that wait
@@ -95,7 +109,7 @@ uint32_t Speaker::write(PeerContext& context, uint32_t backbone_allowance) {
     Peer& peer = peers_[next_writer_];
     const size_t limit = is_paced(peer) ? std::min(kPullLimit, backbone_allowance - paced) : kPullLimit;
     if (limit != 0 && peer.can_send_updates(table_)) {
-      const Peer::Effort effort = peer.send_updates(context, limit);
+      const Peer::Effort effort = peer.send_updates(context, limit, sibling_of(peer, peers_));
       cost += effort.cost;
       if (is_paced(peer)) paced += effort.prefixes;
     }

@@ -18,6 +18,10 @@ inline RouteDistinguisher public_rd(const Identity& identity) {
                        identity.rd == rd_by_address(address, UINT16_MAX) ? UINT16_MAX - 1 : UINT16_MAX);
 }
 
+// A sandbox takes packets only from PEs whose routes it imports. So one that has Internet traffic to send,
+// but may have no route to draw any, announces this: the dummy address of RFC 7600, to which nobody sends.
+inline Prefix presence_prefix() { return {IpAddress::from(Ipv4Address{0xc0000008}), 32}; }
+
 // Of an address or a prefix.
 bool is_public(const Customer& customer, const auto& inner) {
   return std::ranges::any_of(customer.public_prefixes,

@@ -266,7 +266,7 @@ template <class Memory>
 PERCH_FIB_INLINE void avoid_leaving_gateway(const Memory& memory, Packet& p) {
   const TableRecord& table = memory.template at<VrfRecord>(p.vrf).table;
   const Ref pe = find(memory, table.pes, ipv4_key(memory.template at<Adjacency>(p.hop.ref()).pe()));
-  if (pe == 0 || once(memory.template at<PeRecord>(pe).is_leaving) == 0) return;
+  if (pe == 0 || (once(memory.template at<PeRecord>(pe).is_leaving) & (p.is_ipv6 != 0 ? 2 : 1)) == 0) return;
   const Ref default_route = longest_match(memory, routes_of(memory, p), p.destination, 0).value;
   if (default_route == 0) return;
   const Hop others{once(memory.template at<GroupRecord>(default_route).best)};

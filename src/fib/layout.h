@@ -240,7 +240,7 @@ static_assert(sizeof(Adjacency) == 64, "a packet reads one cache line of a neigh
 struct PeRecord {
   Nanos known_until;
   u16 has_routes;
-  u16 is_leaving;
+  u16 is_leaving;  // a bit for IPv4, and the next for IPv6
   u32 generation;
 };
 

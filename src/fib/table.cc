@@ -109,9 +109,13 @@ Result<> Table::apply(Time now, const Update& update, absl::FunctionRef<bool()> 
 
 void Table::set_pe(Time now, const Pe& pe) {
   const Time until = now + std::clamp(pe.known_for, Duration{}, kNever - now);
-  const Ref entry = until > now ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes,
-                                                        pe.is_leaving, generation_})
-                                : 0;
+  const auto leaving = static_cast<u16>(pe.is_leaving       ? 3
+                                        : pe.leaving_family ? 1 << raw(*pe.leaving_family)
+                                                            : 0);
+  const Ref entry =
+      until > now
+          ? account_.add(PeRecord{until.time_since_epoch().count(), pe.has_routes, leaving, generation_})
+          : 0;
   const Ref before = TrieWriter(account_, record_->pes).set(KeyPrefix::of(pe.address), entry);
   if (before != 0) account_.retire(before, sizeof(PeRecord));
 }

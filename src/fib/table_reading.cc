@@ -72,7 +72,8 @@ bool Table::read_last_pes(Time now, Bookmark& at, Update& page) {
     const Time until{Duration(pe.known_until)};
     if (pe.generation == generation_ || until <= now) continue;
     page.pes.push_back({at.key.address.v4(), until == kNever ? Duration::max() : until - now,
-                        pe.has_routes != 0, pe.is_leaving != 0});
+                        pe.has_routes != 0, pe.is_leaving == 3,
+                        pe.is_leaving % 3 != 0 ? std::optional(kFamilies[pe.is_leaving - 1]) : std::nullopt});
   }
   return true;
 }

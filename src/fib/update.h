@@ -93,6 +93,7 @@ struct Pe {
   bool has_routes = false;  // so its packets may go on to a third PE
   bool is_leaving =
       false;  // as an Internet gateway: its packets follow the default route, if that leads to one
+  std::optional<Family> leaving_family{};  // the same, for the packets of one family
 
   bool operator==(const Pe&) const = default;
 };

@@ -57,8 +57,10 @@ inline const routing::NextHop& next_hop_of_flow(std::span<const routing::NextHop
   return next_hops[pick(static_cast<uint32_t>(hash >> 32), next_hops.size())];
 }
 
-inline bool is_leaving_gateway(const routing::NextHop& next, const routing::Table& table) {
-  return next.is_internet && table.known_pes().is_leaving(next.address.v4());
+inline bool is_leaving_gateway(const routing::NextHop& next, const routing::Table& table, Family family) {
+  const routing::KnownPes& pes = table.known_pes();
+  return next.is_internet &&
+         (pes.is_leaving(next.address.v4()) || pes.leaving_family(next.address.v4()) == family);
 }
 
 // `hash` is of the packet's flow. Returns why there is no way.

@@ -52,7 +52,7 @@ bool is_addressed_to(const MacAddress& own, const wire::EthernetFrame& frame) {
   return (in.urpf == config::Urpf::off || passes_urpf(in, table.lookup(packet.source))) &&
          allows(in.acl_in) && allows(shortcut.exit.interface->acl_out) &&
          shortcut.exit.takes_packets_from(packet.source, interfaces) &&
-         !is_leaving_gateway(*shortcut.exit.next_hop, table);
+         !is_leaving_gateway(*shortcut.exit.next_hop, table, packet.family());
 }
 
 MacAddress sender_of(const Shortcut& shortcut) {
@@ -153,7 +153,7 @@ inline void Express::find_entrances(std::span<Shortcut> shortcuts) const {
       shortcut.forwarder = nullptr;
     } else {
       shortcut.forwarder->prefetch(*shortcut.in);
-      if (shortcut.vni == interfaces.core_vni()) prefetch_object(shortcut.forwarder->table_.known_pes());
+      if (shortcut.vni == interfaces.core_vni()) prefetch_line(&shortcut.forwarder->table_.known_pes());
     }
   }
 }

@@ -47,7 +47,8 @@ fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
 fib::Pe read_pe(const FibSource& source, Ipv4Address address) {
   const Time expiry = source.table.known_pes().expiry_of(address);
   return {address, expiry == kNever ? Duration::max() : std::max(expiry, source.now) - source.now,
-          expiry == kNever, source.table.known_pes().is_leaving(address)};
+          expiry == kNever, source.table.known_pes().is_leaving(address),
+          source.table.known_pes().leaving_family(address)};
 }
 
 }  // namespace

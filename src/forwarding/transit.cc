@@ -49,7 +49,8 @@ bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
 std::span<const routing::NextHop> avoid_leaving_gateway(const routing::Table& table,
                                                         std::span<const routing::NextHop> next_hops,
                                                         Family family, uint64_t hash) {
-  if (next_hops.empty() || !is_leaving_gateway(next_hop_of_flow(next_hops, hash), table)) return next_hops;
+  if (next_hops.empty() || !is_leaving_gateway(next_hop_of_flow(next_hops, hash), table, family))
+    return next_hops;
   const auto others = table.default_route(family);
   return !others.empty() && next_hop_of_flow(others, hash).is_internet ? others : next_hops;
 }

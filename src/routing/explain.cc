@@ -16,7 +16,7 @@ std::vector<std::string> names_of(const Policy& policy, const Policy::Terms& mat
 }
 
 Policy::Terms match(const Policy& policy, const Prefix& prefix, const Attributes& attributes,
-                    config::Validity validity = {}) {
+                    std::optional<config::Validity> validity = {}) {
   return policy.decide(policy.narrow(prefix.family(), attributes, validity), prefix);
 }
 
@@ -44,7 +44,7 @@ ExportReport through_policy(const ExportView& view, const Prefix& prefix, Protoc
 std::vector<std::string> Table::import_terms(const Prefix& prefix, const PathReport& path) const {
   if (!has_peer(path.peer_id)) return {};
   const Policy& policy = state_->peer(path.peer_id).rules->policy;
-  return names_of(policy, match(policy, prefix, path.received, path.validity.value_or(config::Validity{})));
+  return names_of(policy, match(policy, prefix, path.received, path.validity));
 }
 
 // In the order of Exporter::attributes().

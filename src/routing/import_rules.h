@@ -20,7 +20,7 @@ struct ImportRules {
   Shared<Tenancy> tenancy;                    // and be of a tenant that this admits by that target
   std::vector<Ipv4Address> silent_next_hops;  // in order; routes by these PEs are a last resort
   std::vector<Ipv4Address> lost_next_hops;    // in order; routes by these are filtered
-  // In order. If there are any, the Internet's routes by other PEs are a last resort.
+  // In order. If there are any, the Internet's routes by other PEs are filtered, but for their defaults.
   std::vector<Ipv4Address> preferred_gateways;
   std::optional<Prefix> reachable_pes;  // with no gateway, routes by PEs outside it are filtered
   std::optional<Asn> first_as;          // that every AS path must begin with (RFC 4271, 6.3)

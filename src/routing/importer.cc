@@ -4,14 +4,14 @@ namespace perch::routing {
 
 Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
                    SourceId source, AttributesId received, const Attributes& attributes,
-                   config::Validity validity, Cost& spent)
+                   std::optional<config::Validity> validity, Cost& spent)
     : paths_(paths),
       next_hops_(next_hops),
       rules_(rules),
       source_(source),
       received_(received),
       attributes_(attributes),
-      validity_(validity),
+      validity_(validity.value_or(config::Validity{})),
       spent_(spent),
       route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
   spent_ += route_cost_;
@@ -19,6 +19,9 @@ Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRu
     fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(*kind)}).path;
     return;
   }
+  if (paths[source].via.next_hop.is_internet && !rules.preferred_gateways.empty() &&
+      !has_next_hop_in(rules.preferred_gateways))
+    by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
   narrowed_ = rules.policy.narrow(family, attributes, validity);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
 }
@@ -65,9 +68,7 @@ PathId Importer::decide(const Prefix& prefix) {
 
 Held<PathId> Importer::accept(config::Set edit) {
   Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down), validity_};
-  const bool is_drained = paths_[source_].via.next_hop.is_internet && !rules_.preferred_gateways.empty() &&
-                          !has_next_hop_in(rules_.preferred_gateways);
-  if (is_drained || has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
+  if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.
   if (rules_.graceful_shutdown) compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});

@@ -1,19 +1,25 @@
 #pragma once
 
+#include "config/internet.h"
 #include "routing/import_rules.h"
 #include "routing/next_hop_tracker.h"
 
 namespace perch::routing {
 
 // Takes one set of attributes through a peer's import rules, for any number of prefixes of one validity.
+// Those that are not to be validated have none.
 class Importer {
  public:
   Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
-           SourceId source, AttributesId received, const Attributes& attributes, config::Validity validity,
-           Cost& spent);
+           SourceId source, AttributesId received, const Attributes& attributes,
+           std::optional<config::Validity> validity, Cost& spent);
 
   // Accepted or filtered. The importer keeps it alive.
-  PathId path_for(const Prefix& prefix) { return fixed_ != kNoPath ? fixed_ : decide(prefix); }
+  PathId path_for(const Prefix& prefix) {
+    if (*by_drained_gateway_ != kNoPath && prefix.length != 0 && prefix != config::presence_prefix())
+      return *by_drained_gateway_;
+    return fixed_ != kNoPath ? fixed_ : decide(prefix);
+  }
   // In its place, for a route from the Internet that is_inside_vpn().
   PathId path_inside_vpn();
 
@@ -42,6 +48,7 @@ class Importer {
   Policy::Terms narrowed_;
   absl::InlinedVector<Outcome, 2> outcomes_;
   Held<PathId> inside_vpn_;
+  Held<PathId> by_drained_gateway_;
   PathId fixed_ = kNoPath;  // if the prefix makes no difference
 };
 

@@ -32,11 +32,18 @@ void KnownPes::withdraw(Ipv4Address address) {
   slot.is_leaving = true;
 }
 
-bool KnownPes::set_leaving(Ipv4Address address, bool is_leaving) {
+std::optional<Family> KnownPes::leaving_family(Ipv4Address address) const {
+  const auto found = std::ranges::find(leaving_families_, address, &LeavingFamily::address);
+  return found != leaving_families_.end() ? std::optional(found->family) : std::nullopt;
+}
+
+bool KnownPes::set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6) {
   Slot& slot = slots_[slot_of(address)];
-  if (slot.expiry != kNever || slot.is_leaving == is_leaving) return false;
-  slot.is_leaving = is_leaving;
-  return true;
+  const std::pair before(slot.is_leaving, leaving_family(address));
+  std::erase_if(leaving_families_, [&](const LeavingFamily& each) { return each.address == address; });
+  if (in_ipv4 != in_ipv6) leaving_families_.push_back({address, in_ipv4 ? Family::ipv4 : Family::ipv6});
+  if (slot.expiry == kNever) slot.is_leaving = in_ipv4 && in_ipv6;
+  return before != std::pair(slot.is_leaving, leaving_family(address));
 }
 
 void KnownPes::rehash(uint32_t more) {

@@ -21,6 +21,8 @@ class KnownPes {
   [[nodiscard]] Time expiry_of(Ipv4Address address) const { return slots_[slot_of(address)].expiry; }
   // As an Internet gateway: it sends no default route. See bgp/internet_gateways.h.
   [[nodiscard]] bool is_leaving(Ipv4Address address) const { return slots_[slot_of(address)].is_leaving; }
+  // The family in which it sends none, if it does in the other.
+  [[nodiscard]] std::optional<Family> leaving_family(Ipv4Address address) const;
   void for_each(auto visit) const {
     for (const Slot& slot : slots_) {
       if (slot.is_used()) visit(slot.address);
@@ -35,13 +37,16 @@ class KnownPes {
   // The PE's last imported route has gone.
   void withdraw(Ipv4Address address);
   // A PE that has no imported route always is. Returns whether that is a change.
-  bool set_leaving(Ipv4Address address, bool is_leaving);
+  bool set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6);
 
-  [[nodiscard]] size_t allocated_bytes() const { return allocated_size_of(slots_); }
+  [[nodiscard]] size_t allocated_bytes() const {
+    return allocated_size_of(slots_) + allocated_size_of(leaving_families_);
+  }
 
   template <class Archive>
   void fields(Archive& a) {
     a(slots_, size_, now_, sweep_at_);
+    a.advisory(leaving_families_);
     a.require(slots_.size() == slots_for(size_) && std::ranges::count_if(slots_, &Slot::is_used) == size_);
     a.require(Time{} <= now_ && now_ < kNever - kGraceAfterWithdrawal);
   }
@@ -53,6 +58,13 @@ class KnownPes {
     Time expiry{};  // kNever while the PE has an imported route
 
     [[nodiscard]] bool is_used() const { return expiry != Time{}; }
+  };
+
+  struct LeavingFamily {
+    Ipv4Address address;
+    Family family{};
+
+    bool operator==(const LeavingFamily&) const = default;
   };
 
   // A power of two, of which half at most are used.
@@ -76,6 +88,7 @@ class KnownPes {
   uint32_t size_ = 0;
   Time now_{};
   Time sweep_at_{};
+  std::vector<LeavingFamily> leaving_families_;
 };
 
 }  // namespace perch::routing

@@ -41,7 +41,7 @@ Cost unpack_cost(const Paths& paths, PathId path) { return 2 * paths[paths[path]
 struct Outdated {
   Prefix prefix;
   PathId path;
-  Validity validity;
+  std::optional<Validity> validity;
 };
 
 // Returns where the next slice starts, if anywhere.
@@ -55,8 +55,8 @@ std::optional<Prefix> find_outdated(TableState& table, const Prefix& from, std::
       const PeerId peer = paths.source_of(path).peer;
       if (peer == kNoPeer || !table.peer(peer).rules->validates_origins()) return;
       table.spent += unpack_cost(paths, path);
-      const Validity validity = OriginCheck(table, peer, paths.received(path)).validity_of(prefix);
-      if (validity == paths[path].verdict.validity) return;
+      const auto validity = OriginCheck(table, peer, paths.received(path)).validity_of(prefix);
+      if (validity.value_or(Validity{}) == paths[path].verdict.validity) return;
       outdated.push_back({prefix, path, validity});
       // The import that follows is part of the slice.
       until -= std::min(until, table.peer(peer).rules->policy.route_cost(paths.imported_weight(path)));
@@ -79,6 +79,12 @@ void import_again(TableState& table, const std::vector<Outdated>& outdated) {
 
 }  // namespace
 
+bool is_validated(const ImportRules& rules, const Prefix& prefix) {
+  const auto holds_it = [&](const Prefix& validated) { return validated.contains(prefix); };
+  return rules.validates_origins() &&
+         (rules.validated_prefixes.empty() || std::ranges::any_of(rules.validated_prefixes, holds_it));
+}
+
 OriginCheck::OriginCheck(TableState& table, PeerId peer, const Attributes& attributes)
     : table_(table),
       peer_(peer),
@@ -89,9 +95,6 @@ OriginCheck::OriginCheck(TableState& table, PeerId peer, const Attributes& attri
 }
 
 Validity OriginCheck::validate(const Prefix& prefix) {
-  const auto holds_it = [&](const Prefix& validated) { return validated.contains(prefix); };
-  if (!rules_.validated_prefixes.empty() && std::ranges::none_of(rules_.validated_prefixes, holds_it))
-    return Validity::unverified;
   table_.spent += kLookupCost;
   if (table_.validator == nullptr) return last_validity_of(prefix);
   OriginQuery query = query_;

@@ -8,13 +8,16 @@
 
 namespace perch::routing {
 
+// If it is not, no condition on `rpki` matches it.
+bool is_validated(const ImportRules& rules, const Prefix& prefix);
+
 // For the prefixes that a peer has sent with one set of attributes.
 class OriginCheck {
  public:
   OriginCheck(TableState& table, PeerId peer, const Attributes& attributes);
 
-  config::Validity validity_of(const Prefix& prefix) {
-    return is_on_ ? validate(prefix) : config::Validity{};
+  std::optional<config::Validity> validity_of(const Prefix& prefix) {
+    return is_on_ && is_validated(rules_, prefix) ? std::optional(validate(prefix)) : std::nullopt;
   }
 
  private:

@@ -137,14 +137,15 @@ Policy Policy::accept_all() {
   return policy;
 }
 
-Policy::Terms Policy::narrow(Family family, const Attributes& attributes, config::Validity validity) const {
+Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
+                             std::optional<config::Validity> validity) const {
   Terms narrowed;
   if (!compiled_) return narrowed;
   std::optional<std::string> as_path;
   for (size_t term = 0; term < compiled_->conditions.size(); ++term) {
     const Conditions& conditions = compiled_->conditions[term];
     if (compiled_->length_limit_of(term, family) == 0) continue;
-    if (compiled_->source.terms[term].match.rpki.value_or(validity) != validity) continue;
+    if (const auto& rpki = compiled_->source.terms[term].match.rpki; rpki && rpki != validity) continue;
     if (!matches(compiled_->source.terms[term].match.communities, attributes)) continue;
     if (conditions.as_path) {
       if (!as_path) as_path = to_string(attributes.as_path);

@@ -1,6 +1,7 @@
 #include <numeric>
 
 #include "routing/best_path.h"
+#include "routing/origin_validation.h"
 #include "routing/state.h"
 
 namespace perch::routing {
@@ -62,6 +63,8 @@ std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
       if (verdict.hold() != 0) return "the other border's word on this route may be newer";
       return "its next hop has long been silent, and so has the reflector";
     case Verdict::Kind::unreachable_next_hop:
+      if (!peer.rules->reachable_pes || peer.rules->reachable_pes->contains(via.next_hop.address))
+        return "its Internet gateway has no working default route, and another has one";
       return "its next hop is outside site.core.subnet, and the site has no gateway";
     case Verdict::Kind::unusable:
       return why_unusable(via);
@@ -85,7 +88,8 @@ std::string why_best(const Choice& choice) {
   return last == Step::filtered ? "the only path" : fmt::format("won on {}", name_of(last));
 }
 
-PathReport report_path(TableState& table, Family family, PathId path, const Choice& choice, size_t index) {
+PathReport report_path(TableState& table, const Prefix& prefix, PathId path, const Choice& choice,
+                       size_t index) {
   const Source& source = table.paths.source_of(path);
   PathReport report{.protocol = source.protocol,
                     .via = source.via,
@@ -97,15 +101,15 @@ PathReport report_path(TableState& table, Family family, PathId path, const Choi
   } else {
     report.peer = source.peer_address;
     report.peer_id = source.peer;
-    if (table.peer(source.peer).rules->validates_origins())
+    if (is_validated(*table.peer(source.peer).rules, prefix))
       report.validity = table.paths[path].verdict.validity;
-    report.stale = source.generation < table.peer(source.peer).in[family].generation;
+    report.stale = source.generation < table.peer(source.peer).in[prefix.family()].generation;
   }
 
   const Step step = choice.lost_at[index];
   if (table.paths[path].verdict.kind == Verdict::Kind::dead_next_hop) {
-    report.reason = family == Family::ipv4 ? "its next hop does not answer ARP"
-                                           : "its next hop does not answer neighbour discovery";
+    report.reason = prefix.family() == Family::ipv4 ? "its next hop does not answer ARP"
+                                                    : "its next hop does not answer neighbour discovery";
   } else if (table.paths[path].verdict.kind == Verdict::Kind::bfd_down) {
     report.reason = "BFD to its next hop is down";
   } else if (source.protocol == Protocol::static_route && choice.forwards[index] && choice.hops.size() > 1) {
@@ -159,8 +163,7 @@ RoutePart report_route(TableState& table, const Prefix& prefix, Entry entry, con
       part.next_path = {selection.from ? selection.from->first : name_at(order.front()), name_at(index)};
       break;
     }
-    PathReport& path =
-        part.route.paths.emplace_back(report_path(table, prefix.family(), paths[index], choice, index));
+    PathReport& path = part.route.paths.emplace_back(report_path(table, prefix, paths[index], choice, index));
     path.status = status_of(choice, index);
     part.bytes += kBytesPerReport + std::max(list_bytes(path.received), list_bytes(path.attributes));
   }

@@ -58,7 +58,8 @@ void RouteWriter::plan(Entry from, Held<Entry> to) {
   step_.changes_fib =
       table_.fib_log != nullptr && table_.fib_log->is_enabled() && !forward_alike(paths, from, *to);
   step_.changes_vpn_space =
-      table_.rechecks.is_enabled && is_vpn_route(paths, from) != is_vpn_route(paths, *to);
+      table_.rechecks.is_enabled && (is_vpn_route(paths, from) != is_vpn_route(paths, *to) ||
+                                     has_floating_route(paths, from) != has_floating_route(paths, *to));
   step_.from = paths.hold(from);
   step_.to = std::move(to);
 }

@@ -164,11 +164,11 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
   for (CopyProgress* copy : state_->copies) copy->note_attributes(paths[*received].bytes().size());
 
   OriginCheck origin(*state_, id, attributes);
-  std::array<std::optional<Importer>, raw(config::Validity::invalid) + 1> importers;  // by validity
+  std::array<std::optional<Importer>, raw(config::Validity::invalid) + 2> importers;  // by validity
   RouteWriter writer(*state_);
   return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
-    const config::Validity validity = origin.validity_of(prefix);
-    std::optional<Importer>& importer = importers[raw(validity)];
+    const auto validity = origin.validity_of(prefix);
+    std::optional<Importer>& importer = importers[validity ? raw(*validity) + 1 : 0];
     if (!importer)
       importer.emplace(paths, state_->next_hops, *peer.rules, family, *source, *received, attributes,
                        validity, state_->spent);
@@ -475,8 +475,27 @@ const RemotePes& Table::remote_pes() const { return state_->remote_pes; }
 
 const KnownPes& Table::known_pes() const { return state_->known_pes; }
 
-void Table::set_leaving(Ipv4Address gateway, bool is_leaving) {
-  if (state_->known_pes.set_leaving(gateway, is_leaving) && state_->fib_log != nullptr)
+std::vector<Ipv4Address> Table::gateways_in_service(Family family) const {
+  const Paths& paths = state_->paths;
+  std::set<Ipv4Address> working;
+  std::set<Ipv4Address> doubtful;
+  std::set<Ipv4Address> filtered;
+  paths.for_each_path(Entry(state_->entries.get(Prefix{{family}})), [&](PathId id) {
+    const NextHop& next_hop = paths.source_of(id).via.next_hop;
+    if (!next_hop.is_internet) return;
+    const Verdict& verdict = paths[id].verdict;
+    const bool is_doubtful = verdict.kind == Verdict::Kind::silent_next_hop ||
+                             paths[id].merit.long_lived_stale ||
+                             (verdict.kind == Verdict::Kind::lost_next_hop && verdict.hold() == 0);
+    (is_doubtful ? doubtful : verdict.accepted() ? working : filtered).insert(next_hop.address.v4());
+  });
+  std::ranges::set_difference(filtered, doubtful, std::inserter(working, working.end()));
+  if (working.empty()) working = std::move(doubtful);
+  return {working.begin(), working.end()};
+}
+
+void Table::set_leaving(Ipv4Address gateway, ByFamily<bool> is_leaving) {
+  if (state_->known_pes.set_leaving(gateway, is_leaving.ipv4, is_leaving.ipv6) && state_->fib_log != nullptr)
     state_->fib_log->add_pe(gateway);
 }
 

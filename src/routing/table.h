@@ -205,7 +205,10 @@ class Table {
 
   [[nodiscard]] const RemotePes& remote_pes() const;
   [[nodiscard]] const KnownPes& known_pes() const;
-  void set_leaving(Ipv4Address gateway, bool is_leaving);  // see KnownPes
+  void set_leaving(Ipv4Address gateway, ByFamily<bool> is_leaving);  // see KnownPes
+  // The Internet gateways that send a default route, in order. One whose route is a last resort counts only
+  // if all are.
+  [[nodiscard]] std::vector<Ipv4Address> gateways_in_service(Family family) const;
   [[nodiscard]] std::span<const NextHop> default_route(Family family) const;
   [[nodiscard]] uint64_t prefixes() const;
   [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included

@@ -112,6 +112,19 @@ bool has_flushed_routes(const TableState& table) {
   });
 }
 
+// Others leave an Internet gateway when they lose these, so they do not wait for the walk.
+void flush_default_routes(TableState& table) {
+  RouteWriter writer(table);
+  for (const Family family : kFamilies) {
+    const Prefix everything{{family}};
+    const PathIds all = table.paths.paths_of(Entry(table.entries.get(everything)));
+    PathIds kept;
+    std::ranges::copy_if(all, std::back_inserter(kept),
+                         [&](PathId path) { return care_for(table, path, family) != Care::flush; });
+    if (kept.size() != all.size()) writer.set(everything, std::move(kept));
+  }
+}
+
 void finish_revisit(TableState& table) {
   table.upkeep->thorough = false;
   for (Peer& peer : table.peers) {
@@ -165,7 +178,7 @@ Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
   if (stands_in) from.via.unusable = Unusable::no;  // in place of kStandInMark
   const Held<SourceId> source =
       resolve_indirect(table, from.via) || stands_in ? paths.intern(from) : paths.hold(path.source);
-  const config::Validity validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
+  const auto validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
   Importer importer(paths, table.next_hops, *peer.rules, prefix.family(), *source, *received, attributes,
                     validity, table.spent);
   const bool is_filtered = from.via.next_hop.is_internet && is_inside_vpn(table, prefix);
@@ -212,6 +225,7 @@ void run_rechecks(TableState& table) {
 }
 
 void run_upkeep(TableState& table) {
+  flush_default_routes(table);
   Upkeep& walk = *table.upkeep;
   std::vector<std::pair<Prefix, Entry>> due;
   size_t cost = 0;

@@ -9,6 +9,14 @@ constexpr Cost kMatchCost = 80;  // in a part of the trie that the caller is abo
 
 }  // namespace
 
+bool has_floating_route(const Paths& paths, Entry entry) {
+  bool has_one = false;
+  paths.for_each_path(entry, [&](PathId path) {
+    has_one |= paths.source_of(path).is_floating() && paths[path].verdict.accepted();
+  });
+  return has_one;
+}
+
 bool is_inside_vpn(TableState& table, const Prefix& prefix) {
   table.spent += kMatchCost;
   bool is_inside = std::ranges::any_of(config::private_space(), [&](const Prefix& each) {
@@ -16,6 +24,7 @@ bool is_inside_vpn(TableState& table, const Prefix& prefix) {
   });
   table.entries.visit_matches(prefix.address, [&](uint8_t length, uint64_t value) {
     is_inside |= length != 0 && length < prefix.length && is_vpn_route(table.paths, Entry(value));
+    is_inside |= length != 0 && length == prefix.length && has_floating_route(table.paths, Entry(value));
     return !is_inside;
   });
   return is_inside;
@@ -24,7 +33,11 @@ bool is_inside_vpn(TableState& table, const Prefix& prefix) {
 void request_recheck(TableState& table, const Prefix& prefix) {
   const auto next =
       table.entries.visit(prefix, [&](const Prefix& each, uint64_t /*value*/) { return each == prefix; });
-  if (prefix.length != 0 && next && prefix.contains(*next)) table.rechecks.due.insert(prefix);
+  bool matters = next && prefix.contains(*next);
+  table.paths.for_each_path(Entry(table.entries.get(prefix)), [&](PathId path) {
+    matters |= table.paths.source_of(path).via.next_hop.is_internet;
+  });
+  if (prefix.length != 0 && matters) table.rechecks.due.insert(prefix);
 }
 
 }  // namespace perch::routing

@@ -14,11 +14,14 @@ inline bool is_vpn_route(const Paths& paths, Entry entry) {
   return !entry.hops().empty() && !paths.hops(entry.hops()).front().is_internet;
 }
 
-// Whether the prefix overlaps private addresses (RFC 6890), or is more specific than a VPN route. Default
-// routes count on neither side.
+// Whether it has a static route that works, and that a route from the Internet would beat by its distance.
+bool has_floating_route(const Paths& paths, Entry entry);
+
+// Whether the prefix overlaps private addresses (RFC 6890), is more specific than a VPN route, or has a
+// floating route. Default routes count on neither side.
 bool is_inside_vpn(TableState& table, const Prefix& prefix);
 
-// The prefix has gained or lost its VPN route.
+// The prefix has gained or lost its VPN route, or its floating one.
 void request_recheck(TableState& table, const Prefix& prefix);
 
 }  // namespace perch::routing

@@ -55,6 +55,16 @@ class Internet : public Sites {
     });
   }
 
+  void add_static(Router* router, const config::StaticRoute& route) {
+    router->configure(now, [&](config::Customer& customer) { customer.static_routes.push_back(route); });
+    run_for(1s);
+  }
+
+  void keep_statics(Router* router, size_t count) {
+    router->configure(now, [&](config::Customer& customer) { customer.static_routes.resize(count); });
+    run_for(1s);
+  }
+
   // Where a frame ends, and why: "office-4 blackhole".
   std::string fate_of(const Sent& frame) {
     const auto all_drops = [&] {
@@ -250,7 +260,7 @@ TEST_F(Internet, AGatewayIsLeftWithItsDefaultRouteThoughItsTableIsStillThere) {
   run_for(100ms);
   give_shadow(stranger);
   stranger->hand_over(now);
-  EXPECT_EQ(routes_at(stranger), 2 * kTableRoutes + 2);
+  EXPECT_EQ(routes_at(stranger), 2 * kTableRoutes + 2 + 1) << "the last keeps the drained one a known PE";
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
 
   gateways[0]->configure(now, [&](config::Customer& customer) { customer.static_routes = all; });
@@ -279,6 +289,87 @@ TEST_F(Internet, SoDoesOneWithADefaultRouteOfItsOwn) {
   gateways[0]->configure(now, [&](config::Customer& customer) { customer.static_routes = all; });
   run_for(1s);
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129").size(), 2);
+}
+
+TEST_F(Internet, ADefaultRouteOfItsOwnLeavesADrainedGatewayNotEvenTheLongestMatch) {
+  add_static(stranger, {prefix("0.0.0.0/0")});
+  keep_statics(gateways[0], kTableRoutes);
+  add_static(gateways[0], {prefix("8.0.1.0/25")});
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, WhatADrainedGatewayStillDeliversIsAccepted) {
+  add_static(stranger, {prefix("0.0.0.0/0")});
+  keep_statics(gateways[0], kTableRoutes);
+  run_for(125s);
+  EXPECT_EQ(fate_of(gateways[0], {"8.0.1.1", "203.0.113.1"}), at(west));
+  EXPECT_EQ(fate_of(gateways[0], {"8.0.1.1", "203.0.113.129"}), at(stranger));
+}
+
+TEST_F(Internet, AnOfficeThatAnnouncesNoneOfItsPublicPrefixesStillSendsFromThem) {
+  east->configure(now, [](config::Customer& customer) {
+    customer.internet = config::Internet::default_route;
+    customer.public_prefixes = {prefix("203.0.113.0/25")};
+  });
+  run_for(1s);
+  EXPECT_EQ(fates_of_flows(east, "203.0.113.1"), (std::set{at(gateways[0]), at(gateways[1])}));
+  east->configure(now, [](config::Customer& customer) {
+    customer.internet = config::Internet::none;
+    customer.public_prefixes = {};
+  });
+  run_for(1s);
+  EXPECT_EQ(routes_at(gateways[0]), 3);
+}
+
+TEST_F(Internet, AGatewayIsLeftInTheFamilyWhoseDefaultRouteItLacks) {
+  add_static(gateways[0], {prefix("2001:4860::/32")});
+  buy(stranger, config::Internet::full, {"2001:db8:2::/48"});
+  gateways[0]->configure(now, [](config::Customer& customer) {
+    customer.static_routes.erase(customer.static_routes.begin() + kTableRoutes);
+  });
+  run_for(1s);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+  EXPECT_EQ(fate_of(stranger, {"2001:db8:2::1", "2001:4860::1"}), at(gateways[0]));
+}
+
+TEST_F(Internet, ASilentGatewayIsLeftAlsoWhereItHasTheLongestMatch) {
+  add_static(gateways[1], {prefix("8.0.1.0/25")});
+  run_for(5s);
+  cuts = [&](const Sent& frame) {
+    const auto packet = wire::parse_ip(frame.ethernet());
+    return packet && site_config(1).core.sandbox_addresses.contains(packet->source);
+  };
+  run_for(12s);
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[0])});
+}
+
+TEST_F(Internet, AFloatingRouteBeatsTheInternetsUnlessItIsADefaultRoute) {
+  add_static(stranger, {.prefix = prefix("0.0.0.0/0"), .distance = 250});
+  add_static(stranger, {.prefix = prefix("8.0.1.0/24"), .distance = 250});
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(stranger)});
+  EXPECT_NE(fate_of(stranger, {"203.0.113.129", "9.9.9.9"}), at(stranger));
+  keep_statics(stranger, stranger->config().customer.static_routes.size() - 1);
+  EXPECT_EQ(routes_at(stranger), 2 * (kTableRoutes + 2));
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129").size(), 2);
+}
+
+TEST_F(Internet, BothBordersAreSentTheSameHundredBlackholes) {
+  for (const int first : {100, 0}) {
+    west->configure(now, [&](config::Customer& customer) {
+      for (int host = first; host < first + 100; ++host)
+        customer.static_routes.push_back({prefix(fmt::format("2001:db8:1::{}/128", host))});
+      customer.vpn.export_policy = "tag";
+      customer.policies = {
+          {"tag", {{.name = "all", .set = {.add_communities = {.standard = {routing::kBlackhole}}}}}}};
+    });
+    run_for(1s);
+  }
+  borders[1]->crash();
+  run_for(1s);
+  borders[1]->start_replacement(now, 1s);
+  run_for(30s);
+  EXPECT_EQ(routes_at(gateways[0]), 3 + 100);
+  EXPECT_EQ(gateways[0]->show(now, "routes").dump().find("2001:db8:1::7/128"), std::string::npos);
 }
 
 TEST_F(Internet, AVpnsAggregateBeatsMoreSpecificRoutesWhicheverComesFirst) {

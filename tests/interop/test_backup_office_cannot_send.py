@@ -3,7 +3,6 @@
 import time
 from contextlib import closing
 
-import pytest
 from border_network import FLOWS, INTERNET, Flows, Network, Sink, vpn
 from world import eventually
 
@@ -28,7 +27,6 @@ def arrivals_from_the_second_office(world, prepends):
         return arrived
 
 
-@pytest.mark.known_bug("BD13", "arrivals_from_the_second_office")
 def test_the_backup_office_can_send_from_its_public_prefix(world):
     assert arrivals_from_the_second_office(world, prepends=2) == FLOWS
 

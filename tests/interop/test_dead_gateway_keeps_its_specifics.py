@@ -34,7 +34,6 @@ def seconds_until_the_other_gateway_is_used(world, network):
         return time.monotonic() - lost_at
 
 
-@pytest.mark.known_bug("RV9", "seconds_until_the_other_gateway_is_used")
 def test_the_dead_gateway_is_left_for_a_prefix_that_only_it_had(world):
     assert seconds_until_the_other_gateway_is_used(world, "8.8.8") < SIX_PROBES_AND_MORE
 

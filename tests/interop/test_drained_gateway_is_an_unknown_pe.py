@@ -28,7 +28,6 @@ def inbound_packets_lost(world, internet):
         return lost
 
 
-@pytest.mark.known_bug("BD4", "inbound_packets_lost")
 def test_what_the_internet_still_sends_through_a_drained_gateway_arrives(world):
     assert inbound_packets_lost(world, "default") == 0
 

@@ -3,7 +3,6 @@
 import time
 from contextlib import closing
 
-import pytest
 from border_network import FLOWS, INTERNET, Flows, Network, Sink
 from world import eventually
 
@@ -26,7 +25,6 @@ def arrivals_at_drained_and_other(world, *own_routes):
         return flows.arrivals("8.8.8", *sinks, wait_s=2)
 
 
-@pytest.mark.known_bug("BD17", "arrivals_at_drained_and_other")
 def test_a_customer_with_a_default_route_of_its_own_leaves_it(world):
     assert arrivals_at_drained_and_other(world, "0.0.0.0/0") == [0, FLOWS]
 

@@ -42,7 +42,6 @@ def seconds_of_loss(world, defaults):
         return time.monotonic() - lost_at
 
 
-@pytest.mark.known_bug("BD8", "seconds_of_loss")
 def test_a_gateway_with_both_families_is_left_at_once(world):
     assert seconds_of_loss(world, ["0.0.0.0/0", "::/0"]) < 1
 

@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from border_network import FLOWS, INTERNET, Flows, Network, Sink
 from world import eventually
 
@@ -26,7 +25,6 @@ def arrivals_at_the_servers(world, distance):
         return arrived
 
 
-@pytest.mark.known_bug("BD15", "arrivals_at_the_servers")
 def test_a_backup_route_of_its_own_beats_the_internets(world):
     assert arrivals_at_the_servers(world, distance=250) == FLOWS
 

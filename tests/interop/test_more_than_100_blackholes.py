@@ -3,7 +3,6 @@
 import time
 from contextlib import closing
 
-import pytest
 from border_network import BORDERS, INTERNET, Network
 
 BLACKHOLE = 0xffff029a
@@ -26,7 +25,6 @@ def blackholes_at_the_upstream_router(world, reset):
         return len(upstream.router.routes)
 
 
-@pytest.mark.known_bug("BD21", "blackholes_at_the_upstream_router")
 def test_100_are_exported_after_a_session_to_one_border_is_reset(world):
     assert blackholes_at_the_upstream_router(world, reset=True) == 100
 

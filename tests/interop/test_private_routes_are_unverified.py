@@ -4,7 +4,6 @@ data."""
 import time
 from contextlib import closing
 
-import pytest
 from backbone import Backbone
 from routers import Bird, Route
 from stayrtr import StayRtr
@@ -34,7 +33,6 @@ def routes_at_the_other_office(world, **neighbour):
         return other.router.prefixes()
 
 
-@pytest.mark.known_bug("CT12", "routes_at_the_other_office")
 def test_a_private_route_is_not_unverified_while_the_host_has_data(world):
     assert PRIVATE in routes_at_the_other_office(world)
 

@@ -170,5 +170,16 @@ TEST_F(Origins, OfPublicPrefixesAreJudgedByDefaultAsTheInternetSeesThem) {
   EXPECT_EQ(path(Vpn::route(1, 0))["rpki"], "valid");
 }
 
+TEST_F(Origins, ThatAreNotValidatedMatchNoVerdict) {
+  configure(west(), [](config::Customer& customer) {
+    customer.internet = config::Internet::default_route;
+    customer.public_prefixes = {Vpn::route(1, 0)};
+    customer.policies[0].terms = {
+        {.match = {.rpki = config::Validity::unverified}, .action = config::Action::reject}, {}};
+  });
+  start(roa_for(west().config().site.asn), std::nullopt);
+  EXPECT_EQ(path()["status"], "best");
+}
+
 }  // namespace
 }  // namespace perch::test
