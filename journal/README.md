@@ -397,7 +397,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD2 | [One partner's routes cut a shared service off from all other tenants](bug-partners-routes-cut-a-shared-service.md) | fixed |
 | GD2b | [A partner that fills a shared service's table can have the service's own router closed](bug-partner-fills-a-services-table.md) | open |
 | GT1 | [After a power cut from which one host did not return, its customers stayed down](bug-restarted-gate-waits-for-itself.md) | fixed |
-| GT6 | [A customer that was configured while its gate was full stays on its host after the room is freed, and the status still says "no room"](bug-no-table-after-room-is-freed.md) | open |
+| GT6 | [A customer that was configured while its gate was full stays on its host after the room is freed, and the status still says "no room"](bug-no-table-after-room-is-freed.md) | fixed |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
 | H7 | [A term that starts late is replaced by an identical one as it starts](bug-late-term-replaced-as-it-starts.md) | fixed |
 | H24 | [With one office off, a gate that failed just after a new term was replaced only after 1.5 s](bug-new-term-hides-a-silent-switch.md) | fixed |
@@ -407,7 +407,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | J3 | [A customer waits for a fence that another I/O node would not need](bug-gate-is-a-poor-witness.md) | fixed |
 | K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
 | K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
-| KN24 | [Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger](bug-evpn-reused-mac-after-a-crash.md) | open |
+| KN24 | [Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger](bug-evpn-reused-mac-after-a-crash.md) | fixed |
+| KN89 | [A gate with no host stops forwarding if it also lacks its standby or a leader](bug-gate-with-no-host-needs-standby-and-leader.md) | open |
 | L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
 | M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | limit |
 | M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
@@ -423,13 +424,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | P8 | [A shadow that fell behind every few seconds was never replaced](bug-relapsing-shadow.md) | fixed |
 | P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | limit |
 | P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
-| P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | open |
+| P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | fixed |
 | P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
 | Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | limit |
 | Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
 | RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](bug-owner-standby-and-leader.md) | open |
-| RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | open |
+| RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](bug-no-owner-and-no-withdrawal.md) | open |
+| RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
@@ -471,45 +473,45 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B55 | [After a gate's crash, the last of its customers' circuits stays dark 5 ms longer for each 1,000 switch ports that moved](bug-paced-announcements-come-late.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD reset that circuit's sessions](bug-flood-from-a-neighbours-address.md) | fixed |
 | BD3 | [When a gateway PE with BFD is shut down or rebooted, half of the Internet traffic is lost for 115 s](bug-border-ignores-bfd-in-a-restart.md) | open |
-| BD4 | [120 s after a gateway is drained, all that the Internet sends through it to `internet: default` customers is dropped](bug-drained-gateway-is-an-unknown-pe.md) | open |
+| BD4 | [120 s after a gateway is drained, all that the Internet sends through it to `internet: default` customers is dropped](bug-drained-gateway-is-an-unknown-pe.md) | fixed |
 | BD5 | [Joining two sites border to border cuts the VPNs that already span them, until the second site is changed too](bug-joining-sites-withdraws-routes.md) | open |
 | BD6 | [Behind borders, a reflector on a slow link keeps a crashed customer's routes far beyond 120 s](bug-slow-reflector-keeps-dead-routes.md) | open |
 | BD7 | [A border that was out of reach brings withdrawn routes back, and one that lacks a session outvotes a withdrawal for a minute](bug-border-brings-back-withdrawn-routes.md) | open |
-| BD8 | [A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn](bug-dual-stack-gateway-is-left-late.md) | open |
+| BD8 | [A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn](bug-dual-stack-gateway-is-left-late.md) | fixed |
 | BD9 | [After the hosts restart, live routes whose target a policy adds are withdrawn from the VPN's other offices](bug-target-added-by-policy.md) | open |
 | BD10 | [A reflector that is back after 80 s gets a border's End-of-RIB before its routes, so other PEs drop them](bug-border-ends-rib-before-its-routes.md) | open |
 | BD11 | [When a reflector with RT constraint restarts gracefully, the borders withdraw all of the site's routes from it](bug-reflector-with-rt-constraint-restarts.md) | open |
 | BD12 | [With `bfd` between sites, a site whose hosts restart is withdrawn everywhere after 0.9 s, though its gates still forward](bug-bfd-between-sites-ends-the-offer.md) | open |
-| BD13 | [A backup office cannot send to the Internet from its public prefix](bug-backup-office-cannot-send.md) | open |
-| BD15 | [The Internet's route beats a customer's own backup route](bug-internet-beats-a-backup-route.md) | open |
-| BD16 | [Behind borders, a stranger with the same RD hides a route even between offices of one site](bug-shared-rd-behind-borders.md) | open |
-| BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | open |
-| BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | open |
+| BD13 | [A backup office cannot send to the Internet from its public prefix](bug-backup-office-cannot-send.md) | fixed |
+| BD15 | [The Internet's route beats a customer's own backup route](bug-internet-beats-a-backup-route.md) | fixed |
+| BD16 | [Behind borders, a stranger with the same RD hides a route even between offices of one site](bug-shared-rd-behind-borders.md) | fixed |
+| BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | fixed |
+| BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | fixed |
 | BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | open |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | CN2 | [A policy that scrubbed communities let a dead router's route beat its backup](bug-policy-strips-llgr-stale.md) | fixed |
 | CN3 | [A router missed the Cease if the same apply changed its password](bug-cease-signed-with-the-new-password.md) | fixed |
 | CR2 | [A hub with a target for each spoke stalled both borders for minutes](bug-hub-with-many-targets-stalls-borders.md) | fixed |
-| CR3 | [Giving a running site its first RPKI caches stops its Internet customers' routing while those are silent](bug-first-rpki-cache-stops-routing.md) | open |
-| CR5 | [Adding slow BFD withdraws a static route that works](bug-slow-bfd-withdraws-a-working-route.md) | open |
-| CR6 | [A static route with BFD at 3 x 100 ms outlives its router for 4 s, if another user of the session has `multiplier: 1`](bug-shared-bfd-takes-the-slower-timers.md) | open |
-| CR9 | [While a reflector does not read, one customer's flaps fill both borders' memory](bug-flaps-fill-a-border-for-a-stuck-peer.md) | open |
-| CR10 | [A VPN whose 5,000 offices share two prefixes takes 35 to 78 s to learn, not half a second](bug-prefix-of-many-offices.md) | open |
+| CR3 | [Giving a running site its first RPKI caches stops its Internet customers' routing while those are silent](bug-first-rpki-cache-stops-routing.md) | fixed |
+| CR5 | [Adding slow BFD withdraws a static route that works](bug-slow-bfd-withdraws-a-working-route.md) | fixed |
+| CR6 | [A static route with BFD at 3 x 100 ms outlives its router for 4 s, if another user of the session has `multiplier: 1`](bug-shared-bfd-takes-the-slower-timers.md) | fixed |
+| CR9 | [While a reflector does not read, one customer's flaps fill both borders' memory](bug-flaps-fill-a-border-for-a-stuck-peer.md) | fixed |
+| CR10 | [A VPN whose 5,000 offices share two prefixes takes 35 to 78 s to learn, not half a second](bug-prefix-of-many-offices.md) | fixed |
 | CT1 | [An invalid route passed origin validation by a BLACKHOLE that the policy removed](bug-blackhole-community-passes-rpki.md) | fixed |
 | CT2 | [After the loss of both hosts, a dead static next hop took the traffic from its backup](bug-dead-next-hop-returns.md) | fixed |
-| CT3 | [With two DHCP servers, one whose next hop is not yet resolved is never sent a request](bug-dhcp-server-is-never-asked.md) | open |
-| CT4 | [Full-size packets to a tagged or jumbo circuit vanish in a narrow underlay, with no ICMP, while the status says `healthy`](bug-narrow-path-goes-unmeasured.md) | open |
-| CT5 | [After a customer's loop of 2 s between two EVPN leaves, the documented remedy leaves the circuit dark, and the status turns `healthy`](bug-evpn-conflict-outlasts-the-move.md) | open |
-| CT7 | [A multihop session across a link with a smaller MTU delivers no route, and is reset every 9 s](bug-multihop-session-stalls-at-a-narrow-link.md) | open |
-| CT8 | [Adding a multihop neighbour withdraws a working static route that has BFD with the same router](bug-multihop-neighbour-breaks-static-bfd.md) | open |
-| CT9 | [A router that says AdminDown loses its static routes, unless this sandbox has seen the session up](bug-admin-down-loses-its-routes.md) | open |
-| CT10 | [A multihop neighbour's BGP crosses the underlay as best effort](bug-multihop-bgp-is-best-effort.md) | open |
-| CT12 | [Rejecting `unverified`, as the guide advises, filters every private route of a customer with Internet access](bug-private-routes-are-unverified.md) | open |
-| CT13 | [A circuit gets twice its share of voice if some of its packets go through the sandbox](bug-voice-share-is-given-twice.md) | open |
+| CT3 | [With two DHCP servers, one whose next hop is not yet resolved is never sent a request](bug-dhcp-server-is-never-asked.md) | fixed |
+| CT4 | [Full-size packets to a tagged or jumbo circuit vanish in a narrow underlay, with no ICMP, while the status says `healthy`](bug-narrow-path-goes-unmeasured.md) | fixed |
+| CT5 | [After a customer's loop of 2 s between two EVPN leaves, the documented remedy leaves the circuit dark, and the status turns `healthy`](bug-evpn-conflict-outlasts-the-move.md) | fixed |
+| CT7 | [A multihop session across a link with a smaller MTU delivers no route, and is reset every 9 s](bug-multihop-session-stalls-at-a-narrow-link.md) | fixed |
+| CT8 | [Adding a multihop neighbour withdraws a working static route that has BFD with the same router](bug-multihop-neighbour-breaks-static-bfd.md) | fixed |
+| CT9 | [A router that says AdminDown loses its static routes, unless this sandbox has seen the session up](bug-admin-down-loses-its-routes.md) | fixed |
+| CT10 | [A multihop neighbour's BGP crosses the underlay as best effort](bug-multihop-bgp-is-best-effort.md) | fixed |
+| CT12 | [Rejecting `unverified`, as the guide advises, filters every private route of a customer with Internet access](bug-private-routes-are-unverified.md) | fixed |
+| CT13 | [A circuit gets twice its share of voice if some of its packets go through the sandbox](bug-voice-share-is-given-twice.md) | fixed |
 | CT17 | [An I/O node reset its EVPN sessions when the fabric sent over 100 messages a second](bug-evpn-updates-count-as-handshakes.md) | fixed |
-| CT18 | [One customer's router lowers the MTU of another customer's circuit, on an underlay that is wide enough](bug-one-router-narrows-another-customer.md) | open |
-| CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | open |
-| DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | open |
+| CT18 | [One customer's router lowers the MTU of another customer's circuit, on an underlay that is wide enough](bug-one-router-narrows-another-customer.md) | fixed |
+| CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | fixed |
+| DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | fixed |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
 | F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
@@ -553,10 +555,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
 | G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
-| GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | open |
+| GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | open |
-| GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | open |
-| GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | open |
+| GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | fixed |
+| GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | fixed |
 | GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
 | GT5 | [Hosts that were heard again for a few seconds started the gate's 108 s afresh](bug-brief-return-prolongs-last-routes.md) | fixed |
 | H8 | [A customer's own lossy circuit moved its gate, and had other gates refused](bug-shared-loss-moves-gates.md) | fixed |
@@ -569,39 +571,43 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
+| KN20 | [While a customer has no host, packets over a circuit's MTU are lost](bug-large-packets-need-a-host.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
 | KN23 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | open |
 | KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
-| KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | open |
+| KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
 | KN29a | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | open |
 | KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | open |
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | open |
-| KN69 | [Taking `bfd` off a neighbour resets its session with BIRD or FRR](bug-taking-bfd-off-resets-the-session.md) | open |
+| KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | open |
+| KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
 | KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
-| LD1 | [Live routes are withdrawn from the backbone while seven eighths of the recovery budget lie unused, if other customers have a router switched off](bug-budget-goes-to-idle-hosts.md) | open |
+| LD1 | [Live routes are withdrawn from the backbone while seven eighths of the recovery budget lie unused, if other customers have a router switched off](bug-budget-goes-to-idle-hosts.md) | fixed |
 | LD2, LD3 | [Beside a large backbone, a border's copy or a reflector's restart stalled and crashed hosts](bug-border-works-in-one-step.md) | fixed |
-| LD4 | [One VPN with many members fills both borders, and another VPN loses a route that it had](bug-one-vpn-fills-the-borders.md) | open |
-| LD5 | [With borders, `recovery_updates_per_s` causes the flood that it is meant to prevent, and does not bound it](bug-pacing-floods-the-reflectors.md) | open |
+| LD4 | [One VPN with many members fills both borders, and another VPN loses a route that it had](bug-one-vpn-fills-the-borders.md) | fixed |
+| LD5 | [With borders, `recovery_updates_per_s` causes the flood that it is meant to prevent, and does not bound it](bug-pacing-floods-the-reflectors.md) | fixed |
 | LD7, RC8 | [The slower border brought back routes that had been replaced or withdrawn](bug-route-goes-back-in-time.md) | fixed |
-| LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | open |
+| LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | fixed |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
-| OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | open |
-| OS1 | [A gate whose kernel has no route to a switch hands over too late or not at all, and a protected customer's sessions reset](bug-gate-without-a-route.md) | open |
-| OS3 | [After a narrow detour of two seconds in the underlay, full-size packets vanish and BGP resets again and again, for up to ten minutes](bug-kernel-remembers-a-narrow-path.md) | open |
-| OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](bug-damaged-datagrams-hide-a-bad-link.md) | open |
-| OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](bug-kernel-path-has-another-next-hop.md) | open |
-| PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](bug-evpn-router-moves-to-another-leaf.md) | open |
-| PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](bug-evpn-old-route-draws-packets-back.md) | open |
-| PB3 | [One dead link of four or more resets a protected customer's sessions, though the standby's path is clean](bug-one-dead-link-of-many.md) | open |
-| PB4 | [When an EVPN session comes up, a dead IPv6 next hop takes its traffic back from the working backup for 16 s](bug-evpn-route-revives-a-dead-next-hop.md) | open |
-| PB5 | [Behind a switch that snoops MLD, IPv6 hosts get no router and no lease, and cannot resolve their gateway](bug-snooping-switch.md) | open |
-| PB8 | [A multicast stream of 100 Mbit/s on a customer's LAN makes up to half of its ARP and DHCP requests fail](bug-multicast-stream-starves-arp-and-dhcp.md) | open |
-| PB9 | [Behind EVPN, a standby router that takes over on a quiet leaf gets no packets for 20 s, though its leaf announces it](bug-evpn-route-from-a-quiet-leaf-is-ignored.md) | open |
+| OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |
+| OS1 | [A gate whose kernel has no route to a switch hands over too late or not at all, and a protected customer's sessions reset](bug-gate-without-a-route.md) | fixed |
+| OS3 | [After a narrow detour of two seconds in the underlay, full-size packets vanish and BGP resets again and again, for up to ten minutes](bug-kernel-remembers-a-narrow-path.md) | fixed |
+| OS4 | [A link that damages a third of an owner's datagrams is never left, the site is `healthy`, and the metric says that a socket overflows](bug-damaged-datagrams-hide-a-bad-link.md) | fixed |
+| OS10 | [The kernel path sends data to a next hop that the machine's routes do not give, while probes and BGP pass and the site is `healthy`](bug-kernel-path-has-another-next-hop.md) | fixed |
+| PB1 | [Behind the guide's leaves, packets do not follow a MAC address to another leaf for 25 to 30 s](bug-evpn-router-moves-to-another-leaf.md) | fixed |
+| PB2, CT19 | [Behind EVPN, packets go back to a dead leaf for 30 s, after they had followed the router that took over](bug-evpn-old-route-draws-packets-back.md) | fixed |
+| PB3 | [One dead link of four or more resets a protected customer's sessions, though the standby's path is clean](bug-one-dead-link-of-many.md) | fixed |
+| PB4 | [When an EVPN session comes up, a dead IPv6 next hop takes its traffic back from the working backup for 16 s](bug-evpn-route-revives-a-dead-next-hop.md) | fixed |
+| PB5 | [Behind a switch that snoops MLD, IPv6 hosts get no router and no lease, and cannot resolve their gateway](bug-snooping-switch.md) | fixed |
+| PB8 | [A multicast stream of 100 Mbit/s on a customer's LAN makes up to half of its ARP and DHCP requests fail](bug-multicast-stream-starves-arp-and-dhcp.md) | fixed |
+| PB9 | [Behind EVPN, a standby router that takes over on a quiet leaf gets no packets for 20 s, though its leaf announces it](bug-evpn-route-from-a-quiet-leaf-is-ignored.md) | fixed |
 | PC4 | [A stall of 3 s of a border's two hosts reset a session of every customer](bug-stall-resets-every-session-to-a-border.md) | fixed |
+| PD1 | [After the hosts restarted, an office without BGP was cut off from its VPN until the other office's router was back](bug-office-without-bgp-loses-last-routes.md) | fixed |
+| PD2 | [Packets that waited for ARP through a gate's move were delivered again, if the owner and then the new gate failed](bug-waiting-packet-leaves-twice.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -627,18 +633,18 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](bug-short-offer-outlasts-its-recovery.md) | fixed |
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | open |
-| RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | open |
+| RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | open |
 | RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | open |
 | RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | open |
-| RV7 | [During a recovery, packets over a circuit's MTU get "net unreachable", and `perch trace` denies routes that forward](bug-large-packets-have-no-last-routes.md) | open |
+| RV7 | [During a recovery, packets over a circuit's MTU get "net unreachable", and `perch trace` denies routes that forward](bug-large-packets-have-no-last-routes.md) | fixed |
 | RV8 | [A router keeps a dead route for 142 s, if its own sandbox is replaced just before the withdrawal](bug-second-office-prolongs-a-dead-route.md) | open |
-| RV9 | [When a site with an Internet gateway loses power, other sites send part of their Internet traffic to it for 85 s](bug-dead-gateway-keeps-its-specifics.md) | open |
+| RV9 | [When a site with an Internet gateway loses power, other sites send part of their Internet traffic to it for 85 s](bug-dead-gateway-keeps-its-specifics.md) | fixed |
 | RV10 | [A dead reflector's routes stay for 165 s if the borders restart meanwhile](bug-lost-peers-routes-get-a-second-115-s.md) | open |
 | RV12 | [A dead reflector outvotes the withdrawals of a living one for 112 s, if that one has no graceful restart](bug-reflector-without-graceful-restart.md) | open |
 | RV13 | [As a long cut from the reflector heals, the first site that is back withdraws the live routes of the others](bug-border-waits-for-no-late-site.md) | open |
 | RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | open |
-| RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | open |
+| RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | fixed |
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | open |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
@@ -656,8 +662,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XC1 | [In a recovery, a neighbour that was never up kept another router's LAN from its backup](bug-idle-neighbour-freezes-routes.md) | fixed |
 | XC2 | [In a recovery, a slow router's unused path held packets to a PE that had withdrawn the prefix](bug-slow-backup-freezes-a-backbone-route.md) | fixed |
 | XC3 | [A station whose MAC changed while the hosts were down stayed dark for up to 12 s more](bug-replacement-inherits-a-stale-mac.md) | fixed |
-| XC4 | [After the loss of both hosts, a BGP route by a dead third party takes the traffic from its backup for 4 s](bug-dead-bgp-next-hop-returns.md) | open |
-| XC5 | [In a recovery, disabling one neighbour ends the IPv6 last routes of another router on its circuit](bug-disabling-a-neighbour-ends-anothers-ipv6.md) | open |
+| XC4 | [After the loss of both hosts, a BGP route by a dead third party takes the traffic from its backup for 4 s](bug-dead-bgp-next-hop-returns.md) | fixed |
+| XC5 | [In a recovery, disabling one neighbour ends the IPv6 last routes of another router on its circuit](bug-disabling-a-neighbour-ends-anothers-ipv6.md) | fixed |
 | XC6 | [In a recovery, a floating discard route beat a live BGP route](bug-floating-last-route-beats-a-live-one.md) | fixed |
 | XC7 | [Halfway through an upgrade, a replacement wrote a floating route over a last route](bug-floating-route-reaches-an-earlier-gate.md) | fixed |
 | XD1 | [A route that one border changed and then lost was gone for two minutes, though the other had it](bug-healthy-borders-routes-stay-hidden.md) | fixed |
@@ -666,7 +672,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD4 | [A route that was held back when its sandbox moved to the last release never arrived](bug-way-back-keeps-a-route-filtered.md) | fixed |
 | XD5 | [A lost hub's dead routes stayed for up to a minute](bug-hubs-dead-routes-go-slowly.md) | fixed |
 | XD6 | [A route can go back once if a border lags by over 10 s](bug-route-goes-back-after-a-long-lag.md) | open |
-| XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | open |
+| XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
@@ -694,15 +700,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
 | BD18 | [`perch explain` and `show routes --advertised` give the wrong targets for a gateway, and leave out a public prefix's export](bug-internet-routes-are-shown-wrongly.md) | open |
 | BD19 | [Behind borders, another PE's route with two labels or an IPv6 next hop is listed nowhere](bug-unusable-routes-vanish-at-a-border.md) | open |
-| BD20 | [An almost empty border that has every route is said to have dropped some, with advice to raise its memory](bug-border-is-said-to-lack-routes.md) | open |
+| BD20 | [An almost empty border that has every route is said to have dropped some, with advice to raise its memory](bug-border-is-said-to-lack-routes.md) | fixed |
 | CN4 | [`perch diff` showed BFD going off as it showed a return to its defaults](bug-diff-hides-bfd-going-off.md) | fixed |
 | CN5 | [A peer's counters fell under one `discontinuity_id`](bug-peer-counters-fall-unmarked.md) | fixed |
 | CN6 | [A circuit that took over another's name was billed twice](bug-renamed-circuit-is-billed-twice.md) | fixed |
 | CN7 | [A BMP collector kept the routes of a subnet that was removed](bug-collector-keeps-dropped-routes.md) | fixed |
-| CT11 | [For a narrow path, `perch trace` shows the configured MTU, and the status advises a tagged circuit the `mtu` that it already has](bug-narrow-path-is-told-wrongly.md) | open |
-| CT14 | [`perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16](bug-ping-from-a-link-local-address.md) | open |
+| CT11 | [For a narrow path, `perch trace` shows the configured MTU, and the status advises a tagged circuit the `mtu` that it already has](bug-narrow-path-is-told-wrongly.md) | fixed |
+| CT14 | [`perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16](bug-ping-from-a-link-local-address.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
-| DR3 | [Disabled circuits are still probed, and the status calls them faults](bug-disabled-circuits-at-the-leader.md) | open |
+| DR3 | [Disabled circuits are still probed, and the status calls them faults](bug-disabled-circuits-at-the-leader.md) | fixed |
 | F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | fixed |
 | F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
 | F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
@@ -717,7 +723,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | open |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
-| GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | open |
+| GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
 | GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | open |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
@@ -745,7 +751,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP5 | [`perch incidents` says that no customer has felt a fault, while customers are down and wait for a fence](bug-incidents-lack-waiting-customers.md) | open |
 | OP6 | [No alert fires when both borders have lost all their sessions to the backbone](bug-no-alert-for-border-peers.md) | open |
 | OP8 | [A patch's report left resets out, or blamed the wrong party](bug-closing-report.md) | fixed |
-| OP9 | [`perch trace` says "policer: pass" and "forwarded" while the policer drops over 99% of such packets](bug-trace-and-policer.md) | open |
+| OP9 | [`perch trace` says "policer: pass" and "forwarded" while the policer drops over 99% of such packets](bug-trace-and-policer.md) | fixed |
 | OP10, RC3 | [An incident in which a customer lost every session later reads "failed_over, 0 sessions lost"](bug-incidents-forget.md) | open |
 | OP11 | [`perch incidents` calls ten seconds with no gate a failover, and dates a long outage by its end](bug-incidents-misstate-outages.md) | open |
 | OP12, RC4 | [`perch events --follow` drops events without a word if its reader pauses during a drain](bug-follow-drops-events.md) | open |
@@ -889,7 +895,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
 | G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
-| G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | open |
+| G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
@@ -924,7 +930,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
 | B54 | [One new circuit had all of a customer's circuits announced, and stalled the gates](bug-new-circuit-announces-all.md) | fixed |
-| CT16 | [One host's 3,000 DHCP replies a second stall the I/O node for 750 ms at a time, and other customers fail over](bug-dhcp-replies-swamp-the-gate.md) | open |
+| CT16 | [One host's 3,000 DHCP replies a second stall the I/O node for 750 ms at a time, and other customers fail over](bug-dhcp-replies-swamp-the-gate.md) | fixed |
 | F37c | [Each host on a machine claimed all of its memory, whatever its cgroup allowed](bug-each-host-claims-the-machines-memory.md) | fixed |
 | F38c | [An apply cost its customers times the recent deletions](bug-apply-scans-recent-deletions.md) | fixed |
 | F38d | [I/O nodes and hosts grew with every customer that was deleted](bug-deleted-customers-are-never-freed.md) | fixed |
@@ -933,7 +939,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G410 | [On Linux 6.12 an I/O node fell back to user space, and did not say why](bug-newer-kernels-refuse-the-gate.md) | fixed |
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
-| G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | open |
+| G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |
 | G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
