@@ -431,7 +431,12 @@ PERCH_FIB_INLINE Verdict forward(const Memory& memory, Packet& p) {
     return drop(memory, p, Drop::martian);
   if (const Urpf urpf{once(in.urpf)}; urpf != Urpf::off) {
     const Ref way_back = longest_match(memory, routes_of(memory, p), p.source, kKeyBits).value;
-    if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.in)) return drop(memory, p, Drop::urpf);
+    if (!passes_urpf(memory, way_back, urpf == Urpf::strict, p.in)) {
+      // The sandbox may know more next hops than a group holds.
+      if (way_back == 0 || paths_in(Hop{once(memory.template at<GroupRecord>(way_back).best)}) < kMaxPaths)
+        return drop(memory, p, Drop::urpf);
+      p.is_unusual = 1;
+    }
   }
   if (p.is_unusual != 0) {
     if (!take(vrf.punts.unusual, p, kUnusualPunts) &&

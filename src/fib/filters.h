@@ -26,6 +26,9 @@ PERCH_FIB_INLINE bool matches(const AclRule& rule, const Packet& p) {
       !agree(p.destination, rule.destination, rule.destination_mask) ||
       (rule.families >> (p.is_ipv6 & 1) & 1) == 0)
     return false;
+  // A later fragment that names an extension header may be of any protocol, as it may have any ports.
+  if (p.is_later_fragment != 0 && p.is_ipv6 != 0 && rule.permits != 0 && is_extension_header(p.protocol))
+    return true;
   if (rule.protocol != AclRule::kAnyProtocol && rule.protocol != p.protocol &&
       (rule.protocol >= 64 || (p.extension_headers >> (rule.protocol & 63) & 1) == 0))
     return false;

@@ -1,5 +1,7 @@
 #include "forwarding/flow.h"
 
+#include "fib/packet.h"
+
 namespace perch::forwarding {
 namespace {
 
@@ -7,11 +9,9 @@ bool within(const std::optional<config::PortRange>& range, uint16_t port) {
   return !range || (range->first <= port && port <= range->last);
 }
 
-bool matches_but_for_ports(const config::AclRule& rule, const wire::IpPacket& packet,
-                           const wire::Transport& transport) {
+bool matches_addresses(const config::AclRule& rule, const wire::IpPacket& packet) {
   return (!rule.source || rule.source->contains(packet.source)) &&
-         (!rule.destination || rule.destination->contains(packet.destination)) &&
-         (!rule.protocol || transport.has(wire::Protocol{*rule.protocol}));
+         (!rule.destination || rule.destination->contains(packet.destination));
 }
 
 // A quoted packet is cut short, and routers change its header without mending the checksum. So unlike
@@ -73,9 +73,14 @@ const config::AclRule* deciding_rule(const config::Acl& acl, const wire::IpPacke
   Reader header(transport->bytes);
   const uint16_t source_port = header.u16();
   const uint16_t destination_port = header.u16();
+  // A later fragment that names an extension header may be of any protocol, as it may have any ports.
+  const bool hides_protocol =
+      packet.family() == Family::ipv6 && fib::is_extension_header(raw(transport->protocol));
   for (const config::AclRule& rule : acl.rules) {
-    if (!matches_but_for_ports(rule, packet, *transport)) continue;
+    if (!matches_addresses(rule, packet)) continue;
     const bool permit = rule.action == config::AclAction::permit;
+    if (hides_protocol && permit) return &rule;
+    if (rule.protocol && !transport->has(wire::Protocol{*rule.protocol})) continue;
     if (!rule.source_port && !rule.destination_port) return &rule;
     if (!has_ports(transport->protocol)) continue;
     if (!transport->has_header) {

@@ -164,6 +164,11 @@ Passage::Outcome Passage::route(const wire::IpPacket& packet, Exit& exit) const 
 std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& source) const {
   const routing::Table& table = forwarder_.table_;
   const auto best = forwarder_.next_hops_to(now_, source);
+  const config::Packed& config = interfaces_.config();
+  const auto at_sender = [&] {
+    return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, tunnel_source_).next_hops;
+  };
+  if (is_from_internet_ && std::ranges::none_of(best, &routing::NextHop::is_internet)) return at_sender();
   if (!lead_to_backbone(best)) return best;
   const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
   if (sender != best.end()) return {sender, 1};
@@ -172,10 +177,18 @@ std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& sourc
   // In a one-way VPN no route leads to the sender, and the config vouches for it.
   if (interfaces_.is_configured_pe(tunnel_source_) && !table.known_pes().contains(now_, tunnel_source_))
     return best;
-  const config::Packed& config = interfaces_.config();
   const auto onward = lookup_from_backbone(table, config, source, tunnel_source_).next_hops;
   if (lead_to_backbone(onward)) return onward;
-  return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, tunnel_source_).next_hops;
+  if (const auto back = at_sender(); !back.empty() || may_know_strangers(config)) return back;
+  // The sender exports one of our import targets, and imports one of our export targets. So a route that has
+  // all of either kind is of the sender's own VPN.
+  const config::Vpn& vpn = config.outline().customer.vpn;
+  const routing::FibReader routes(table, config.route_targets());
+  const bool is_imported = table.known_pes().expiry_of(tunnel_source_) == kNever && table.allows_transit();
+  if (is_imported &&
+      (routes.carries_all(source, vpn.import_targets) || routes.carries_all(source, vpn.export_targets)))
+    return table.lookup(source);
+  return {};
 }
 
 // For our answer to a packet from the backbone. Of equal-cost paths it takes the one to the PE that sent the

@@ -48,6 +48,22 @@ std::string FibReader::tenant_at_pe(const IpAddress& destination, Ipv4Address pe
   return path == kNoPath ? "" : table_.paths.source_of(path).via.tenant_mark->tenant;
 }
 
+// Not by Paths::carries_all(), which forgets its answer for every list when it is asked for other targets.
+bool FibReader::carries_all(const IpAddress& destination, std::span<const ExtendedCommunity> targets) const {
+  bool carries = !targets.empty();
+  table_.entries.visit_matches(destination, [&](uint8_t /*length*/, uint64_t value) {
+    const auto hops = table_.paths.hops(Entry(value).hops());
+    table_.paths.for_each_path(Entry(value), [&](PathId id) {
+      const Path& path = table_.paths[id];
+      if (!path.verdict.accepted() || std::ranges::count(hops, table_.paths.source_of(id).via.next_hop) == 0)
+        return;
+      for (const ExtendedCommunity target : targets) carries &= table_.paths[path.received].has(target);
+    });
+    return hops.empty();
+  });
+  return carries;
+}
+
 void FibReader::prefetch(const Prefix& prefix) const { table_.entries.prefetch(prefix); }
 
 FibEntry FibReader::find(const Prefix& prefix) const { return entry_of(table_.entries.get(prefix)); }

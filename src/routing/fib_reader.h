@@ -32,6 +32,9 @@ class FibReader {
   [[nodiscard]] Match lookup_at_pe(const IpAddress& destination, Ipv4Address pe) const;
   // The tenant of that path. Empty if there is no such path, or it names none.
   [[nodiscard]] std::string tenant_at_pe(const IpAddress& destination, Ipv4Address pe) const;
+  // Whether the paths that forward to it have all of those targets. False for no targets.
+  [[nodiscard]] bool carries_all(const IpAddress& destination,
+                                 std::span<const ExtendedCommunity> targets) const;
 
   void prefetch(const Prefix& prefix) const;
   [[nodiscard]] FibEntry find(const Prefix& prefix) const;

@@ -177,10 +177,21 @@ void write_local_routes(TableState& table) {
   const Cost until = table.spent + kSliceCost;
   LocalRoutes& routes = table.unwritten_routes;
   const uint64_t logged = table.log.end();
-  auto next = routes.begin();
-  for (RouteWriter writer(table); next != routes.end() && table.spent < until; ++next)
-    write(table, writer, next->first, next->second);
-  routes.erase(routes.begin(), next);
+  {
+    // Packets are forwarded between slices, and must take a way that the old or the new config gives them. So
+    // routes come before those that cover them, and go after those, once all have come.
+    RouteWriter writer(table);
+    const auto come = [&](const auto& route) {
+      if (route.second.empty() || table.spent >= until) return false;
+      write(table, writer, route.first, route.second);
+      return true;
+    };
+    routes.erase(routes.begin(), std::remove_if(routes.rbegin(), routes.rend(), come).base());
+    auto next = routes.begin();
+    for (; next != routes.end() && table.spent < until; ++next)
+      write(table, writer, next->first, next->second);
+    routes.erase(routes.begin(), next);
+  }
   if (routes.empty()) routes.shrink_to_fit();
   if (table.log.end() != logged) mark_revised(table);
 }

@@ -164,5 +164,28 @@ TEST_F(Strangers, AreKeptApartIfEachSharesTheSameTargetWithTheService) {
   EXPECT_THAT(from_acme("10.22.0.1"), is_refused());
 }
 
+TEST_F(Strangers, AreNotTwoCentresOfOneVpnOfWhichOneAnnouncesTheSource) {
+  announce(kSecondSite, "10.50.0.0/16", {kAcmes});
+  config::Vpn& vpn = config.customer.vpn;
+  for (const bool is_spoke : {true, false}) {
+    vpn.import_targets = is_spoke ? std::vector{kAcmes} : std::vector{kAcmes, kBanks};
+    vpn.export_targets = {is_spoke ? kBanks : kAcmes};
+    edge.configure(config);
+    EXPECT_THAT(from_acme("10.77.0.1", "10.50.0.1"), MatchesRegex(".* at 203.0.113.33, icmp .*"));
+  }
+}
+
+TEST_F(Strangers, OnTheInternetAreAnsweredPastTheCustomersOwnDefaultRoute) {
+  config.customer.public_prefixes = {prefix("192.0.2.0/24")};
+  config.customer.static_routes.push_back({prefix("0.0.0.0/0"), {ip("198.51.100.2")}});
+  edge.configure(config);
+  const routing::Via gateway{
+      .next_hop = {routing::NextHop::Kind::backbone, ip("203.0.113.44"), kCore, config::Label{400}, true}};
+  edge.table.announce(reflector, gateway, {}, std::array{prefix("0.0.0.0/0")});
+  const Buffer packet = udp({.from = "193.0.0.1", .to = "192.0.2.2", .ttl = 1});
+  EXPECT_THAT(send(kCore, labelled("203.0.113.44", "100.64.0.10", 101, packet)),
+              MatchesRegex(".* at 203.0.113.44, icmp 11/0 .*"));
+}
+
 }  // namespace
 }  // namespace perch::test

@@ -91,6 +91,8 @@ class Station:
                 body = b"\x88\0\0\0\x60\0\0\0" + target + b"\2\1" + self.mac
                 self.send(packet.payload[26:32] or sender, ip(target, packet.source, ICMP6, body, ttl=255))
             return
+        if packet.destination == "ff02::16":  # MLD reports are for switches and routers
+            return
         self.got.append(packet)
         if self.on_packet:
             self.on_packet(sender, packet)
