@@ -114,7 +114,7 @@ class Differential final : forwarding::LinkListener, wire::FrameSink {
     if (!via.next_hop.is_internet) return;
     if (const Prefix everything{{prefix.family()}}; any_.one_in(3))
       table_.announce(peers_[peer], via, attributes, {&everything, 1});
-    table_.set_leaving(via.next_hop.address.v4(), any_.one_in(2));
+    table_.set_leaving(via.next_hop.address.v4(), {any_.one_in(2), any_.one_in(2)});
   }
 
   void hear_neighbour() {

@@ -10,7 +10,8 @@ namespace {
 
 void play(Reader script) {
   GateAndHost pair(/*host_owns=*/script.u8() % 2 == 0);
-  const auto& [gate, host] = pair;
+  const auto& gate = pair.gate;
+  const auto& host = pair.host;
   for (int step = 0; step < 64 && script.ok(); ++step) {
     const uint8_t kind = script.u8();
     const Bytes bytes = script.take(script.u8());
