@@ -1,6 +1,6 @@
 # A light customer can lose half its packets for seconds at the gate of one that floods
 
-Bug B21. Limit. Effect: overload.
+Bug B21. Open. Effect: overload.
 
 **Found by** the audit.
 
@@ -21,4 +21,4 @@ would gain little, since most of their cost is to read them. How much of the rem
 
 **Cost.** None known.
 
-**What to do.** Give I/O nodes cores of their own, and room for a flood.
+**Until it is fixed.** Give I/O nodes cores of their own, and room for a flood.

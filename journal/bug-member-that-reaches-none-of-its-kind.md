@@ -1,6 +1,6 @@
 # A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected
 
-Bug P10. Limit. Effect: outage.
+Bug P10. Open. Effect: outage.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -18,5 +18,5 @@ turn a customer that is well into one that is harmed, to guard against a fault t
 
 **Cost.** None known.
 
-**What to do.** If a customer stays unprotected because its gate or owner reaches no other node of its kind, mend one of those links. If that cannot be done,
+**Until it is fixed.** If a customer stays unprotected because its gate or owner reaches no other node of its kind, mend one of those links. If that cannot be done,
 switch that node off at a quiet time: the others take over, with new sessions if it was the owner.

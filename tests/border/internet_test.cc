@@ -3,6 +3,7 @@
 
 #include "config/internet.h"
 
+#include "../known_bug.h"
 #include "sites.h"
 
 namespace perch::test {
@@ -294,6 +295,15 @@ TEST_F(Internet, SoDoesOneWithADefaultRouteOfItsOwn) {
 TEST_F(Internet, ADefaultRouteOfItsOwnLeavesADrainedGatewayNotEvenTheLongestMatch) {
   add_static(stranger, {prefix("0.0.0.0/0")});
   keep_statics(gateways[0], kTableRoutes);
+  add_static(gateways[0], {prefix("8.0.1.0/25")});
+  EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, NorDoesItLeaveThatToAGatewayWhichIsDrainedInOneFamily) {
+  const KnownBug bug("G602", "fates_of_flows");
+  add_static(stranger, {prefix("0.0.0.0/0")});
+  keep_statics(gateways[0], kTableRoutes);
+  add_static(gateways[0], {prefix("::/0")});
   add_static(gateways[0], {prefix("8.0.1.0/25")});
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
 }
