@@ -103,10 +103,17 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
 void Peer::answer_for_excess(PeerContext& context) {
   const bool may_shed = is_reflector() && config::has_partners(config_.router().customer.vpn) &&
                         !context.usage().is_over_by_host();
-  if (!may_shed ||
-      !context.shed_pes.add_one(context.now, context.table.remote_pes(), received_routes(context.table)))
-    return stop_for_limit(context);
-  context.has_shed = true;
+  using enum ShedPes::Remedy;
+  ShedPes& shed_pes = context.shed_pes;
+  if (!is_reflector() && shed_pes.lets_router_wait(context.table, context.budget)) {
+    overstepped_ = true;
+    return;
+  }
+  const ShedPes::Remedy remedy =
+      may_shed ? shed_pes.answer(context.now, context.table, context.budget, received_routes(context.table))
+               : close;
+  if (remedy == close) stop_for_limit(context);
+  context.has_shed |= remedy == shed;
 }
 
 void Peer::stop_for_limit(PeerContext& context) {

@@ -17,8 +17,25 @@ struct ShedPes {
   std::vector<Ipv4Address> addresses;  // in order
   Time retry_at = kNever;
 
-  // Fails if the session that went over, which has so many routes, had better be closed.
-  bool add_one(Time now, const routing::RemotePes& pes, uint32_t routes_of_session);
+  std::vector<uint32_t> paths;  // that each of those had then
+  // An excess that would fit with one session less stands until then, as the rest of a leak may be on its
+  // way.
+  Time excess_stands_until = kNever;
+
+  // For a session to the backbone that has gone over, and has so many routes.
+  enum class Remedy : uint8_t { shed, wait, close };
+  Remedy answer(Time now, const routing::Table& table, const Budget& budget, uint32_t routes_of_session);
+
+  // Whether a router's excess may wait for that too.
+  [[nodiscard]] bool lets_router_wait(const routing::Table& table, const Budget& budget) const;
+
+  // True once after a PE has left `addresses` early. That is within one slice of work, so it is not saved.
+  bool take_pardon() { return std::exchange(has_pardoned_, false); }
+
+ private:
+  bool add(Time now, const routing::RemotePes::value_type& pe, uint64_t all_paths);
+
+  bool has_pardoned_ = false;
 };
 
 }  // namespace perch::bgp

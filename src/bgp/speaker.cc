@@ -1,5 +1,7 @@
 #include "bgp/speaker.h"
 
+#include "config/remote_pes.h"
+
 namespace perch::bgp {
 namespace {
 
@@ -112,6 +114,9 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) 
   const config::Limits& limits = config_->outline().customer.limits;
   const config::Limits& old_limits = before->outline().customer.limits;
   has_unowned_excess_ |= limits.routes < old_limits.routes || limits.memory_mb < old_limits.memory_mb;
+  if (!shed_pes_.addresses.empty() &&
+      (limits != old_limits || !config::has_partners(config_->outline().customer.vpn)))
+    shed_pes_.retry_at = now;
   if (running_) apply_config(context);
   configure_monitor(now);
   review(context);

@@ -159,7 +159,8 @@ class Speaker {
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
-            awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at);
+            awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, shed_pes_.paths,
+            shed_pes_.excess_stands_until);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -190,6 +191,7 @@ class Speaker {
   void work_on_table();
   bool shed_slow_readers(PeerContext& context);
   void enforce_limits(PeerContext& context);
+  void end_standing_excess(PeerContext& context);
   void review_shed_pes(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
 

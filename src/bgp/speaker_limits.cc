@@ -93,16 +93,42 @@ void Speaker::enforce_limits(PeerContext& context) {
   Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
   has_unowned_excess_ = usage.is_over() && share_of(largest) != 0;
   if (has_unowned_excess_) largest.answer_for_excess(context);
+  if (shed_pes_.excess_stands_until != kNever && usage.has_room_for(0)) has_unowned_excess_ = false;
+}
+
+// The session that is down or behind goes, as the other has all that it has.
+void Speaker::end_standing_excess(PeerContext& context) {
+  if (context.now < shed_pes_.excess_stands_until || context.has_shed || table_.has_work()) return;
+  shed_pes_.excess_stands_until = kNever;
+  if (table_.routes() <= context.budget.routes) return;
+  const auto worth = [&](const Peer& peer) {
+    return std::pair(peer.session().established() != nullptr, peer.received_routes(table_));
+  };
+  Peer* least = nullptr;
+  int sessions = 0;
+  for (Peer& peer : peers_) {
+    if (!peer.is_reflector() || peer.retired() || peer.received_routes(table_) == 0) continue;
+    ++sessions;
+    if (least == nullptr || worth(peer) < worth(*least)) least = &peer;
+  }
+  if (sessions > 1) least->stop_for_limit(context);
+  has_unowned_excess_ = true;
 }
 
 void Speaker::review_shed_pes(PeerContext& context) {
+  end_standing_excess(context);
   const bool retries = context.now >= shed_pes_.retry_at;
   if (!std::exchange(context.has_shed, false) && !retries) return;
-  if (retries) shed_pes_ = {};
+  const bool asks_again = shed_pes_.take_pardon() || retries;
+  if (retries) {
+    shed_pes_.addresses.clear();
+    shed_pes_.paths.clear();
+    shed_pes_.retry_at = kNever;
+  }
   review_backbone_imports(context.now);
   for (Peer& peer : peers_) {
     if (!peer.is_reflector() || peer.session().established() == nullptr) continue;
-    if (retries) peer.ask_for_routes_again(context);
+    if (asks_again) peer.ask_for_routes_again(context);
     if (!retries && monitor_) monitor_->start_afresh(peer);  // no UPDATE tells the collector which have gone
   }
 }

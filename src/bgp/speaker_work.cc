@@ -128,6 +128,7 @@ void Speaker::review(PeerContext& context) {
   }
   review_shed_pes(context);
   review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
+  if (now < shed_pes_.excess_stands_until) review_at_ = std::min(review_at_, shed_pes_.excess_stands_until);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
   if (!recovery_.deferring()) flush_stale_reflectors(context);
   if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)

@@ -26,10 +26,11 @@ class SharedService : public ::testing::Test, protected Sim {
 
   config::ExtendedCommunity target() { return config.customer.vpn.import_targets.front(); }
 
-  void announce_from(const char* pe, const std::vector<Prefix>& prefixes, bool are_filtered = false) {
+  void announce_from(const char* pe, const std::vector<Prefix>& prefixes, bool are_filtered = false,
+                     std::initializer_list<int> reflectors = {0, 1}) {
     routing::Attributes attributes = via_ases({are_filtered ? 65666U : 65100U});
     attributes.add(target());
-    for (const int index : {0, 1}) {
+    for (const int index : reflectors) {
       reflector(index).next_hops.ipv4 = *IpAddress::parse(pe);
       reflector(index).announce(prefixes, attributes);
     }
@@ -89,6 +90,43 @@ TEST_F(SharedService, AsksForThemAgainAfterAMinute) {
   announce_from(kFlorist, many_prefixes(10));
   EXPECT_EQ(table().routes(), 22U);
   EXPECT_FALSE(speaker().session_states().refused);
+}
+
+TEST_F(SharedService, GivesUpTheSessionThatIsBehindIfTheOtherHasRoomForAll) {
+  const std::vector<Prefix> prefixes = many_prefixes(75);
+  announce_from(kFlorist, {prefixes.begin(), prefixes.begin() + 30});
+  announce_from(kFlorist, {prefixes.begin() + 30, prefixes.end()}, /*are_filtered=*/false, {0});
+  run_for(3s);
+  EXPECT_EQ(table().routes(), 76U);
+  EXPECT_EQ(speaker().resets(), 1U);
+}
+
+TEST_F(SharedService, KeepsTheWantedRoutesOfAMostlyFilteredPeIfOneSessionHasRoom) {
+  announce_from(kBank, many_prefixes(75), /*are_filtered=*/true);
+  ce(1).announce("203.0.113.0/24");
+  run_for(3s);
+  EXPECT_TRUE(ce(0).has(kBanksPrefix));
+  EXPECT_EQ(table().routes(), 77U);
+}
+
+TEST_F(SharedService, AsksAgainForAPartnerThatWasDiscardedBeforeALeakHadOutgrownIt) {
+  const std::vector<Prefix> prefixes = many_prefixes(200);
+  announce_from(kBank, {prefixes.begin(), prefixes.begin() + 45});
+  announce_from(kFlorist, {prefixes.begin() + 45, prefixes.begin() + 105}, /*are_filtered=*/false, {0});
+  announce_from(kFlorist, {prefixes.begin() + 105, prefixes.end()}, /*are_filtered=*/false, {0});
+  ASSERT_FALSE(reflector(0).refreshes.empty());
+  announce_from(kBank, {prefix(kBanksPrefix)});
+  expect_only_the_florist_to_pay();
+}
+
+TEST_F(SharedService, AsksForThemAgainWhenItsLimitIsRaised) {
+  announce_from(kFlorist, many_prefixes(150));
+  config.customer.limits.routes = 1000;
+  reconfigure();
+  run_for(1s);
+  ASSERT_FALSE(reflector(0).refreshes.empty());
+  announce_from(kFlorist, many_prefixes(150));
+  EXPECT_EQ(table().routes(), 302U);
 }
 
 }  // namespace
