@@ -285,7 +285,9 @@ Time Host::work(Time now, bool liveness_changed) {
     take_turn(now);
   }
   clears_.poll();
-  const Time turn_ends_at = network().now() + quantum_;
+  const Time worked_until = network().now();
+  if (worked_until - now > ownership::kHeartbeat) surroundings_.slow_until = worked_until + 1s;
+  const Time turn_ends_at = worked_until + quantum_;
   const Time reserves_at = reserves_.work(now, [&] { return network().now() < turn_ends_at; });
   if (channels_.is_tick_due(now)) channels_.set_partners(replicas_.partners());
   const Time channels_at = channels_.poll(now);

@@ -225,6 +225,8 @@ Time Replica::attend(Time now) {
 Time Replica::braked_until(Time now) const {
   const Time for_copies = std::min(holding_.brakes_until(), worked_at_ + kLongestBrake);
   if (!outbox_.is_gate_behind(now) || !sandbox()->has_work(true)) return for_copies;
+  // On a slow host the segments may not have left yet, or the gate's echo may wait in our own socket.
+  if (now < host_.slow_until) return for_copies;
   // These have deadlines, after which live routes are withdrawn.
   if (is_recovering() || sandbox()->config().outline().border()) return for_copies;
   return std::max(for_copies, std::min(now + ownership::kHeartbeat, worked_at_ + kLongestWaitForGate));
