@@ -157,6 +157,26 @@ TEST(Ticket, LeavesInItsReceiptWhatALeaderOfTheLastReleaseLooksFor) {
   }
 }
 
+TEST(Ticket, ListsInItsReceiptExactlyWhatTheLastReleaseTellsARepeatBy) {
+  TestSite site;
+  const auto expect_listed = [&](const Change& change, const Subjects& listed) {
+    ASSERT_EQ(change.send(site).status, 200) << change.path;
+    const Stored stored = *decode_state(site.etcd.list(keys::kState));
+    EXPECT_EQ(std::ranges::max(stored.receipts, {}, &ReceiptRecord::ticket).subjects, listed) << change.path;
+  };
+  const Change trial{"POST", "/v1/apply?confirm_within_s=60", apply(acme(4)).body};
+  for (const Change& change : {prune(acme(2)), apply(acme(2)), trial})
+    expect_listed(change, {"the config", "customer acme"});
+  for (const Change& change : {Change{"POST", "/v1/confirm"}, Change{"POST", "/v1/rollback", {{"to", 2}}},
+                               Change{"POST", "/v1/restore?replace=true", site.get("/v1/backup")}})
+    expect_listed(change, {"the whole config", "the config"});
+}
+
+TEST(Ticket, ForABordersPeerIsAboutTheSiteAndWhatTheLastReleaseFilesItUnder) {
+  const Scope scope = scope_of({.method = "POST", .path = "/v1/customers/border:a/disable"});
+  EXPECT_THAT(scope.named, testing::UnorderedElementsAre("the site", "customer border:a"));
+}
+
 TEST(Ticket, OfAnUnlistedKindOfRequestIsAboutEverything) {
   for (const char* path : {"/v1/novelty", "/v1/customers/acme/novelty"})
     EXPECT_EQ(scope_of({.method = "POST", .path = path}).named, Subjects{kEverything});

@@ -26,12 +26,8 @@ std::string with_digest(const std::string& answer, const Request& request) {
 std::optional<std::string> answer_for(const ReceiptRecord& receipt, const Request& request) {
   if (receipt.request != outline_of(request)) return std::nullopt;
   Json json = Json::parse(receipt.answer, nullptr, false);
-  if (!json.contains(kDigestKey)) {
-    const std::set<std::string_view> known(receipt.subjects.begin(), receipt.subjects.end());
-    const auto is_known = [&](const std::string& subject) { return known.contains(subject); };
-    return std::ranges::all_of(scope_of(request).named, is_known) ? std::optional(receipt.answer)
-                                                                  : std::nullopt;
-  }
+  if (!json.contains(kDigestKey))
+    return receipt.subjects == scope_of(request).listed ? std::optional(receipt.answer) : std::nullopt;
   if (json[kDigestKey] != digest_of(request)) return std::nullopt;
   json.erase(kDigestKey);
   return to_text(json);
@@ -101,8 +97,8 @@ Result<> Receipts::check_order(Ticket ticket, const Subjects& subjects) const {
 }
 
 void Receipts::add(Ticket ticket, const Request& request, const Response& response, bool changed_config) {
-  ReceiptRecord receipt{ticket, request.caller.name, outline_of(request),
-                        scope_of(request).in_receipt(changed_config)};
+  ReceiptRecord receipt{ticket, request.caller.name, outline_of(request)};
+  scope_of(request).write_to(receipt, changed_config);
   receipt.answer = with_digest(response.render ? response.brief() : response.body, request);
   ledger_.put(keys::receipt(receipt.ticket, receipt.by), receipt);
   remember(std::move(receipt));
@@ -110,10 +106,8 @@ void Receipts::add(Ticket ticket, const Request& request, const Response& respon
 }
 
 void Receipts::remember(ReceiptRecord receipt) {
-  for (const std::string& subject : receipt.subjects) {
-    if (overtakes_by(receipt.subjects, subject))
-      latest_[subject] = std::max(latest_[subject], receipt.ticket);
-  }
+  for (const std::string& subject : overtaking_subjects(receipt))
+    latest_[subject] = std::max(latest_[subject], receipt.ticket);
   bytes_ += size_of(receipt);
   std::pair key{receipt.ticket, receipt.by};
   kept_.emplace(std::move(key), std::move(receipt));
@@ -122,7 +116,7 @@ void Receipts::remember(ReceiptRecord receipt) {
 void Receipts::forget_oldest() {
   const ReceiptRecord oldest = std::move(kept_.extract(kept_.begin()).mapped());
   bytes_ -= size_of(oldest);
-  for (const std::string& subject : oldest.subjects) {
+  for (const std::string& subject : overtaking_subjects(oldest)) {
     if (const auto found = latest_.find(subject); found != latest_.end() && found->second == oldest.ticket)
       latest_.erase(found);
   }

@@ -12,22 +12,36 @@ constexpr char kSomeConfig[] = "the config";
 constexpr char kSite[] = "the site";
 constexpr char kEveryCustomer[] = "every customer";
 constexpr char kConfirmation[] = "a confirmation";
-constexpr char kNoChange[] = "no change";  // comes last
 
 std::string customer(const std::string& name) { return "customer " + name; }
 
-Scope of_site() { return {{kSite}, {kSomeConfig}, {kAllConfig}}; }
-Scope of_customers(Subjects named) { return {std::move(named), {kSomeConfig}, {kAllConfig, kEveryCustomer}}; }
+Scope of_config(Subjects named, Subjects crossed_by) {
+  Subjects listed{kSomeConfig};
+  listed.insert(listed.end(), named.begin(), named.end());
+  return {std::move(named), {kSomeConfig}, std::move(crossed_by), {}, std::move(listed)};
+}
+
+Scope of_site() { return of_config({kSite}, {kAllConfig}); }
+Scope of_customers(Subjects named) { return of_config(std::move(named), {kAllConfig, kEveryCustomer}); }
+
+// Its peers are in the site's config, but a receipt of 0.2.0 names it as a customer.
+Scope of_border(const std::string& name) {
+  Scope scope = of_config({customer(name)}, {kAllConfig});
+  scope.named.emplace_back(kSite);
+  return scope;
+}
 
 Scope of_apply(const Request& request) {
   if (!request.parsed->document) return {};  // it will be refused
   const config::Document& document = *request.parsed->document;
-  if (document.customers.empty()) return document.site ? of_site() : Scope{};
+  if (document.customers.empty()) return document.site ? of_site() : Scope{.listed = {kSomeConfig}};
   Scope scope = of_customers(document.site ? Subjects{kSite} : Subjects{});
   const auto prune = request.query.find("prune");
   const bool prunes = prune != request.query.end() && prune->second == "true";
-  for (const config::Customer& each : document.customers)
+  for (const config::Customer& each : document.customers) {
     (prunes ? scope.noted : scope.named).push_back(customer(each.name));
+    scope.listed.push_back(customer(each.name));
+  }
   if (prunes) {
     scope.named.emplace_back(kEveryCustomer);
     scope.crossed_by.emplace_back(kSomeConfig);
@@ -42,24 +56,29 @@ Scope named_in(const Request& request, const char* key, const std::string& kind)
   for (const Json& name : body ? body->value(key, Json()) : Json()) {
     if (name.is_string()) subjects.insert(kind + " " + name.get<std::string>());
   }
-  return {.named = {subjects.begin(), subjects.end()}};
+  return {.named = {subjects.begin(), subjects.end()}, .listed = {subjects.begin(), subjects.end()}};
 }
 
-Scope only(std::string subject) { return {.named = {std::move(subject)}}; }
+Scope only(const std::string& subject) { return {.named = {subject}, .listed = {subject}}; }
 
 }  // namespace
 
-// The next leader may be of the last release, which looks only for the names and for kSomeConfig.
-Subjects Scope::in_receipt(bool changed_config) const {
-  Subjects subjects = changed_config ? if_changed : Subjects{};
-  subjects.insert(subjects.end(), named.begin(), named.end());
-  subjects.insert(subjects.end(), noted.begin(), noted.end());
-  if (!changed_config && !if_changed.empty()) subjects.insert(subjects.end(), {kSomeConfig, kNoChange});
-  return subjects;
+// Only the differences from `listed` are stored, since an apply may name every customer.
+void Scope::write_to(ReceiptRecord& receipt, bool changed_config) const {
+  std::set<std::string> overtaking(named.begin(), named.end());
+  overtaking.insert(noted.begin(), noted.end());
+  if (changed_config) overtaking.insert(if_changed.begin(), if_changed.end());
+  const std::set<std::string> sorted(listed.begin(), listed.end());
+  receipt.subjects = listed;
+  std::ranges::set_difference(overtaking, sorted, std::back_inserter(receipt.further_subjects));
+  std::ranges::set_difference(sorted, overtaking, std::back_inserter(receipt.spared_subjects));
 }
 
-bool overtakes_by(const Subjects& of_receipt, const std::string& subject) {
-  return subject != kNoChange && (subject != kSomeConfig || of_receipt.back() != kNoChange);
+Subjects overtaking_subjects(const ReceiptRecord& receipt) {
+  Subjects subjects = receipt.subjects;
+  for (const std::string& spared : receipt.spared_subjects) std::erase(subjects, spared);
+  subjects.insert(subjects.end(), receipt.further_subjects.begin(), receipt.further_subjects.end());
+  return subjects;
 }
 
 Scope scope_of(const Request& request) {
@@ -69,13 +88,21 @@ Scope scope_of(const Request& request) {
   const std::string& name = parts[3];
   const std::string& verb = parts[4];
   if (kind == "apply") return of_apply(request);
-  if (kind == "rollback" || kind == "restore")
-    return {.named = {kAllConfig}, .if_changed = {kSomeConfig}, .crossed_by = {kSomeConfig, kConfirmation}};
-  if (kind == "confirm")
-    return {.if_changed = {kAllConfig, kSomeConfig}, .crossed_by = {kSomeConfig}, .noted = {kConfirmation}};
+  if (kind == "rollback" || kind == "restore") {
+    return {.named = {kAllConfig},
+            .if_changed = {kSomeConfig},
+            .crossed_by = {kSomeConfig, kConfirmation},
+            .listed = {kAllConfig, kSomeConfig}};
+  }
+  if (kind == "confirm") {
+    return {.if_changed = {kAllConfig, kSomeConfig},
+            .crossed_by = {kSomeConfig},
+            .noted = {kConfirmation},
+            .listed = {kAllConfig, kSomeConfig}};
+  }
   if (kind == "site") return of_site();
   if (kind == "customers" && (verb.empty() || verb == "disable" || verb == "enable"))
-    return config::is_border_name(name) ? of_site() : of_customers({customer(name)});
+    return config::is_border_name(name) ? of_border(name) : of_customers({customer(name)});
   if (kind == "customers" && verb == "clear") return named_in(request, "peer", name + "'s peer");
   if (kind == "customers" && (verb == "move" || verb == "pardon"))
     return only(fmt::format("the {} of {}", verb, name));

@@ -23,12 +23,14 @@ struct Scope {
   Subjects crossed_by;
   // Its receipt always has these, though they do not overtake it.
   Subjects noted;
+  // ReceiptRecord::subjects, which must never change for a kind of request that has been released.
+  Subjects listed;
 
-  [[nodiscard]] Subjects in_receipt(bool changed_config) const;
+  void write_to(ReceiptRecord& receipt, bool changed_config) const;
 };
 
-// Whether a receipt makes earlier tickets too late for this one of its subjects.
-bool overtakes_by(const Subjects& of_receipt, const std::string& subject);
+// Those for which a receipt makes earlier tickets too late.
+Subjects overtaking_subjects(const ReceiptRecord& receipt);
 
 // A request that this does not know is about everything.
 Scope scope_of(const Request& request);

@@ -217,10 +217,14 @@ struct Ticket {
 
 struct ReceiptRecord {
   Ticket ticket;
-  std::string by;       // the name of a token
-  std::string request;  // in outline, to tell another that comes with the same ticket
-  std::vector<std::string> subjects;
+  std::string by;                     // the name of a token
+  std::string request;                // in outline, to tell another that comes with the same ticket
+  std::vector<std::string> subjects;  // exactly as 0.2.0 lists them, which tells a repeat by that
   std::string answer;
+
+  // It overtakes by `subjects` and the first of these, but not by the second.
+  std::vector<std::string> further_subjects;
+  std::vector<std::string> spared_subjects;
 };
 
 struct PatchRecord {
