@@ -31,22 +31,24 @@ std::string site_of_customers(const Target& target, const ConfigFile& file) {
   return *found.begin();
 }
 
-// A site that has lost its config does not tell them. The restore that it is about to get has them all.
-Json identities_of_recipient(Client& client) {
+// A site that has lost its config does not tell them. They are not needed if all is to be replaced.
+Json identities_of_recipient(Client& client, bool may_replace_all) {
   try {
     return client.get("/v1/identities");
   } catch (const Failure& failure) {
-    if (failure.code != "conflict") throw;
+    if (failure.code != "conflict" || !may_replace_all) throw;
     return {{"customers", Json::array()}, {"held", Json::array()}, {"has_tenants", true}};
   }
 }
 
 // The config that the sites would have, of those where that differs from what they have.
-Identities proposals(std::vector<Delivery>& deliveries, Identities& present) {
+Identities proposals(const Arguments& arguments, std::vector<Delivery>& deliveries, Identities& present) {
   Identities proposed;
   for (Delivery& delivery : deliveries) {
     const std::string& site = delivery.client.site().name;
-    if (!present.contains(site)) proposed[site] = present[site] = identities_of_recipient(delivery.client);
+    const bool may_replace_all = delivery.file.document.backup || arguments.prune || arguments.force;
+    if (!present.contains(site))
+      proposed[site] = present[site] = identities_of_recipient(delivery.client, may_replace_all);
     overlay(proposed[site], delivery.file.document);
   }
   std::erase_if(proposed, [&](const auto& entry) { return entry.second == present.at(entry.first); });
@@ -146,7 +148,7 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
     give_up(Cause::bad_input, "--share-targets must tell the other sites, so it cannot go with --unchecked");
   if (!fleet || arguments.unchecked) return {};
   Identities before;
-  Identities after = proposals(deliveries, before);
+  Identities after = proposals(arguments, deliveries, before);
   if (after.empty() && !arguments.share_targets) return {};
   for (auto& [site, identities] : after) {
     hold_public_prefixes(identities, before.at(site));

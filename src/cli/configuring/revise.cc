@@ -161,7 +161,7 @@ void check_that_backup_is_the_sites(const Arguments& arguments, Delivery& delive
   try {
     delivery.client.get("/v1/site");
   } catch (const Failure& failure) {
-    if (failure.code != "not_found") throw;
+    if (failure.code != "not_found" && failure.code != "conflict") throw;
     give_up(Cause::bad_input,
             "{0} is a backup of site {1}, and nothing was changed; if it is meant for {2}, give --site {2}",
             delivery.file.name, document.site->name, site.name);

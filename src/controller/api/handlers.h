@@ -84,20 +84,23 @@ Answer reinstate_token(const Call& call);
 Answer list_audit(const Call& call);
 Response who_am_i(Cell& cell, const Principal& caller);
 
-// A blank site whose nodes have known another. The era is stored, so each new leader knows that at once.
+// A blank site whose nodes have reported customers. That is stored, so each new leader knows it at once.
 inline bool awaits_restore(const Cell& cell) {
-  return cell.has_lost_config() || (cell.is_blank() && cell.era.is_gathering);
+  return cell.has_lost_config() || (cell.is_blank() && cell.era.has_lost_customers);
 }
 
 inline Response config_is_lost() {
   return conflict("etcd has no config, but the nodes still serve customers; run `perch restore` first");
 }
 
+// A site that awaits its restore must not pass for one without customers.
+Answer unless_config_is_lost(const Call& call, Answer (*handler)(const Call&));
+
 // The body as a JSON object; with `keys`, one that has no others. An empty body is an empty object.
 Result<Json, Response> object_in(const Request& request);
 Result<Json, Response> object_in(const Request& request, std::initializer_list<std::string_view> keys);
 
-Response no_such_customer(const std::string& name);
+Response no_such_customer(const Cell& cell, const std::string& name);
 Response no_such_node(const std::string& name);
 
 }  // namespace perch::controller

@@ -51,7 +51,7 @@ Answer create_token(const Call& call) {
   TokenRecord token{{text("name"), *access}};
   if (*access == Access::customer) {
     const Customer* customer = call.cell().find(text("customer"));
-    if (!customer || customer->is_border()) return no_such_customer(text("customer"));
+    if (!customer || customer->is_border()) return no_such_customer(call.cell(), text("customer"));
     token.holder.customer = customer->id;
   }
   const Result<> created = call.leader.tokens.create(text("sha256"), token);

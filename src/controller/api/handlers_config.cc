@@ -159,20 +159,7 @@ bool is_backup(const config::Document& document) {
          backup.last_id <= raw(kMaxCustomerId) && *document.based_on / kRevisionsPerEra < kLastEra;
 }
 
-}  // namespace
-
-Result<Applied, Rejection> store_edit(const Call& call, Edit edit, const char* action, std::string comment) {
-  edit.signature = signature_of(call, action);
-  if (!comment.empty()) edit.signature.comment = std::move(comment);
-  if (const auto ticket = parse_ticket(call.argument("ticket")); ticket && !call.flag("dry_run")) {
-    edit.check_order = [&call, ticket](const RevisionRecord& revision) {
-      return call.leader.receipts.check_order(*ticket, undone_by(revision));
-    };
-  }
-  return call.leader.catalog.apply(edit);
-}
-
-Answer apply(const Call& call) {
+Answer apply_document(const Call& call) {
   auto edit = edit_in(call, {"force", "prune"});
   if (!edit) return edit.error();
   const config::Document& document = *edit->document;
@@ -186,6 +173,41 @@ Answer apply(const Call& call) {
   }
   edit->may_change_site = call.request.caller.access == Access::admin;
   return submit(call, std::move(*edit), "apply");
+}
+
+}  // namespace
+
+Result<Applied, Rejection> store_edit(const Call& call, Edit edit, const char* action, std::string comment) {
+  edit.signature = signature_of(call, action);
+  if (!comment.empty()) edit.signature.comment = std::move(comment);
+  if (const auto ticket = parse_ticket(call.argument("ticket")); ticket && !call.flag("dry_run")) {
+    edit.check_order = [&call, ticket](const RevisionRecord& revision) {
+      return call.leader.receipts.check_order(*ticket, undone_by(revision));
+    };
+  }
+  return call.leader.catalog.apply(edit);
+}
+
+Answer unless_config_is_lost(const Call& call, Answer (*handler)(const Call&)) {
+  const Cell& cell = call.cell();
+  if (!cell.is_blank()) return handler(call);
+  if (awaits_restore(cell)) return config_is_lost();
+  // Only its nodes can tell a leader on empty disks that its site is not new.
+  if (cell.now() < cell.leads_since + kNodesCallWithin) return std::nullopt;
+  for (const Process& gate : cell.era.awaited_gates) {
+    if (reporting_at(cell.fleet, gate)) continue;
+    return conflict(fmt::format(
+        "etcd has no config, and {} has yet to say whether it serves customers; see `perch status`",
+        gate.node));
+  }
+  return handler(call);
+}
+
+// A blank site's first config ends whatever else its nodes serve.
+Answer apply(const Call& call) {
+  const bool may_be_lost = awaits_restore(call.cell()) || call.cell().era.is_gathering;
+  if (!may_be_lost || call.flag("prune") || call.flag("force")) return apply_document(call);
+  return unless_config_is_lost(call, apply_document);
 }
 
 Answer get_config(const Call& call) {
@@ -229,6 +251,7 @@ Answer list_identities(const Call& call) {
 
 Answer get_site(const Call& call) {
   const Cell& cell = call.cell();
+  if (awaits_restore(cell)) return config_is_lost();
   if (!cell.site) return not_found("no site is stored yet");
   const auto behind = std::ranges::count_if(cell.customers, [&](const auto& entry) {
     return !entry.second.deleted && entry.second.revision_in_effect() < cell.site_revision;

@@ -32,7 +32,9 @@ Result<Process, Response> move_target(Cell& cell, const Customer& customer, cons
 
 }  // namespace
 
-Response no_such_customer(const std::string& name) { return not_found("there is no customer " + name); }
+Response no_such_customer(const Cell& cell, const std::string& name) {
+  return awaits_restore(cell) ? config_is_lost() : not_found("there is no customer " + name);
+}
 
 Answer list_customers(const Call& call) {
   const Cell& cell = call.cell();
@@ -77,7 +79,7 @@ Answer list_placements(const Call& call) {
 
 Answer get_customer(const Call& call) {
   const Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return no_such_customer(call.names[0]);
+  if (!customer) return no_such_customer(call.cell(), call.names[0]);
   const bool with_config = call.argument("config") != "false";
   if (with_config)
     call.leader.rate_limits.charge(call.cell().now(), call.request.caller, save(customer->config()).size());
@@ -86,7 +88,7 @@ Answer get_customer(const Call& call) {
 
 Answer pardon_customer(const Call& call) {
   Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return no_such_customer(call.names[0]);
+  if (!customer) return no_such_customer(call.cell(), call.names[0]);
   call.leader.quarantine.pardon(*customer);
   return ok({{"customer", customer->name()}});
 }
@@ -98,7 +100,7 @@ Answer move_customer(const Call& call) {
   const Json to = body->value("to", Json());
   if (!to.is_string() && !to.is_null()) return invalid({"to", "must be the name of a node"});
   Customer* customer = cell.find(call.names[0]);
-  if (!customer) return no_such_customer(call.names[0]);
+  if (!customer) return no_such_customer(call.cell(), call.names[0]);
   if (!customer->serving() || !is_served(*customer, cell.fleet)) {
     return call.waited < 1s ? Answer()
                             : conflict(customer->name() + " is not being served, so it cannot move");

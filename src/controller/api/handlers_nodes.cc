@@ -133,8 +133,8 @@ Answer drain(const Call& call) {
   DrainMark mark = unprotected.get<bool>() ? DrainMark::allow_unprotected : DrainMark::keep_protection;
   if (for_patch == true) mark = DrainMark::for_patch;
   Drains& drains = call.leader.drains;
-  if (call.flag("dry_run"))
-    return call.cell().has_lost_config() ? config_is_lost() : ok(dry_run(call, *nodes, mark));
+  if (awaits_restore(call.cell())) return config_is_lost();
+  if (call.flag("dry_run")) return ok(dry_run(call, *nodes, mark));
   // A patch has had its dry run. Anybody else is told now what the drain will leave short.
   const bool is_news = for_patch == false && !std::ranges::all_of(*nodes, &Node::draining);
   Json answer = is_news ? dry_run(call, *nodes, mark) : Json::object();

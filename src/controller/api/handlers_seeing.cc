@@ -67,7 +67,7 @@ void scrape(const Call& call, Role counted_by, Reply reply) {
   if (auto refusal = call.refuse_arguments_but({"customer"})) return reply(*std::move(refusal));
   const Customer* only = call.cell().find(call.argument("customer"));
   if (only == nullptr && call.request.query.contains("customer"))
-    return reply(no_such_customer(call.argument("customer")));
+    return reply(no_such_customer(call.cell(), call.argument("customer")));
   call.leader.scrapes.start(call.request, counted_by, only, std::move(reply));
 }
 
@@ -81,7 +81,7 @@ void scrape_peers(const Call& call, Reply reply) { scrape(call, Role::host, std:
 
 void show(const Call& call, Reply reply) {
   const Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (!customer) return reply(no_such_customer(call.cell(), call.names[0]));
   if (!config::is_printable(call.names[1]) || call.names[1] == "ping" || call.names[1] == "clear")
     return reply(not_found("there is nothing of that name to show"));
   Json arguments(call.request.query);
@@ -101,7 +101,7 @@ void show(const Call& call, Reply reply) {
 
 void ping(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (!customer) return reply(no_such_customer(call.cell(), call.names[0]));
   const auto body = object_in(call.request, {"to", "source", "size", "ttl", "timeout_ms"});
   if (!body) return reply(body.error());
   call.leader.queries.ask(call.request, *customer, "ping", to_text(*body), std::move(reply));
@@ -109,7 +109,7 @@ void ping(const Call& call, Reply reply) {
 
 void capture(const Call& call, Reply reply) {
   Customer* customer = call.cell().find(call.names[0]);
-  if (!customer) return reply(no_such_customer(call.names[0]));
+  if (!customer) return reply(no_such_customer(call.cell(), call.names[0]));
   const auto body = object_in(call.request, {"gate", "from"});
   if (!body) return reply(body.error());
   const Json gate = body->value("gate", Json());

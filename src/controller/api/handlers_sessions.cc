@@ -134,7 +134,7 @@ Answer set_shutdown(const Call& call, bool shutdown) {
   if (!body) return body.error();
   if (!body->contains("peer") && !body->contains("circuit")) return invalid({"", "name a peer or a circuit"});
   const Customer* customer = call.cell().find(call.names[0]);
-  if (customer == nullptr) return no_such_customer(call.names[0]);
+  if (customer == nullptr) return no_such_customer(call.cell(), call.names[0]);
   const auto document = std::make_shared<config::Document>();
   const auto flag = shutdown_flag(call, *customer, *body, *document);
   if (!flag) return flag.error();
@@ -172,7 +172,7 @@ void clear(const Call& call, Reply reply) {
   if (auto earlier = leader.receipts.check(*ticket, call.request))
     return earlier->status == 200 ? reply(*std::move(earlier)) : refuse(*std::move(earlier));
   const Customer* customer = call.cell().find(call.names[0]);
-  if (customer == nullptr) return refuse(no_such_customer(call.names[0]));
+  if (customer == nullptr) return refuse(no_such_customer(call.cell(), call.names[0]));
   const auto arguments = read_clear(call, *customer);
   if (!arguments) return refuse(arguments.error());
 

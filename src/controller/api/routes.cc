@@ -5,14 +5,9 @@
 namespace perch::controller {
 namespace {
 
-// A site that awaits its restore must not pass for one without customers.
 template <Answer (*handler)(const Call&)>
 Answer of_config(const Call& call) {
-  if (awaits_restore(call.cell())) return config_is_lost();
-  // Only its nodes can tell a leader on empty disks that its site is not new.
-  if (call.cell().is_blank() && call.cell().now() < call.cell().leads_since + kNodesCallWithin)
-    return std::nullopt;
-  return handler(call);
+  return unless_config_is_lost(call, handler);
 }
 
 constexpr std::array kRoutes{
@@ -40,7 +35,8 @@ constexpr std::array kRoutes{
           Reports::of_site},
     Route{"GET", "/v1/borders", of_config<list_borders>, Needs::barrier, Access::operations,
           Reports::of_site},
-    Route{"GET", "/v1/placements", list_placements, Needs::barrier, Access::operations, Reports::of_site},
+    Route{"GET", "/v1/placements", of_config<list_placements>, Needs::barrier, Access::operations,
+          Reports::of_site},
     Route{"GET", "/v1/customers/*", of_config<get_customer>, Needs::barrier, Access::customer,
           Reports::of_customer},
     Route{"DELETE", "/v1/customers/*", delete_customer, Needs::commit, Access::provisioning},

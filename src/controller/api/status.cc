@@ -5,6 +5,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/api/border_views.h"
+#include "controller/api/handlers.h"
 #include "controller/api/path_problems.h"
 #include "controller/api/rpki_problems.h"
 #include "controller/api/session_problems.h"
@@ -419,11 +420,12 @@ void add_headroom(const Cell& cell, Json& status) {
 }
 
 void add_era(const Cell& cell, Json& status) {
-  if (cell.has_lost_config()) {
+  if (awaits_restore(cell)) {
+    const size_t reported = cell.reported_terms.size();
     status["problems"].push_back(
         node_problem("config_lost", status["leader"],
-                     fmt::format("etcd has no config, but the nodes still serve {} customers",
-                                 cell.reported_terms.size())));
+                     fmt::format("etcd has no config, but the nodes still serve {}customers",
+                                 reported == 0 ? "" : fmt::format("{} ", reported))));
     status["problems"].back()["command"] = "perch restore FILE";
   }
   // By name, whether any of its processes is heard.

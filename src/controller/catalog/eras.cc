@@ -130,15 +130,19 @@ void Eras::end_for_backup(Revision based_on) { end_on_word_of_operator(raw(based
 void Eras::check(const Node& node, const proto::Report& report) {
   CustomerId last_id{};
   Revision latest{};
+  bool holds_customers = false;
   const auto check_entry = [&](const auto& entry) {
     const CustomerId id{entry.customer()};
     const Revision revision{entry.assigned_revision()};
+    holds_customers |= revision != Revision{};
     if (!is_unknown(id, revision, Epoch{entry.term_epoch()})) return;
     last_id = std::max(last_id, id);
     latest = std::max(latest, revision);
   };
   std::ranges::for_each(report.replicas(), check_entry);
   std::ranges::for_each(report.gates(), check_entry);
+  if (holds_customers && cell_.is_blank() && !std::exchange(cell_.era.has_lost_customers, true))
+    cell_.save_era();
   if (latest != Revision{}) end_on_word_of(node.process(), raw(latest) / kRevisionsPerEra, last_id);
   if (report.complete()) take_terms(node, report);
 }
@@ -269,6 +273,7 @@ void Eras::tick() {
 void Eras::poll() {
   if (cell_.is_blank() || !cell_.era.is_gathering) gathering_since_ = cell_.fleet.listening_time(cell_.now());
   if (cell_.is_blank()) return;
+  if (std::exchange(cell_.era.has_lost_customers, false)) cell_.save_era();
   if (std::exchange(was_blank_, false)) {
     restore_terms();
     restore_claims();

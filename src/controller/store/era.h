@@ -39,6 +39,8 @@ struct EraRecord {
   std::set<Ipv4Address> witnesses;
   uint32_t named_by_witnesses = 0;  // of the gates that this era has awaited
 
+  bool has_lost_customers = false;  // the site is blank, and a node has reported one
+
   [[nodiscard]] bool awaits(Incarnation gate) const {
     return std::ranges::count(awaited_gates, gate, &ownership::Process::incarnation) > 0;
   }
