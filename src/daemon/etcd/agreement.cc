@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "controller/store/records.h"
 #include "daemon/etcd/whole_state.h"
 
 namespace perch::daemon::etcd {
 namespace {
 
 constexpr Duration kPageTimeout = 20s;
+constexpr Duration kKeyTimeout = 1s;
 constexpr int64_t kKeysPerPage = 256;
 
 bool is_same(const mvccpb::KeyValue& a, const mvccpb::KeyValue& b) {
@@ -93,6 +95,26 @@ Result<Copy> judge_copy(Client& learner, Voters& answering, size_t voters) {
   for (const std::string& name : *whole ? unlike : alike)
     spdlog::error("event={} controller={}", *whole ? "etcd_voter_differs" : "etcd_voter_damaged", name);
   return *whole ? Copy::fit : Copy::damaged;
+}
+
+// A history that has forked has had an election since, so the leader's key tells. Each read takes a quorum.
+Result<bool> shares_history(Client& member, Client& other) {
+  pb::RangeRequest request;
+  request.set_key(controller::keys::kLeader);
+  const auto read = [&](Client& from) { return from.call(&pb::KV::Stub::Range, request, kKeyTimeout); };
+  const auto ours = read(member);
+  if (!ours) return ours.error();
+  const auto latest = read(other);
+  if (!latest) return latest.error();
+  if (latest->header().cluster_id() != ours->header().cluster_id()) return fail("it is of another cluster");
+  if (latest->header().revision() < ours->header().revision()) return false;
+
+  request.set_revision(ours->header().revision());
+  const auto theirs = read(other);
+  if (theirs) return std::ranges::equal(ours->kvs(), theirs->kvs(), is_same);
+  // Compaction goes through the log, so in one history both have lost the revision.
+  if (theirs.error().message.ends_with(kCompacted) && read(member)) return false;
+  return theirs.error();
 }
 
 void let_sound_voter_lead(Voters& answering) {

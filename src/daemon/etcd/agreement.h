@@ -20,6 +20,11 @@ enum class Copy : uint8_t {
 // `answering` are those of the cluster's `voters` that can be asked. Fails if it cannot be told yet.
 Result<Copy> judge_copy(Client& learner, Voters& answering, size_t voters);
 
+// Whether two voters have applied the same writes. One that has voted twice in a term, on a disk that was
+// set back, leaves different entries under one term and index, and Raft takes those for equal. Fails if
+// either cannot be asked.
+Result<bool> shares_history(Client& member, Client& other);
+
 // Raft's leader sends the snapshots, so if its database is damaged it is asked to hand over.
 void let_sound_voter_lead(Voters& answering);
 

@@ -35,6 +35,9 @@ class Others {
   // Among the etcd members of those that vote.
   [[nodiscard]] Result<Version> oldest_version(const std::vector<Standing>& standings) const;
 
+  // Where a controller last gave its standing.
+  [[nodiscard]] Ipv4Address found_at(const Standing& other) const { return found_at_.at(other.name); }
+
  private:
   [[nodiscard]] Ipv4Address address_of(const std::string& name) const;
   std::optional<std::pair<Standing, Ipv4Address>> standing_of(const controller::Peer& peer,

@@ -23,6 +23,8 @@ constexpr Duration kAbandonedLearnerPatience = 5s;
 constexpr Duration kLearnerPatience = 60s;
 constexpr Duration kJoinPatience = 5s;       // a new cluster that all join needs no placeholder
 constexpr Duration kElectionPatience = 10s;  // for others to read their logs and elect a leader
+constexpr Duration kResumePatience = 30s;    // beside a majority that votes
+constexpr Duration kLongestRound = 5s;
 constexpr Duration kExitPatience = 2s;
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
@@ -107,6 +109,7 @@ Result<std::vector<Standing>> Supervisor::hear_others() {
   });
   for (const Standing& other : others) {
     remember(record_, other);
+    note_state(others_.found_at(other), other.state);
     if (other.record.is_voter) note_voter(other.record.member);
     trust_.learn(other.record.certificates);
   }
@@ -259,10 +262,14 @@ std::string Supervisor::watch(const Server& server) {
   Client member(config_.address, config_);
   has_failed_on_disk_ = false;
   has_same_data_ = false;
+  shares_history_ = false;
+  is_disputed_ = false;
   space_.note_restart();
   const size_t revoked_at_start = revoked_;
   const Time started_at = monotonic_now();
   std::optional<Time> voting_since;
+  Time last_round = started_at;
+  Duration left_behind{};
   while (pause(stop_, state_ == State::voting && has_enough_voters_ ? kRecordInterval : kEagerInterval)) {
     if (server.has_lost_proxy()) return "the proxy in front of etcd has ended";
     if (const auto status = server.etcd->wait()) {
@@ -279,12 +286,25 @@ std::string Supervisor::watch(const Server& server) {
       record_.progress = std::max(record_.progress, status->raftindex());
     }
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
+    if (is_disputed_)
+      room = fail("its history differs from another controller's, and neither has a majority");
     publish(state_, room ? "" : room.error().message);
 
     if (is_in_the_way(member, *others)) return "this member is retired, and will join afresh";
     const Result<> step = state_ == State::voting ? Ok{} : become_voter(member, *others);
     if (!step) return step.error().message;
+    // A log that has forked in an earlier term takes no entry, and its member answers nobody. Joining afresh
+    // is safe whatever the cause. A round counts for little if this machine was paused in it.
+    const Duration round = std::min(monotonic_now() - last_round, kLongestRound);
+    last_round = monotonic_now();
+    if (state_ == State::starting && !is_learners_copy_ &&
+        std::cmp_greater_equal(std::ranges::count(*others, State::voting, &Standing::state), majority())) {
+      left_behind += round;
+      has_failed_on_disk_ = left_behind > kResumePatience;
+      if (has_failed_on_disk_) return "this member cannot follow the others' log, and will join afresh";
+    }
     if (state_ != State::voting) continue;
+    if (const auto checked = check_history(member, *others); !checked) return checked.error().message;
     if (!voting_since) voting_since = monotonic_now();
     if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
     if (const auto members = read_members(member)) {
@@ -331,6 +351,7 @@ Result<> Supervisor::become_voter(Client& member, const std::vector<Standing>& o
     if (own == nullptr && (is_learners_copy_ || state_ == State::learning))
       return fail("this learner has been evicted");
     if (!committed || (own != nullptr && own->is_learner)) return Ok{};
+    if (auto checked = check_history(member, others); !checked || is_disputed_) return checked;
 
     // Saved before anybody is told. If the member is retired from now on, nothing else shows that it votes.
     record_.is_voter |= own != nullptr;
@@ -372,6 +393,25 @@ Result<> Supervisor::check_copy(Client& learner, const std::vector<Member>& memb
   if (*copy == Copy::unlike_any) return fail("this member's data differs from the others'");
   let_sound_voter_lead(answering);
   return fail("this member was sent a damaged copy; its log names the controller that has it");
+}
+
+// Fails if a majority has another history. The log is then set aside, with the writes that they lack.
+Result<> Supervisor::check_history(Client& member, std::vector<Standing> others) {
+  if (shares_history_) return Ok{};
+  std::ranges::partition(others, [](const Standing& other) { return other.state == State::voting; });
+  size_t alike = 1;
+  size_t unlike = 0;
+  for (const Standing& other : others) {
+    if (alike >= majority() || other.state == State::waiting || other.state == State::learning) continue;
+    Client theirs(others_.found_at(other), config_);
+    if (const Result<bool> same = shares_history(member, theirs)) ++(*same ? alike : unlike);
+  }
+  shares_history_ = alike >= majority();
+  is_disputed_ = !shares_history_ && (is_disputed_ || unlike > 0);
+  if (unlike < majority()) return Ok{};
+  spdlog::error("event=etcd_history_differs");
+  record_.outdated = true;
+  return fail("the others have gone on without writes that this disk has; it will be set aside");
 }
 
 void Supervisor::ask_for_promotion(Client& quorum) {
@@ -445,7 +485,23 @@ const Member* Supervisor::find_own(const std::vector<Member>& members) const {
 
 bool Supervisor::is_quorum_a_majority(std::vector<Member> members) const {
   settle_doubts(members);
-  return min_quorum(members) > config_.controllers.size() / 2;
+  return min_quorum(members) >= majority();
+}
+
+// A member that has yet to be compared with the others may answer from another history.
+bool Supervisor::trusts(Ipv4Address member) const {
+  if (!trust_.admits(member)) return false;
+  const std::scoped_lock lock(mutex_);
+  return vetted_.contains(member);
+}
+
+void Supervisor::note_state(Ipv4Address controller, State state) {
+  const std::scoped_lock lock(mutex_);
+  if (state == State::voting || state == State::stalled) {
+    vetted_.insert(controller);
+  } else {
+    vetted_.erase(controller);
+  }
 }
 
 void Supervisor::note_voter(uint64_t member) {
@@ -465,6 +521,7 @@ void Supervisor::note_answer(Time asked_at) {
 
 void Supervisor::publish(State state, std::string reason) {
   state_ = state;
+  note_state(config_.address, state);
   Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log(), "", log_end_};
   {
     const std::scoped_lock lock(mutex_);

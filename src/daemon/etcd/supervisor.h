@@ -2,7 +2,8 @@
 
 // Keeps a controller's own etcd member running, from a thread of its own. The member resumes on its disk
 // unless that is empty, unreadable or shown to be old; then it joins afresh as a learner (membership.h). A
-// member that runs is left alone, with a leader or without, unless a controller is revoked (trust.h).
+// member that runs is left alone, with a leader or without, unless a controller is revoked (trust.h) or
+// its history is not the majority's (agreement.h).
 
 #include <atomic>
 #include <mutex>
@@ -30,7 +31,7 @@ class Supervisor {
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool has_enough_voters() const { return has_enough_voters_; }
   [[nodiscard]] bool is_quorum_a_majority(std::vector<Member> members) const;  // of the controllers
-  [[nodiscard]] bool trusts(Ipv4Address member) const { return trust_.admits(member); }
+  [[nodiscard]] bool trusts(Ipv4Address member) const;
 
  private:
   using Flags = std::vector<std::string>;
@@ -56,12 +57,16 @@ class Supervisor {
   Result<> become_voter(Client& member, const std::vector<Standing>& others);
   Result<> check_copy(Client& learner, const std::vector<Member>& members,
                       const std::vector<Standing>& others);
+  Result<> check_history(Client& member, std::vector<Standing> others);
   void ask_for_promotion(Client& quorum);
   Result<std::vector<Member>> read_members(Client& member);
   void expel_revoked(Client& member, const std::vector<Member>& members);
   [[nodiscard]] bool is_trusted(const Member& member) const;
   [[nodiscard]] const Member* find_own(const std::vector<Member>& members) const;
 
+  [[nodiscard]] size_t majority() const { return config_.controllers.size() / 2 + 1; }
+
+  void note_state(Ipv4Address controller, State state);
   void note_voter(uint64_t member);
   void settle_doubts(std::vector<Member>& members) const;
   void note_answer(Time asked_at);
@@ -87,10 +92,13 @@ class Supervisor {
   bool must_reconnect_ = false;    // its member may have connections to a revoked controller
   std::map<uint64_t, std::vector<std::string>> distrusted_;  // members, and where it has dialled them
   bool has_same_data_ = false;                               // as a learner, since its member was started
+  bool shares_history_ = false;                              // with a majority, since its member was started
+  bool is_disputed_ = false;  // it does not yet, and one of the others has another
   std::atomic<bool> has_enough_voters_ = false;
 
   mutable std::mutex mutex_;
   std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
+  std::set<Ipv4Address> vetted_;     // members that voted, when their controllers last spoke
   Standing published_;
   Time answered_at_{};
   std::stop_token stop_;
