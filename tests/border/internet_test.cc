@@ -364,6 +364,7 @@ TEST_F(Internet, AFloatingRouteBeatsTheInternetsUnlessItIsADefaultRoute) {
 }
 
 TEST_F(Internet, BothBordersAreSentTheSameHundredBlackholes) {
+  keep_statics(west, west->config().customer.static_routes.size() - 1);
   for (const int first : {100, 0}) {
     west->configure(now, [&](config::Customer& customer) {
       for (int host = first; host < first + 100; ++host)
@@ -378,8 +379,9 @@ TEST_F(Internet, BothBordersAreSentTheSameHundredBlackholes) {
   run_for(1s);
   borders[1]->start_replacement(now, 1s);
   run_for(30s);
-  EXPECT_EQ(routes_at(gateways[0]), 3 + 100);
-  EXPECT_EQ(gateways[0]->show(now, "routes").dump().find("2001:db8:1::7/128"), std::string::npos);
+  EXPECT_EQ(routes_at(gateways[0]), 2 + 100);
+  EXPECT_EQ(fate_of(gateways[0], {"2001:4860::1", "2001:db8:1::107"}), at(west));
+  EXPECT_EQ(fate_of(gateways[0], {"2001:4860::1", "2001:db8:1::7"}), at(gateways[0]));
 }
 
 TEST_F(Internet, AVpnsAggregateBeatsMoreSpecificRoutesWhicheverComesFirst) {
