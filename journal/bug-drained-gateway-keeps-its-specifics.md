@@ -8,7 +8,7 @@ Bug BD17. Fixed. Effect: routing.
 
 **Cause.** For a customer with its own default route, a drained gateway's routes only become a last resort.
 
-**Fix.** Such a customer filters a drained gateway's routes. That takes the loss of its default routes in both families ([G602](bug-half-drained-gateway-keeps-its-specifics.md)).
+**Fix.** Such a customer filters a drained gateway's routes.
 
 **Cost.** Those routes are withdrawn from the customer's routers while the drain lasts.
 

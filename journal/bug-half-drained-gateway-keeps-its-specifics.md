@@ -1,6 +1,6 @@
 # A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own
 
-Bug G602. Open. Effect: routing.
+Bug G602. Fixed. Effect: routing.
 
 **Found by** reading the fix of [BD17](bug-drained-gateway-keeps-its-specifics.md).
 
@@ -8,6 +8,8 @@ Bug G602. Open. Effect: routing.
 
 **Cause.** `ImportRules::preferred_gateways` is one list for both families.
 
-**Until it is fixed.** Withdraw both default routes to drain a gateway.
+**Fix.** The import asks which of them serve the route's family.
 
-**Test.** `NorDoesItLeaveThatToAGatewayWhichIsDrainedInOneFamily` in `tests/border/internet_test.cc`. No fix has been tried.
+**Cost.** None.
+
+**Test.** `NorDoesItLeaveThatToAGatewayWhichIsDrainedInOneFamily` in `tests/border/internet_test.cc`.

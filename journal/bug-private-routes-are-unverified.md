@@ -8,8 +8,8 @@ Bug CT12. Fixed. Effect: routing.
 
 **Cause.** `OriginCheck::validate` says `unverified` of prefixes that it is not meant to validate.
 
-**Fix.** A route that is not validated has no verdict, and no condition on `rpki` matches it.
+**Fix.** A route that is not validated has no verdict, and no condition on `rpki` rejects it.
 
 **Cost.** Such a route is listed with no verdict. A term that rejects `unverified` no longer rejects the routes of a neighbour whose validation is off.
 
-**Test.** `tests/interop/test_private_routes_are_unverified.py`, and `ThatAreNotValidatedMatchNoVerdict` in `tests/sandbox/origin_validation_test.cc`.
+**Test.** `tests/interop/test_private_routes_are_unverified.py`, and `ThatAreNotValidatedAreNotRejectedAsUnverified` in `tests/sandbox/origin_validation_test.cc`.

@@ -168,7 +168,13 @@ std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& sourc
   const auto at_sender = [&] {
     return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, tunnel_source_).next_hops;
   };
-  if (is_from_internet_ && std::ranges::none_of(best, &routing::NextHop::is_internet)) return at_sender();
+  if (is_from_internet_ && std::ranges::none_of(best, &routing::NextHop::is_internet)) {
+    if (const auto back = at_sender(); !back.empty()) return back;
+    // It has been drained.
+    const std::vector<Ipv4Address> others = table.gateways_in_service(source.family);
+    if (others.empty()) return {};
+    return routing::FibReader(table, config.route_targets()).lookup_at_pe(source, others.front()).next_hops;
+  }
   if (!lead_to_backbone(best)) return best;
   const auto sender = std::ranges::find(best, IpAddress::from(tunnel_source_), &routing::NextHop::address);
   if (sender != best.end()) return {sender, 1};

@@ -1,10 +1,19 @@
 #include "routing/importer.h"
 
 namespace perch::routing {
+namespace {
 
-Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
-                   SourceId source, AttributesId received, const Attributes& attributes,
-                   std::optional<config::Validity> validity, Cost& spent)
+bool is_drained(const ImportRules& rules, const KnownPes& pes, Ipv4Address gateway, Family family) {
+  const auto serves = [&](Ipv4Address each) { return pes.leaving_family(each) != family; };
+  return std::ranges::any_of(rules.preferred_gateways, serves) &&
+         !(std::ranges::binary_search(rules.preferred_gateways, gateway) && serves(gateway));
+}
+
+}  // namespace
+
+Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const KnownPes& pes,
+                   const ImportRules& rules, Family family, SourceId source, AttributesId received,
+                   const Attributes& attributes, std::optional<config::Validity> validity, Cost& spent)
     : paths_(paths),
       next_hops_(next_hops),
       rules_(rules),
@@ -19,8 +28,8 @@ Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRu
     fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(*kind)}).path;
     return;
   }
-  if (paths[source].via.next_hop.is_internet && !rules.preferred_gateways.empty() &&
-      !has_next_hop_in(rules.preferred_gateways))
+  const NextHop next_hop = paths[source].via.next_hop;
+  if (next_hop.is_internet && is_drained(rules, pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
   narrowed_ = rules.policy.narrow(family, attributes, validity);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
@@ -64,6 +73,17 @@ PathId Importer::decide(const Prefix& prefix) {
                       : term                  ? reject(Verdict::Kind::rejected_by_term, *term)
                                               : reject(Verdict::Kind::no_term_accepts);
   return *outcomes_.emplace_back(Outcome{std::move(matched), std::move(path)}).path;
+}
+
+// No policy takes NO_EXPORT off it.
+PathId Importer::path_for_presence() {
+  const Policy::Terms matched = rules_.policy.decide(narrowed_, config::presence_prefix());
+  if (!attributes_.has(kNoExport) || !rules_.policy.accepts(matched))
+    return decide(config::presence_prefix());
+  config::Set edit = rules_.policy.edit(matched);
+  compose(edit, {.add_communities = {.standard = {kNoExport}}});
+  presence_ = accept(std::move(edit));
+  return *presence_;
 }
 
 Held<PathId> Importer::accept(config::Set edit) {

@@ -2,6 +2,7 @@
 
 #include "config/internet.h"
 #include "routing/import_rules.h"
+#include "routing/known_pes.h"
 #include "routing/next_hop_tracker.h"
 
 namespace perch::routing {
@@ -10,14 +11,14 @@ namespace perch::routing {
 // Those that are not to be validated have none.
 class Importer {
  public:
-  Importer(Paths& paths, const NextHopTracker& next_hops, const ImportRules& rules, Family family,
-           SourceId source, AttributesId received, const Attributes& attributes,
+  Importer(Paths& paths, const NextHopTracker& next_hops, const KnownPes& pes, const ImportRules& rules,
+           Family family, SourceId source, AttributesId received, const Attributes& attributes,
            std::optional<config::Validity> validity, Cost& spent);
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) {
-    if (*by_drained_gateway_ != kNoPath && prefix.length != 0 && prefix != config::presence_prefix())
-      return *by_drained_gateway_;
+    if (prefix == config::presence_prefix() && !verdict_before_policy()) return path_for_presence();
+    if (*by_drained_gateway_ != kNoPath && prefix.length != 0) return *by_drained_gateway_;
     return fixed_ != kNoPath ? fixed_ : decide(prefix);
   }
   // In its place, for a route from the Internet that is_inside_vpn().
@@ -33,6 +34,7 @@ class Importer {
   [[nodiscard]] bool has_as_loop() const;
   [[nodiscard]] bool has_next_hop_in(const std::vector<Ipv4Address>& pes) const;
   PathId decide(const Prefix& prefix);
+  PathId path_for_presence();
   Held<PathId> accept(config::Set edit);
   Held<PathId> reject(Verdict::Kind kind, uint16_t term = 0);
 
@@ -48,6 +50,7 @@ class Importer {
   Policy::Terms narrowed_;
   absl::InlinedVector<Outcome, 2> outcomes_;
   Held<PathId> inside_vpn_;
+  Held<PathId> presence_;
   Held<PathId> by_drained_gateway_;
   PathId fixed_ = kNoPath;  // if the prefix makes no difference
 };

@@ -71,8 +71,8 @@ void import_again(TableState& table, const std::vector<Outdated>& outdated) {
     const Path path = table.paths[id];
     const PathName name = table.paths[path.source].name();
     const Attributes attributes = table.paths.received(id);
-    Importer importer(table.paths, table.next_hops, *table.peer(name.peer).rules, prefix.family(),
-                      path.source, path.received, attributes, validity, table.spent);
+    Importer importer(table.paths, table.next_hops, table.known_pes, *table.peer(name.peer).rules,
+                      prefix.family(), path.source, path.received, attributes, validity, table.spent);
     writer.put(prefix, name, *table.paths.held_back(importer.path_for(prefix), path.verdict.hold()));
   }
 }

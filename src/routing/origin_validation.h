@@ -8,7 +8,7 @@
 
 namespace perch::routing {
 
-// If it is not, no condition on `rpki` matches it.
+// If it is not, no condition on `rpki` rejects it.
 bool is_validated(const ImportRules& rules, const Prefix& prefix);
 
 // For the prefixes that a peer has sent with one set of attributes.

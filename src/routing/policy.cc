@@ -145,7 +145,11 @@ Policy::Terms Policy::narrow(Family family, const Attributes& attributes,
   for (size_t term = 0; term < compiled_->conditions.size(); ++term) {
     const Conditions& conditions = compiled_->conditions[term];
     if (compiled_->length_limit_of(term, family) == 0) continue;
-    if (const auto& rpki = compiled_->source.terms[term].match.rpki; rpki && rpki != validity) continue;
+    // A route that is not validated counts as unverified, but is not rejected for that.
+    const auto& rpki = compiled_->source.terms[term].match.rpki;
+    if (rpki && (rpki != validity.value_or(config::Validity::unverified) ||
+                 (!validity && compiled_->action(term) == Action::reject)))
+      continue;
     if (!matches(compiled_->source.terms[term].match.communities, attributes)) continue;
     if (conditions.as_path) {
       if (!as_path) as_path = to_string(attributes.as_path);

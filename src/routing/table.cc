@@ -170,8 +170,8 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
     const auto validity = origin.validity_of(prefix);
     std::optional<Importer>& importer = importers[validity ? raw(*validity) + 1 : 0];
     if (!importer)
-      importer.emplace(paths, state_->next_hops, *peer.rules, family, *source, *received, attributes,
-                       validity, state_->spent);
+      importer.emplace(paths, state_->next_hops, state_->known_pes, *peer.rules, family, *source, *received,
+                       attributes, validity, state_->spent);
     const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
     state_->rechecks.is_enabled |= is_specific;
     const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
@@ -495,8 +495,16 @@ std::vector<Ipv4Address> Table::gateways_in_service(Family family) const {
 }
 
 void Table::set_leaving(Ipv4Address gateway, ByFamily<bool> is_leaving) {
-  if (state_->known_pes.set_leaving(gateway, is_leaving.ipv4, is_leaving.ipv6) && state_->fib_log != nullptr)
+  KnownPes& pes = state_->known_pes;
+  const std::optional<Family> before = pes.leaving_family(gateway);
+  if (pes.set_leaving(gateway, is_leaving.ipv4, is_leaving.ipv6) && state_->fib_log != nullptr)
     state_->fib_log->add_pe(gateway);
+  if (pes.leaving_family(gateway) == before) return;
+  for (Peer& peer : state_->peers) {
+    if (peer.rules->preferred_gateways.empty()) continue;
+    peer.revisit = true;
+    request_revisit(*state_);
+  }
 }
 
 std::span<const NextHop> Table::default_route(Family family) const {

@@ -3,7 +3,6 @@
 
 #include "config/internet.h"
 
-#include "../known_bug.h"
 #include "sites.h"
 
 namespace perch::test {
@@ -300,12 +299,20 @@ TEST_F(Internet, ADefaultRouteOfItsOwnLeavesADrainedGatewayNotEvenTheLongestMatc
 }
 
 TEST_F(Internet, NorDoesItLeaveThatToAGatewayWhichIsDrainedInOneFamily) {
-  const KnownBug bug("G602", "fates_of_flows");
   add_static(stranger, {prefix("0.0.0.0/0")});
   keep_statics(gateways[0], kTableRoutes);
   add_static(gateways[0], {prefix("::/0")});
   add_static(gateways[0], {prefix("8.0.1.0/25")});
   EXPECT_EQ(fates_of_flows(stranger, "203.0.113.129"), std::set{at(gateways[1])});
+}
+
+TEST_F(Internet, ADrainedGatewayKeepsAFamilyThatNoOtherServes) {
+  buy(stranger, config::Internet::full, {"2001:db8:2::/48"});
+  add_static(stranger, {prefix("0.0.0.0/0")});
+  keep_statics(gateways[0], kTableRoutes);
+  add_static(gateways[0], {prefix("2001:4860::/32")});
+  keep_statics(gateways[1], kTableRoutes + 1);
+  EXPECT_EQ(fate_of(stranger, {"2001:db8:2::1", "2001:4860::1"}), at(gateways[0]));
 }
 
 TEST_F(Internet, WhatADrainedGatewayStillDeliversIsAccepted) {

@@ -170,7 +170,7 @@ TEST_F(Origins, OfPublicPrefixesAreJudgedByDefaultAsTheInternetSeesThem) {
   EXPECT_EQ(path(Vpn::route(1, 0))["rpki"], "valid");
 }
 
-TEST_F(Origins, ThatAreNotValidatedMatchNoVerdict) {
+TEST_F(Origins, ThatAreNotValidatedAreNotRejectedAsUnverified) {
   configure(west(), [](config::Customer& customer) {
     customer.internet = config::Internet::default_route;
     customer.public_prefixes = {Vpn::route(1, 0)};
