@@ -29,7 +29,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN10 | Live routes are withdrawn in `crash-80-no-copy` | [KN10](bug-crash-80-withdraws-live-routes.md) |
 | KN11 | On starved hosts, packets take routes withdrawn 17 to 46 s before | Not tried |
 | KN12 | A crash restarts the sessions of a `protected` customer | Not tried. Probably the lab's old reading. |
-| KN13 | A restarted border's routes go at once | [RV14](bug-restarted-borders-routes-go-at-once.md) |
+| KN13 | A restarted border's routes go at once | [KN13](bug-lost-borders-own-routes-go-at-once.md), [RV14](bug-restarted-borders-routes-go-at-once.md) |
 | KN14 | Late frames from a replaced gate | [LD9](bug-lab-convicts-the-allowed-late-batch.md) |
 | KN15 | After a restore, a customer with sessions is shown `down` | Did not repeat in the simulator, 30 s after a cut between owner and gate. That had no restore. |
 | KN16 | A drain is `done` while a quiet switch points at the node | [KN16](bug-drained-while-a-quiet-switch-points-there.md). Missed sessions: not tried. |

@@ -1,6 +1,6 @@
 # With `bfd` between sites, a site whose hosts restart is withdrawn everywhere after 0.9 s, though its gates still forward
 
-Bug BD12. Open. Effect: routing.
+Bug BD12. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD12.
 
@@ -9,6 +9,8 @@ Bug BD12. Open. Effect: routing.
 
 **Cause.** A border flushes a peer's routes when BFD fails, though no packet crosses another site's border.
 
-**Until it is fixed.** Set no `bfd` on peers whose role is `site`.
+**Fix.** Between sites a failure of BFD ends the session gracefully, and the routes become a last resort. Merely keeping them was tried first, and left a dark site's gateway in use until probes found it silent.
 
-**Test.** `tests/interop/test_bfd_between_sites_ends_the_offer.py`. No fix has been tried.
+**Test.** `tests/border/restart_test.cc`: `AFailureOfBfdKeepsAnotherSitesRoutes`. On real processes, `tests/interop/test_bfd_between_sites_ends_the_offer.py`.
+
+**Cost.** With BFD, a dead site's routes stay as a last resort until its offer runs out, as they do without. That is [slower than before](bug-dead-site-draws-traffic-despite-bfd.md) where the backup has another prefix.

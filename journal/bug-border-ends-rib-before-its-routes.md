@@ -1,6 +1,6 @@
 # A reflector that is back after 80 s gets a border's End-of-RIB before its routes, so other PEs drop them
 
-Bug BD10. Open. Effect: routing.
+Bug BD10. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD10.
 
@@ -8,6 +8,8 @@ Bug BD10. Open. Effect: routing.
 
 **Cause.** A border's deadline for End-of-RIB runs from the end of the last session, even if it was the peer that restarted.
 
-**Until it is fixed.** Give the reflector both borders as peers.
+**Fix.** For a peer that has restarted, the deadline counts from its return. Sandboxes and borders share that rule, in `src/bgp/restart_helper.h`.
 
-**Test.** `tests/interop/test_border_ends_rib_before_its_routes.py`. No fix has been tried.
+**Test.** `tests/border/restart_test.cc`: `AReflectorThatRestartsLateIsSentItsRoutesBeforeEndOfRib`. On real processes, `tests/interop/test_border_ends_rib_before_its_routes.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A dead reflector outvotes the withdrawals of a living one for 112 s, if that one has no graceful restart
 
-Bug RV12. Open. Effect: routing.
+Bug RV12. Fixed. Effect: routing.
 
 **Found by** an independent test of recoveries, RV12.
 
@@ -8,6 +8,8 @@ Bug RV12. Open. Effect: routing.
 
 **Cause.** A border never counts a peer without graceful restart as in step, so that peer cannot outvote a dead one.
 
-**Until it is fixed.** Turn graceful restart on at every reflector, as the printed configs do.
+**Fix.** Both kinds of peer now use `bgp::RestartHelper`, for which 5 s of silence end such a peer's table.
 
-**Test.** `tests/interop/test_reflector_without_graceful_restart.py`. No fix has been tried.
+**Test.** `tests/border/restart_test.cc`: `SilenceEndsTheTableOfAPeerWithoutGracefulRestart`. On real processes, `tests/interop/test_reflector_without_graceful_restart.py`.
+
+**Cost.** None.

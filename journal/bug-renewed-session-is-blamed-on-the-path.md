@@ -1,6 +1,6 @@
 # A session that border B restarts by itself is shown as timed out
 
-Bug G550. Open. Effect: status.
+Bug G550. Fixed. Effect: status.
 
 **Found by** the audit's tour `borders`, in the hosts' logs.
 
@@ -9,6 +9,8 @@ Bug G550. Open. Effect: status.
 
 **Cause.** B aborts those sessions on purpose, to offer its full restart time again. The history does not tell that abort from a timeout.
 
-**Test.** `tests/interop/test_border_shutdown.py`: `test_a_session_that_border_b_renews_is_not_the_paths_fault`.
+**Fix.** The abort is recorded as Perch's doing, "the sandbox restarted".
 
-**Until it is fixed.** Ignore a `bgp_down` of `border:b` that comes with its `recovered` event. The session is back in about a second, and its routes stay.
+**Test.** `tests/border/restart_test.cc`: `ItsRenewedOfferIsNotBlamedOnThePath`. On real processes, `tests/interop/test_border_shutdown.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # After the hosts restart, live routes whose target a policy adds are withdrawn from the VPN's other offices
 
-Bug BD9. Open. Effect: routing.
+Bug BD9. Fixed. Effect: routing.
 
 **Found by** an independent test of the borders, BD9.
 
@@ -9,6 +9,8 @@ Bug BD9. Open. Effect: routing.
 **Cause.** The leader tells a border which clients to wait for by `config::exported_targets`, which lacks the targets that
 policies add.
 
-**Until it is fixed.** Use `vpn.export_targets` where you can.
+**Fix.** `exported_targets` and `targets_used_by` share one list, which has the targets that policies add.
 
-**Test.** `tests/interop/test_target_added_by_policy.py`. No fix has been tried.
+**Test.** `tests/config/route_targets_test.cc`. On real processes, `tests/interop/test_target_added_by_policy.py`.
+
+**Cost.** None.

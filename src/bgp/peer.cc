@@ -85,19 +85,24 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
     (is_lost ? rules.lost_next_hops : rules.silent_next_hops).push_back(address);
   }
   if (aged_pes_) {
-    rules.expired_next_hops = aged_pes_->expired();
+    rules.expired_next_hops.addresses = aged_pes_->expired();
     const std::vector<Ipv4Address> silent = std::exchange(rules.silent_next_hops, {});
     std::ranges::set_union(silent, aged_pes_->doubted(), std::back_inserter(rules.silent_next_hops));
   }
   // A reflector that was lost soon after another sandbox's restart may have held routes from before that
-  // one's fault.
+  // one's fault. Once it is back, that concerns only those which it has not sent again.
   const bool is_alive =
-      is_in_step && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive;
+      channel != nullptr && context.now <= channel->last_heard() + channel->hold_time() / 3 + kLateKeepalive;
   for (const auto& [address, first_fault, last_fault] : context.restarted_pes) {
-    const Time lost_at = std::min(is_alive ? kNever : last_heard, relayed_until(address));
-    if (context.now >= first_fault + kWithdrawnWithin && lost_at < last_fault + kWithdrawnWithin)
+    if (context.now < first_fault + kWithdrawnWithin) continue;
+    const Time safe_from = last_fault + kWithdrawnWithin;
+    if (std::min(is_alive ? kNever : last_heard, relayed_until(address)) < safe_from) {
       rules.lost_next_hops.push_back(address);
+    } else if (!is_in_step && last_heard < safe_from) {
+      rules.expired_next_hops.addresses.push_back(address);
+    }
   }
+  std::ranges::sort(rules.expired_next_hops.addresses);
   std::ranges::sort(rules.lost_next_hops);
   return rules;
 }

@@ -133,6 +133,7 @@ class Peer {
   [[nodiscard]] bool is_reflector() const { return config_.exists() && config_.is_reflector(); }
   [[nodiscard]] bool is_in_step() const { return helper_.is_in_step(session_); }
   [[nodiscard]] bool is_border() const { return config_.exists() && config_.is_border(); }
+  [[nodiscard]] Time stale_since() const { return helper_.stale_since; }
   [[nodiscard]] bool is_told() const { return told_; }
   [[nodiscard]] bool has_sent_table() const { return has_sent_table_; }
   [[nodiscard]] bool awaits_end_of_rib() const { return !helper_.awaited.empty(); }

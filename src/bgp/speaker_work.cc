@@ -130,9 +130,9 @@ void Speaker::review(PeerContext& context) {
   review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
   if (now < shed_pes_.excess_stands_until) review_at_ = std::min(review_at_, shed_pes_.excess_stands_until);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
-  if (!recovery_.deferring()) flush_stale_reflectors(context);
   if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)
     review_at_ = std::min(review_at_, due);
+  if (!recovery_.deferring()) flush_stale_reflectors(context);
 
   if (revision_ == config_->outline().revision) return;
   const Time patient_until = configured_at_ + kPatienceWithSlowReaders;
@@ -148,16 +148,22 @@ void Speaker::review(PeerContext& context) {
 }
 
 // Reflectors all carry the same routes. So once one has sent its table, the stale routes of another could
-// only outvote its withdrawals.
+// only outvote its withdrawals. A border may have a peer that the other lacks, which shows if we have heard
+// all that the other has said since.
 void Speaker::flush_stale_reflectors(PeerContext& context) {
   routing::ByFamily<bool> in_step;
+  Time up_since = kNever;
   for (const Peer& peer : peers_) {
     if (!peer.is_reflector() || !peer.is_in_step()) continue;
     const Channel* channel = peer.session().established();
     for (const Family family : kFamilies) in_step[family] |= channel->families().has(vpn(family));
+    up_since = std::min(up_since, peer.session().changed_at());
   }
   for (Peer& peer : peers_) {
     if (!peer.is_reflector()) continue;
+    if (up_since < peer.stale_since() && peer.fresh_routes(table_) != peer.received_routes(table_) &&
+        !table_.outvote_stale(peer.id()))
+      continue;
     for (const Family family : kFamilies) {
       if (in_step[family]) peer.flush_stale(context, family);
     }

@@ -25,7 +25,9 @@ void Border::flush_outvoted_reflectors() {
 }
 
 void Border::consult_sibling(Time now) {
-  sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
+  // Until then our clients may not be back, and so have only the sibling's routes.
+  if (sibling_.is_settled(now) && held_.empty())
+    sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
   for (const Ipv4Address address : sibling_.take_covered()) {
     if (!outside_.contains(address)) continue;
     peers_.at(address).peer.flush_stale(rib_);

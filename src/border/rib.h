@@ -173,13 +173,18 @@ class Rib {
   template <class Archive>
   void fields(Archive& archive) {
     if constexpr (Archive::kLoading) {
+      std::vector<TableKey> feigned;
       common_fields(archive);
+      archive.advisory(feigned);
+      for (const TableKey key : feigned) sweeps_.erase(key);
       archive.require(archive.ok() && finish_loading());
     } else {
       Rib walked = *this;
       walked.advance_walks(kUnlimited);
       walked.release_held();
+      const std::vector<TableKey> feigned = walked.feign_sweeps();
       walked.common_fields(archive);
+      archive.advisory(feigned);
     }
   }
 
@@ -335,6 +340,7 @@ class Rib {
 
   // rib_copy.cc
   bool finish_loading();
+  std::vector<TableKey> feign_sweeps();  // of the tables with confined routes; see Source::Kind::fields()
 
   // rib_export.cc
   Subscription* subscribe(Ipv4Address address, TableKey key, Table& table);

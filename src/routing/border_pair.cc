@@ -141,8 +141,7 @@ class BorderPair::Change {
     const Paths& paths = table_.paths;
     if (path == kNoPath || is_last_resort(paths, path) || stands_in(path)) return kNoPath;
     if (!paths[path].verdict.accepted() && !is_held(path)) return kNoPath;
-    const Source& source = paths.source_of(path);
-    return source.generation == table_.peer(source.peer).in[prefix_.family()].generation ? path : kNoPath;
+    return is_current(table_, path, prefix_.family()) ? path : kNoPath;
   }
 
   [[nodiscard]] uint16_t hold_of(PathId path) const {
@@ -262,6 +261,18 @@ void BorderPair::put(TableState& table, RouteWriter& writer, const Prefix& prefi
   table.spent += kComparisonCost;
   Change change(*this, table, writer, prefix, name);
   path != kNoPath ? change.announce(path) : change.withdraw();
+  if (!lost_ || lost_->peer() == name.peer) return;
+  const PathName twins_name{lost_->peer(), name.rd};
+  const PathId twin = find_path(table.paths, Entry(table.entries.get(prefix)), twins_name);
+  if (twin != kNoPath && !is_current(table, twin, prefix.family())) writer.put(prefix, twins_name, kNoPath);
+}
+
+bool BorderPair::outvote_stale(PeerId peer) {
+  if (!has(peer)) return true;
+  const size_t side = peer == sides_[0].peer ? 0 : 1;
+  if (sides_[side].behind_in.contains(kOtherRds)) return true;
+  if (!lost_ || lost_->peer() != peer) lost_.emplace(peer, sides_[1 - side].peer, sides_[side].behind_in);
+  return lost_->spares_none();
 }
 
 BorderPair::Paces* BorderPair::find_paces(config::RouteDistinguisher rd) {
@@ -298,7 +309,11 @@ void BorderPair::review(TableState& table, Time now, Peers peers) {
 
 // The other has lost its session, so its own word is all that there is.
 void BorderPair::release_all(size_t side) {
+  lost_.reset();
+  sides_[1 - side].behind_in.clear();
   for (auto& [rd, paces] : rds_) {
+    if (const Pace& lost = paces.of[1 - side]; lost.owed_withdrawals != 0 || now_ < lost.lags_until)
+      sides_[1 - side].behind_in.insert(rd);
     paces.of[side] = {};
     paces.of[1 - side].owed_withdrawals = 0;
   }
@@ -307,6 +322,8 @@ void BorderPair::release_all(size_t side) {
 }
 
 void BorderPair::release_slice(TableState& table) {
+  if (lost_ && lost_->has_work()) lost_->work(table);
+  if (!position_) return;
   const Paths& paths = table.paths;
   RouteWriter writer(table);
   std::vector<std::pair<Prefix, PathName>> due;

@@ -19,6 +19,7 @@
 
 #include <map>
 
+#include "routing/lost_border.h"
 #include "routing/route.h"
 
 namespace perch::routing {
@@ -37,15 +38,18 @@ class BorderPair {
   void review(TableState& table, Time now, Peers peers);
   [[nodiscard]] Time deadline() const { return release_at_; }
   [[nodiscard]] bool may_have_holds() const { return position_ || release_at_ != kNever; }
-  [[nodiscard]] bool has_work() const { return position_.has_value(); }
+  [[nodiscard]] bool has_work() const { return position_.has_value() || (lost_ && lost_->has_work()); }
   void release_slice(TableState& table);  // of the holds that are over
+
+  // See Table::outvote_stale().
+  bool outvote_stale(PeerId peer);
 
   // In place of RouteWriter::put(), for a path of one of the two.
   void put(TableState& table, RouteWriter& writer, const Prefix& prefix, PathName name, PathId path);
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(sides_, rds_, position_, release_at_, now_);
+    archive(sides_, rds_, position_, release_at_, now_, lost_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -54,8 +58,9 @@ class BorderPair {
 
   struct Side {
     PeerId peer = kNoPeer;
-    uint32_t generation = 0;   // of its routes, which changes when it loses a session
-    bool is_released = false;  // the walk that is under way ends all its holds
+    uint32_t generation = 0;                         // of its routes, which changes when it loses a session
+    bool is_released = false;                        // the walk that is under way ends all its holds
+    std::set<config::RouteDistinguisher> behind_in;  // when it last lost a session
   };
 
   // What is known of one side's pace in one RD.
@@ -78,6 +83,7 @@ class BorderPair {
   std::optional<Prefix> position_;  // of the walk that ends holds
   Time release_at_ = kNever;        // when the next begins
   Time now_{};
+  std::optional<LostBorder> lost_;
 };
 
 }  // namespace perch::routing

@@ -5,6 +5,18 @@
 
 namespace perch::routing {
 
+// A release that overlooks these keeps such routes for as long as it always has.
+struct ExpiredNextHops {
+  std::vector<Ipv4Address> addresses;
+
+  bool operator==(const ExpiredNextHops&) const = default;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive.advisory(addresses);
+  }
+};
+
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
 // nothing from the peer. The exception is a route of another VPN or tenant, which is discarded (RFC
 // 4364, 4.3.2).
@@ -28,7 +40,7 @@ struct ImportRules {
   std::vector<Prefix> validated_prefixes;   // if there are any, routes outside them are not validated
   std::optional<Asn> public_origin;         // what the Internet sees in place of a path of private AS numbers
   std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
-  std::vector<Ipv4Address> expired_next_hops;  // in order; stale routes by these are flushed
+  ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {

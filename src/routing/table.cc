@@ -137,6 +137,8 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
+bool Table::outvote_stale(PeerId peer) { return state_->border_pair.outvote_stale(peer); }
+
 Time Table::review_borders(Time now, std::array<PeerId, 2> peers) {
   state_->border_pair.review(*state_, now, peers);
   return state_->border_pair.deadline();

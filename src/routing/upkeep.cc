@@ -162,7 +162,7 @@ Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
   if (const Source& source = paths[path.source];
       source.generation != peer.in[prefix.family()].generation &&
       source.via.next_hop.address.family == Family::ipv4 &&
-      std::ranges::binary_search(peer.rules->expired_next_hops, source.via.next_hop.address.v4()))
+      std::ranges::binary_search(peer.rules->expired_next_hops.addresses, source.via.next_hop.address.v4()))
     return {};
   Attributes attributes = paths.received(id);
   if (peer.rules->discards(paths[path.source].via, attributes)) return {};

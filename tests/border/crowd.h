@@ -138,6 +138,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     TaggedSaver saver(state);
     saver.collect_attachments(pages);
     saver(*border_);
+    for (SharedBytes& page : pages) page = {std::make_shared<Buffer>(copy_of(page.bytes()))};  // as if sent
     border_ = std::make_unique<Border>(config_, 2);
     TaggedLoader loader(state, &pages);
     loader(*border_);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "crowd.h"
 
 namespace perch::border {
@@ -167,6 +168,7 @@ TEST_F(Restarts, OneThatReadsThemInTimeIsNot) {
   run_for(65s);
   reflector().reads = false;
   run_for(35s);
+  move();
   reflector().reads = true;
   run_for(30s);
   EXPECT_EQ(reflector().withdrawn, kRoutes);
@@ -194,6 +196,18 @@ TEST_F(Restarts, AReflectorsCopyOfASitesRouteCountsUntilThatSiteHasSentItsOwn) {
   EXPECT_EQ(reflector().refreshes, 2);
   EXPECT_EQ(send_copy(), 1);
   EXPECT_EQ(at(office).withdrawn, 0);
+}
+
+TEST_F(Restarts, AReflectorSoonLosesARouteThatDiedWhileTheBorderHadNoHost) {
+  const KnownBug bug("KN93", "it keeps the dead routes");
+  start();
+  told.clients.push_back({client(2), 0s, {target(2)}, {target(2)}});
+  replace(1s, told);
+  run_for(4s);
+  end_table(office);
+  run_for(20s);
+  EXPECT_TRUE(reflector().announced_by_end_of_rib || reflector().withdrawn == kRoutes)
+      << "it keeps the dead routes";
 }
 
 class RestartsOfB : public Restarts {
@@ -224,6 +238,22 @@ TEST_F(RestartsOfB, ALostClientsRoutesLeaveTheSiteAgainWhenItReturnsAfter25Secon
   EXPECT_EQ(reflector().announced, 2 * kRoutes);
   run_for(120s);
   EXPECT_EQ(reflector().withdrawn, kRoutes);
+}
+
+TEST(ConfinedRoutes, AreFlushedByAReleaseThatKnowsNone) {
+  struct OlderKind {
+    Ipv4Address peer;
+    bool from_client = false;
+    bool external = false;
+    bool stale = false;
+    bool long_lived_stale = false;
+    Source::Action action{};
+    Targets targets;
+  };
+  const Source::Kind kind{.stale = true, .targets = {target(1)}, .only_inside = true};
+  const Buffer saved = save_tagged(kind, TaggedSaver::Fields::critical);
+  EXPECT_EQ(load_tagged<OlderKind>(saved).value_or(OlderKind{}).action, Source::Action::flush);
+  EXPECT_TRUE(load_tagged<Source::Kind>(saved) == kind);
 }
 
 }  // namespace

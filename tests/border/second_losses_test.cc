@@ -45,6 +45,7 @@ TEST_F(SecondLosses, BordersThatResumeAfterALongSilenceWaitForTheirClients) {
   run_for(50s);
   for (Router* each : {borders[0], borders[1]}) each->resume_shadow(now);
   EXPECT_EQ(watch(east, 15s), 2 * kRoutes);
+  EXPECT_EQ(seen_outside(1)["received"], 2 * kRoutes) << "B's offer has not run out";
   for (Router* each : {west, west_annex, stranger}) each->resume_shadow(now);
   EXPECT_EQ(watch(east, 15s), 2 * kRoutes);
   EXPECT_TRUE(is_whole());
@@ -56,6 +57,27 @@ TEST_F(SecondLosses, ASandboxThatIsLostWithBorderAHas70SecondsAllTheSame) {
   EXPECT_EQ(watch(west_annex, 67s), 2 * kRoutes);
   EXPECT_EQ(seen_outside(1)["received"], kRoutes);
   EXPECT_EQ(watch(west_annex, 4s), kRoutes);
+}
+
+TEST_F(SecondLosses, ALostBordersRoutesStayIfTheOtherLacksTheirPeerAndOutvoteNothing) {
+  Router& reflector = add_reflector(1);
+  cut_sessions(&reflector, borders[3]);  // or it would be a client there
+  config::BorderPeer peering = peering_with(reflector);
+  peering.border = config::BorderId::a;
+  for (Router* border : {borders[2], borders[3]})
+    border->configure_site(now, [&](config::Site& site) { site.borders->peers.push_back(peering); });
+  run_for(15s);
+  ASSERT_EQ(routes_at(east), 3 * kRoutes);
+
+  borders[2]->crash();
+  set_routes(west, 0);
+  run_for(10s);
+  give_shadow(east);
+  east->hand_over(now);
+  EXPECT_EQ(peer_of(east, address(1, 1))["accepted"], kRoutes);
+  set_routes(west_annex, 0);
+  EXPECT_EQ(watch(east, 100s), kRoutes);
+  EXPECT_EQ(watch(east, 6s), 0);
 }
 
 TEST_F(SecondLosses, AReplacementKeepsTheRoutesOfASiteThatIsRestarting) {
@@ -120,6 +142,17 @@ TEST_F(SecondLosses, ALostReflectorsRoutesGetNoMoreTimeWhenTheBordersRestart) {
   east->hand_over(now);
   EXPECT_EQ(watch(east, 11s), 2 * kRoutes);
   for (const uint32_t border : {1, 2}) EXPECT_EQ(peer_of(east, address(1, border))["received"], 2 * kRoutes);
+}
+
+TEST_F(SecondLosses, ARestartedPesFreshRoutesStayThoughABorderStillHasOthersStale) {
+  for (Router* lost : {east, west_annex}) lost->crash();
+  east->start_replacement(now, 0s);
+  run_for(60s);
+  for (Router* lost : {borders[0], borders[1]}) {
+    lost->crash();
+    replace_border(lost, 0s);
+  }
+  EXPECT_EQ(watch(west, 70s), kRoutes);
 }
 
 TEST_F(SecondLosses, ARouterDropsADeadRouteThoughItsSandboxIsReplacedJustBeforeTheWithdrawal) {
