@@ -10,9 +10,8 @@ route.
 **Cause.** A border chooses one route for each RD and prefix, even among routes that nobody imports.
 
 **Fix.** A client that shares an RD is sent all the others' routes of it. So it sees the stranger and changes to its replacement RD, as with direct peering.
-Another vendor's route makes no sandbox do that, so it never beats a client's with which it shares no target.
+A rule that preferred the client's route was [a mistake](bug-shared-rd-hides-another-pes-route.md).
 
-**Test.** `OneClient.ItIsSentAStrangersRoutesUnderItsOwnRdAndItsVpnLosesNoneToThem` and `tests/interop/test_shared_rd_behind_borders.py`. The model in
-`tests/border/rib_test.cc` has both rules.
+**Test.** `OneClient.ItIsSentAStrangersRoutesUnderItsOwnRdAndNoOtherClientIs` and `tests/interop/test_shared_rd_behind_borders.py`.
 
 **Cost.** The route is hidden for as long as the sandbox takes to send it again. That sandbox goes on being sent the stranger's routes, and discards them.

@@ -238,10 +238,16 @@ void Peer::note_discarded(const routing::Via& via, const routing::Attributes& at
                           std::span<const Prefix> prefixes) {
   const config::Customer& customer = config_.router().customer;
   const std::string& tenant = via.tenant_mark->tenant;
+  // Another vendor's PE names no tenant, so only its targets can show that it is a stranger.
+  const auto is_carried = [&](auto each) { return attributes.has(each); };
+  if (tenant.empty() && via.rd == configured_rd() &&
+      std::ranges::none_of(customer.vpn.import_targets, is_carried) &&
+      std::ranges::none_of(customer.vpn.export_targets, is_carried))
+    leave_configured_rd();
   if (tenant.empty() || tenant == customer.tenant_or_name()) return;
   if (via.rd == configured_rd()) leave_configured_rd();
   const auto& targets = customer.vpn.import_targets;
-  const auto target = std::ranges::find_if(targets, [&](auto each) { return attributes.has(each); });
+  const auto target = std::ranges::find_if(targets, is_carried);
   if (target == targets.end()) return;
   refused_.add({.rd = via.rd, .next_hop = via.next_hop.address, .tenant = tenant, .target = *target},
                prefixes);

@@ -132,13 +132,6 @@ bool take_external_mark(Path& path) {
   return false;
 }
 
-bool is_from_sandbox(const Path& path) {
-  for (Reader in(find_attribute(path.attributes, Type::extended_communities)); !in.empty();) {
-    if (Target{in.u64()} == bgp::sandbox_mark(path.next_hop)) return true;
-  }
-  return false;
-}
-
 Targets targets_of(const Path& path) {
   Targets targets;
   for (Reader in(find_attribute(path.attributes, Type::extended_communities)); !in.empty();) {

@@ -49,7 +49,6 @@ std::optional<Buffer> reflect(Bytes received, const Reflection& reflection);
 // Whether a client has marked the path as for the operator's reflectors too. Leaves the plain sandbox's mark.
 bool take_external_mark(Path& path);
 
-bool is_from_sandbox(const Path& path);
 Targets targets_of(const Path& path);
 bool has_community(const Path& path, config::Community community);
 

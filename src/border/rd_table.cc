@@ -164,7 +164,10 @@ class RdTable::Edit {
         .prefix = prefix, .old_source = old.source, .old_number = old.number, .old_since = old.since};
     if (candidates.empty()) return changes_.push_back(change);
 
-    put_best_first(candidates);
+    // Of equal paths the first stays the best, so a second reflector's copy changes nothing.
+    std::iter_swap(candidates.begin(), std::ranges::min_element(candidates, [&](size_t a, size_t b) {
+                     return compare(decoded(a), decoded(b)) < 0;
+                   }));
     for (size_t& other : std::span(candidates).subspan(1)) {
       if (other == old_best || is_announced(other)) other = move(other, Rank::alternate, prefix);
     }
@@ -174,27 +177,6 @@ class RdTable::Edit {
     best = move(best, change.is_repeated ? Rank::repeated : Rank::best, prefix, old.since);
     change.new_source = scratch_.paths[best].source;
     changes_.push_back(change);
-  }
-
-  // Of equal paths the first stays the best, so a second reflector's copy changes nothing.
-  //
-  // A path that shares no target with a client's is of another VPN, which has the same RD by mistake. If it
-  // is a sandbox's, the client sees it and changes to another RD. Any other would hide the client's for good.
-  void put_best_first(Candidates& candidates) {
-    const auto kind_of = [&](size_t path) -> auto& {
-      return table_.source(scratch_.paths[path].source).kind;
-    };
-    const auto is_better = [&](size_t a, size_t b) { return compare(decoded(a), decoded(b)) < 0; };
-    size_t* best = std::ranges::min_element(candidates, is_better);
-    size_t* own = nullptr;
-    for (size_t& each : candidates) {
-      if (kind_of(each).from_client && (own == nullptr || is_better(each, *own))) own = &each;
-    }
-    if (own != nullptr && !kind_of(*best).from_client && !is_from_sandbox(decoded(*best))) {
-      const Targets& targets = kind_of(*own).targets;
-      if (std::ranges::find_first_of(targets, kind_of(*best).targets) == targets.end()) best = own;
-    }
-    std::iter_swap(candidates.begin(), best);
   }
 
   // False if the peer's path stays as it is.

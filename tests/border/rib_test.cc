@@ -250,7 +250,6 @@ class Trial {
 
   [[nodiscard]] View expected_at(Ipv4Address address) const {
     std::map<RouteKey, std::pair<Ipv4Address, Path>> best;
-    decltype(best) of_clients;
     for (const auto& [source, peer] : peers_) {
       for (const auto& [key, path] : peer.sent) {
         const auto imports = [&, &path = path](const auto& each) {
@@ -259,12 +258,6 @@ class Trial {
         if (!peer.is_client && !keeps_unimported_ && std::ranges::none_of(peers_, imports)) continue;
         if (!best.contains(key) || compare(path, best.at(key).second) < 0) best[key] = {source, path};
       }
-      if (peer.is_client) of_clients = best;  // they come first
-    }
-    for (const auto& [key, own] : of_clients) {
-      const Targets targets = targets_of(own.second);
-      if (std::ranges::find_first_of(targets, targets_of(best.at(key).second)) == targets.end())
-        best[key] = own;
     }
     const ModelPeer& peer = peers_.at(address);
     View view;
@@ -547,7 +540,7 @@ TEST_F(OneClient, ATargetThatIsImportedAgainLacksNothingOfAPeerWithRtConstraint)
   EXPECT_EQ(rib.counts(kOutside).received, 11) << "a peer that reads both changes together sends nothing";
 }
 
-TEST_F(OneClient, ItIsSentAStrangersRoutesUnderItsOwnRdAndItsVpnLosesNoneToThem) {
+TEST_F(OneClient, ItIsSentAStrangersRoutesUnderItsOwnRdAndNoOtherClientIs) {
   for (const bool is_stranger_first : {true, false}) {
     rib = {};
     rib.set_memory_limits(1 << 30, 1 << 28);
@@ -566,9 +559,8 @@ TEST_F(OneClient, ItIsSentAStrangersRoutesUnderItsOwnRdAndItsVpnLosesNoneToThem)
     View at_branch;
     pull(rib, kClient, at_client);
     pull(rib, {3}, at_branch);
-    EXPECT_TRUE(at_client.contains({kTable.rd, prefixes[1]}));
-    EXPECT_TRUE(at_branch.contains({kTable.rd, prefixes[0]}));
-    EXPECT_EQ(at_branch.size(), 1);
+    EXPECT_EQ(at_client.size(), 2);
+    EXPECT_TRUE(at_branch.empty());
     rib.withdraw(kOutside, kTable, prefixes);
     pull(rib, kClient, at_client);
     EXPECT_TRUE(at_client.empty());

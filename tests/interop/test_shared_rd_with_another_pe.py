@@ -1,0 +1,40 @@
+"""A bank's head office is at another vendor's PE. A florist, whose routes never leave the site, has that PE's RD."""
+
+import time
+from contextlib import closing
+
+import pytest
+from backbone import REFLECTOR
+from border_network import Network, vpn
+from scripted_router import vpn_update
+from world import eventually
+
+pytestmark = pytest.mark.long
+
+PE, SERVERS = "100.64.0.5", "10.1.0.0/16"
+
+
+def prefixes_at_the_branch(world, florists_rd):
+    with closing(Network(world)) as net:
+        net.borders["ams"]["peers"] = [{"address": REFLECTOR}]
+        branch = net.add("branch", tenant="bank", vpn=vpn(1, external=True))
+        florist = net.add("florist", vpn=vpn(2))
+        florist.config["identity"]["rd"] = florists_rd
+        net.apply()
+        net.start_bird(PE)
+        net.add_pe(PE, dial=REFLECTOR).offer(SERVERS, vpn_update([SERVERS], 7, [1], PE))
+        eventually(lambda: branch.router.prefixes() == {SERVERS})
+        net.wait_until_healthy()
+
+        florist.announce(SERVERS)
+        time.sleep(20)
+        print(net.problems())
+        return branch.router.prefixes()
+
+
+def test_the_bank_keeps_its_head_offices_route(world):
+    assert prefixes_at_the_branch(world, "64500:7") == {SERVERS}
+
+
+def test_control_it_does_beside_another_rd(world):
+    assert prefixes_at_the_branch(world, "64500:8") == {SERVERS}
