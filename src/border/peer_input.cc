@@ -111,14 +111,16 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
   const bgp::NlriList& announced = update.announced[kMultiprotocol].nlri;
   auto path = announced.empty() ? std::nullopt : path_in(context, channel, update, body);
   // Its End-of-RIB says nothing, as that is forced at once after a late start.
-  const bool is_recovery =
-      is_client() && channel.has_peer_restarted() && context.now < session_.changed_at() + kEndOfRibAfter;
+  const Time recovery_ends_at = session_.changed_at() + kEndOfRibAfter;
+  const auto held_until = is_client() && channel.has_peer_restarted() && context.now < recovery_ends_at
+                              ? std::optional(recovery_ends_at)
+                              : std::nullopt;
   const bool external = path && is_client() && take_external_mark(*path);
   take_runs(slice, rib, announced, [&](TableKey key, bgp::VpnTag tag, std::span<const Prefix> prefixes) {
     // No sandbox can use a stack, and its first label alone would lead elsewhere.
     if (!path || tag.has_label_stack) return withdraw(key, tag, prefixes);
     path->label = tag.label;
-    rib.announce(address(), key, *path, prefixes, external, is_recovery);
+    rib.announce(address(), key, *path, prefixes, external, held_until);
   });
   channel.set_prefixes_read(slice.is_cut_short() ? channel.prefixes_read() + slice.taken() : 0);
   return std::nullopt;

@@ -35,7 +35,7 @@ size_t Peer::send_updates(PeerContext& context, Lane lane, Cost allowance, size_
   bgp::Channel& channel = *session_.established();
   Buffer messages;
   const Rib::PullLimit limit{most_prefixes, channel.tcp().writable(), allowance};
-  const size_t prefixes = lane == Lane::held ? context.rib.pull_held(address(), limit, messages)
+  const size_t prefixes = lane == Lane::held ? context.rib.pull_held(context.now, address(), limit, messages)
                                              : context.rib.pull(address(), limit, messages);
   if (!messages.empty()) channel.write(context.now, messages);
   return prefixes;

@@ -191,7 +191,7 @@ bool Rib::would_gain_by_refresh(Ipv4Address peer) const {
 }
 
 void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::span<const Prefix> prefixes,
-                   bool external, bool is_recovery) {
+                   bool external, std::optional<Time> held_until) {
   Peer& peer = peers_.at(address);
   const Source::Kind kind{.peer = address,
                           .from_client = peer.is_client,
@@ -213,7 +213,7 @@ void Rib::announce(Ipv4Address address, TableKey key, const Path& path, std::spa
   for (const Target target : kind.targets) add_target(key, table, target);
   if (peer.sourced.insert(key)) add_sender(key, table, address);
   change(key, table, kind, &path, prefixes);
-  if (is_recovery) hold(key, table);
+  if (held_until) hold(key, table, *held_until);
 }
 
 void Rib::withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes) {

@@ -12,6 +12,7 @@
 #include <set>
 
 #include "base/cost.h"
+#include "base/time.h"
 #include "bgp/afi_safi.h"
 #include "border/paged.h"
 #include "border/subscription.h"
@@ -76,9 +77,9 @@ class Rib {
   // --- Routes in
 
   // A route for which there is no room is taken as withdrawn; see has_room(). Those of a client's
-  // recovery are *held* for the peers outside, and leave by pull_held().
+  // recovery are *held* for the peers outside, and leave by pull_held() until that time.
   void announce(Ipv4Address peer, TableKey key, const Path& path, std::span<const Prefix> prefixes,
-                bool external = false, bool is_recovery = false);
+                bool external = false, std::optional<Time> held_until = {});
   void withdraw(Ipv4Address peer, TableKey key, std::span<const Prefix> prefixes);
 
   // So much is yet to be done for the peer that no more of its messages should be read.
@@ -132,7 +133,7 @@ class Rib {
 
   // Appends UPDATEs until a limit is passed, which the peer is then taken to have. Returns their prefixes.
   size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out);
-  size_t pull_held(Ipv4Address peer, PullLimit limit, Buffer& out);
+  size_t pull_held(Time now, Ipv4Address peer, PullLimit limit, Buffer& out);
   [[nodiscard]] bool has_held_updates(Ipv4Address peer) const {
     return !peers_.at(peer).held.empty() && !narrowing_.contains(peer);
   }
@@ -242,7 +243,7 @@ class Rib {
     PagedSet<TableKey> feeding;     // those of them that it has not caught up with since it asked for them
     PagedSet<TableKey> to_refresh;  // when it has
     TableKey last_sent;
-    PagedSet<TableKey> held;  // such a table is in `to_send` only for its withdrawals
+    PagedMap<TableKey, Time> held;  // such a table is in `to_send` only for its withdrawals
     std::optional<TableKey> last_held;
 
     auto parts() {
@@ -353,7 +354,7 @@ class Rib {
   void begin_refresh(Ipv4Address address, TableKey key);
   void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                         std::span<const BestChange> changes);
-  void hold(TableKey key, const Table& table);
+  void hold(TableKey key, const Table& table, Time until);
   void release_held();
   size_t take_turn(Ipv4Address address, TableKey key, PullLimit limit, Buffer& out);
   void on_caught_up(Ipv4Address address, TableKey key, Table& table);

@@ -44,9 +44,9 @@ void Rib::start_export(Ipv4Address address, ExportRules rules) {
 void Rib::stop_export(Ipv4Address address) {
   Peer& peer = peers_.at(address);
   add_walk(address, {.task = Task::unsubscribe, .tables = peer.subscribed});
-  for (PagedSet<TableKey>* set :
-       {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh, &peer.held})
+  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
     set->clear();
+  peer.held.clear();
   add_counts(address, {.advertised = counts(address).advertised}, -1);
   narrowing_.erase(address);
   peer.rules.reset();
@@ -118,9 +118,9 @@ void Rib::unsubscribe(Ipv4Address address, TableKey key) {
   if (!is_subscribed(address, key)) return;
   add_counts(address, {.advertised = ended.advertised()}, -1);
   Peer& peer = peers_.at(address);
-  for (PagedSet<TableKey>* set :
-       {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh, &peer.held})
+  for (PagedSet<TableKey>* set : {&peer.subscribed, &peer.to_send, &peer.feeding, &peer.to_refresh})
     set->erase(key);
+  peer.held.erase(key);
   news_.peers.insert(address);
 }
 
@@ -173,12 +173,12 @@ void Rib::tell_subscribers(TableKey key, Table& table, RecordNumber old_end, con
 }
 
 // Not for a peer that is being fed the table, as its End-of-RIB has a deadline.
-void Rib::hold(TableKey key, const Table& table) {
+void Rib::hold(TableKey key, const Table& table, Time until) {
   spent_ += kSubscriberCost * table.subscribers.size();
   for (const auto& [address, subscription] : table.subscribers) {
     const Peer* peer = std::as_const(peers_).find(address);
     if (peer == nullptr || peer->is_client || subscription.is_idle()) continue;
-    if (peer->subscribed.contains(key) && !peer->feeding.contains(key)) peers_.at(address).held.insert(key);
+    if (peer->subscribed.contains(key) && !peer->feeding.contains(key)) peers_.at(address).held[key] = until;
   }
 }
 
@@ -186,7 +186,7 @@ void Rib::release_held() {
   for (const auto before = peers_; const auto& [address, was] : before) {
     if (was.held.empty() && !was.last_held) continue;
     Peer& peer = peers_.at(address);
-    for (const TableKey key : was.held) peer.to_send.insert(key);
+    for (const auto& [key, until] : was.held) peer.to_send.insert(key);
     peer.held.clear();
     peer.last_held.reset();
   }
@@ -194,7 +194,7 @@ void Rib::release_held() {
 
 void Rib::count_pending_as_feed(Ipv4Address address) {
   Peer& peer = peers_.at(address);
-  for (const TableKey key : std::exchange(peer.held, {})) peer.to_send.insert(key);
+  for (const auto& [key, until] : std::exchange(peer.held, {})) peer.to_send.insert(key);
   peer.feeding = peer.to_send;
 }
 
@@ -216,14 +216,21 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
   return prefixes;
 }
 
-size_t Rib::pull_held(Ipv4Address address, PullLimit limit, Buffer& out) {
+size_t Rib::pull_held(Time now, Ipv4Address address, PullLimit limit, Buffer& out) {
   Peer& peer = peers_.at(address);
   const Cost until = spent_ + limit.cost;
   size_t prefixes = 0;
   while (!peer.held.empty() && prefixes < limit.prefixes && out.size() < limit.bytes && spent_ < until) {
-    TableKey key = peer.last_held.value_or(TableKey{});
-    peer.last_held = next_in_turn(peer.held, key);
-    prefixes += take_turn(address, key, {limit.prefixes - prefixes, limit.bytes}, out);
+    const auto next = peer.held.upper_bound(peer.last_held.value_or(TableKey{}));
+    const TableKey key = next == peer.held.end() ? peer.held.first_key() : (*next).first;
+    peer.last_held = key;
+    if (now < peer.held.at(key)) {
+      prefixes += take_turn(address, key, {limit.prefixes - prefixes, limit.bytes}, out);
+    } else {
+      peer.held.erase(key);
+      peer.to_send.insert(key);
+      spent_ += kSubscribeCost;
+    }
   }
   return prefixes;
 }

@@ -64,5 +64,14 @@ TEST_F(Pacing, NeitherWithdrawalsNorOtherCustomersWaitForThat) {
   EXPECT_EQ(at_reflector(), kRoutes + kTable);
 }
 
+TEST_F(Pacing, WhatIsLeftAfter80SecondsGoesAtFullSpeed) {
+  edit_west_borders([](config::Site& site) { site.recovery_updates_per_s = 40; });
+  restart_west_after_its_routes_have_gone();
+  run_for(70s);
+  EXPECT_LT(at_reflector(), kRoutes + 1600);
+  run_for(20s);
+  EXPECT_EQ(at_reflector(), kRoutes + kTable);
+}
+
 }  // namespace
 }  // namespace perch::test

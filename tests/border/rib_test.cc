@@ -26,7 +26,7 @@ Prefix prefix_number(Family family, uint32_t number) {
 }
 
 size_t pull_both_lanes(Rib& rib, Ipv4Address peer, Rib::PullLimit limit, Buffer& out) {
-  const size_t held = rib.pull_held(peer, limit, out);
+  const size_t held = rib.pull_held(Time{}, peer, limit, out);
   return held + rib.pull(peer, limit, out);
 }
 
@@ -179,7 +179,7 @@ class Trial {
     const bool announces = random_.chance(0.7);
     if (announces) peer.tables.insert(key);
     announces ? rib_.announce(address, key, path_of(shape), prefixes, is_external(path_of(shape)),
-                              address.value == 1)
+                              address.value == 1 ? std::optional(kNever) : std::nullopt)
               : rib_.withdraw(address, key, prefixes);
     for (const Prefix& prefix : prefixes) {
       peer.stale.erase({key.rd, prefix});

@@ -38,3 +38,20 @@ def test_the_bank_keeps_its_head_offices_route(world):
 
 def test_control_it_does_beside_another_rd(world):
     assert prefixes_at_the_branch(world, "64500:8") == {SERVERS}
+
+
+def test_a_spoke_does_not_hide_its_hubs_better_route_from_the_other_spokes(world):
+    """The whole VPN has one RD, as is common with other vendors."""
+    with closing(Network(world)) as net:
+        net.borders["ams"]["peers"] = [{"address": PE, "border": "a"}]
+        targets = {"import_targets": ["64500:1"], "export_targets": ["64500:2"], "external": True}
+        first, second = (net.add(name, tenant="bank", vpn=targets) for name in ("first", "second"))
+        first.config["identity"]["rd"] = "64500:7"
+        net.add_pe(PE).offer(SERVERS, vpn_update([SERVERS], 7, [1], PE, preference=200))
+        net.apply()
+        eventually(lambda: second.router.prefixes() == {SERVERS})
+
+        first.config["static_routes"] = [{"prefix": SERVERS}]
+        net.apply()
+        time.sleep(12)
+        assert second.router.prefixes() == {SERVERS}
