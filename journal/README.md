@@ -278,6 +278,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A40 | [A patch that stopped gave up its claim while a reboot was pending, and the next took the quorum away](bug-stopped-patch-gives-up-claim.md) | fixed |
 | A54 | [A sole survivor that had run alone made a working majority erase its disks](bug-lone-survivor-erases-a-quorum.md) | fixed |
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
+| AP3 | [The return of an outvoted controller gave the site two leaders](bug-two-leaders-after-an-old-disk.md) | fixed |
+| AP4 | [A write that an old disk has outvoted is deleted, though the nodes still run it](bug-nodes-expose-the-old-disk.md) | open |
+| AP5 | [A plain apply to a site that awaited its restore deleted the running customers](bug-apply-before-the-restore.md) | fixed |
 | F11 | [After a join that was given up, a change was acknowledged on one disk of three](bug-ghost-voter.md) | fixed |
 | F12 | [An etcd of the wrong version made its controller erase a good disk](bug-wrong-etcd-erases-a-disk.md) | fixed |
 | F12c | [A restore that was never confirmed was not rolled back](bug-unconfirmed-restore-stays.md) | fixed |
@@ -391,6 +394,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | CN1 | [With a BMP collector, a VPN route with an IPv6 next hop crashed hosts](bug-bmp-and-an-ipv6-next-hop.md) | fixed |
 | CR1 | [A peer's memberships took a border far past its memory](bug-memberships-have-no-bound.md) | fixed |
 | F21 | [Probes made a booting router give up its address](bug-probes-look-like-a-conflict.md) | fixed |
+| FW2 | [A partner lost a shared service to a leak nine times its size](bug-small-partner-pays-for-a-large-leak.md) | fixed |
+| FW3 | [A branch with a partner lost its head office's routes, though they fitted its limit](bug-table-that-fits-is-discarded.md) | fixed |
+| FW8 | [After its limit was raised, a customer with partners lacked routes for up to a minute](bug-raised-limit-takes-a-minute.md) | fixed |
 | G4 | [A clone of a node, run for 3 s, leaves the leader making terms without end](bug-cloned-node.md) | fixed |
 | G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
 | G530 | [An I/O node can abort just as its last customer leaves](bug-io-node-aborts-after-its-last-customer.md) | fixed |
@@ -422,7 +428,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | P4 | [A gate that reaches no other I/O node has its standby changed every second](bug-standbys-changed-without-end.md) | fixed |
 | P7 | [The leader kept replacing shadows when it was the owner's link that was slow](bug-slow-owner-link.md) | fixed |
 | P8 | [A shadow that fell behind every few seconds was never replaced](bug-relapsing-shadow.md) | fixed |
-| P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | limit |
+| P10 | [A gate that reaches no other I/O node, or an owner that reaches no other host, keeps its customer unprotected](bug-member-that-reaches-none-of-its-kind.md) | open |
 | P11 | [A customer whose gate had lost both hosts and its standby waited for a fence that a third I/O node would not need](bug-no-better-witness-without-an-owner.md) | fixed |
 | P12 | [A customer whose gate has died waits for a fence if no other I/O node reaches its owner](bug-last-io-node-cut-from-owner.md) | fixed |
 | P13 | [A customer stayed unprotected if its only possible standby reached neither of its hosts](bug-standby-cut-from-both-hosts.md) | fixed |
@@ -449,6 +455,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | --- | --- | --- |
 | A48 | [With three racks and two I/O nodes, the loss of one rack reset BFD sessions](bug-rack-with-owner-standby-and-leader.md) | fixed |
 | A80 | [Routes were withdrawn after the loss of both hosts under a new leader, although the gate could date the fault](bug-promoted-shadow-hides-the-date.md) | fixed |
+| AP2 | [Across an upgrade, a late disable of a border's peer undid a later enable](bug-late-disable-across-an-upgrade.md) | fixed |
 | B13 | [A customer that was deleted inside its gate's handover told no peer](bug-deletion-inside-gate-move.md) | fixed |
 | B14 | [A customer that was deleted just after its gate or owner had failed told no peer](bug-deletion-inside-failover.md) | fixed |
 | B31 | [A stall or crash of the owner lost every packet to a host that was not yet resolved](bug-stand-in-drops-first-packets.md) | fixed |
@@ -472,22 +479,22 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B52 | [If a gate's new customers needed some 400,000 copies to announce each circuit once, the last circuits could miss every announcement](bug-announcements-run-out.md) | fixed |
 | B55 | [After a gate's crash, the last of its customers' circuits stays dark 5 ms longer for each 1,000 switch ports that moved](bug-paced-announcements-come-late.md) | open |
 | B60 | [A flood from a neighbour's own address at the port of BGP or BFD reset that circuit's sessions](bug-flood-from-a-neighbours-address.md) | fixed |
-| BD3 | [When a gateway PE with BFD is shut down or rebooted, half of the Internet traffic is lost for 115 s](bug-border-ignores-bfd-in-a-restart.md) | open |
+| BD3 | [When a gateway PE with BFD is shut down or rebooted, half of the Internet traffic is lost for 115 s](bug-border-ignores-bfd-in-a-restart.md) | fixed |
 | BD4 | [120 s after a gateway is drained, all that the Internet sends through it to `internet: default` customers is dropped](bug-drained-gateway-is-an-unknown-pe.md) | fixed |
-| BD5 | [Joining two sites border to border cuts the VPNs that already span them, until the second site is changed too](bug-joining-sites-withdraws-routes.md) | open |
-| BD6 | [Behind borders, a reflector on a slow link keeps a crashed customer's routes far beyond 120 s](bug-slow-reflector-keeps-dead-routes.md) | open |
-| BD7 | [A border that was out of reach brings withdrawn routes back, and one that lacks a session outvotes a withdrawal for a minute](bug-border-brings-back-withdrawn-routes.md) | open |
+| BD5 | [Joining two sites border to border cuts the VPNs that already span them, until the second site is changed too](bug-joining-sites-withdraws-routes.md) | fixed |
+| BD6 | [Behind borders, a reflector on a slow link keeps a crashed customer's routes far beyond 120 s](bug-slow-reflector-keeps-dead-routes.md) | fixed |
+| BD7 | [A border that was out of reach brings withdrawn routes back, and one that lacks a session outvotes a withdrawal for a minute](bug-border-brings-back-withdrawn-routes.md) | fixed |
 | BD8 | [A gateway that also has an IPv6 default route is not left at once: its IPv4 traffic is lost until its whole table is withdrawn](bug-dual-stack-gateway-is-left-late.md) | fixed |
-| BD9 | [After the hosts restart, live routes whose target a policy adds are withdrawn from the VPN's other offices](bug-target-added-by-policy.md) | open |
-| BD10 | [A reflector that is back after 80 s gets a border's End-of-RIB before its routes, so other PEs drop them](bug-border-ends-rib-before-its-routes.md) | open |
-| BD11 | [When a reflector with RT constraint restarts gracefully, the borders withdraw all of the site's routes from it](bug-reflector-with-rt-constraint-restarts.md) | open |
-| BD12 | [With `bfd` between sites, a site whose hosts restart is withdrawn everywhere after 0.9 s, though its gates still forward](bug-bfd-between-sites-ends-the-offer.md) | open |
+| BD9 | [After the hosts restart, live routes whose target a policy adds are withdrawn from the VPN's other offices](bug-target-added-by-policy.md) | fixed |
+| BD10 | [A reflector that is back after 80 s gets a border's End-of-RIB before its routes, so other PEs drop them](bug-border-ends-rib-before-its-routes.md) | fixed |
+| BD11 | [When a reflector with RT constraint restarts gracefully, the borders withdraw all of the site's routes from it](bug-reflector-with-rt-constraint-restarts.md) | fixed |
+| BD12 | [With `bfd` between sites, a site whose hosts restart is withdrawn everywhere after 0.9 s, though its gates still forward](bug-bfd-between-sites-ends-the-offer.md) | fixed |
 | BD13 | [A backup office cannot send to the Internet from its public prefix](bug-backup-office-cannot-send.md) | fixed |
 | BD15 | [The Internet's route beats a customer's own backup route](bug-internet-beats-a-backup-route.md) | fixed |
 | BD16 | [Behind borders, a stranger with the same RD hides a route even between offices of one site](bug-shared-rd-behind-borders.md) | fixed |
 | BD17 | [A drained gateway goes on getting the traffic of a customer that has a default route of its own](bug-drained-gateway-keeps-its-specifics.md) | fixed |
 | BD21 | [After a session to one border is reset, 200 blackholes are exported](bug-more-than-100-blackholes.md) | fixed |
-| BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | open |
+| BD22 | [A reflector keeps a dead route for 135 s if its customer crashes twice and then the borders restart](bug-border-misdates-a-second-crash.md) | fixed |
 | C7 | [A slow shadow keeps a gate on a lost path until BFD falls](bug-slow-shadow-keeps-a-gate-on-a-lost-path.md) | fixed |
 | CN2 | [A policy that scrubbed communities let a dead router's route beat its backup](bug-policy-strips-llgr-stale.md) | fixed |
 | CN3 | [A router missed the Cease if the same apply changed its password](bug-cease-signed-with-the-new-password.md) | fixed |
@@ -511,6 +518,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | CT17 | [An I/O node reset its EVPN sessions when the fabric sent over 100 messages a second](bug-evpn-updates-count-as-handshakes.md) | fixed |
 | CT18 | [One customer's router lowers the MTU of another customer's circuit, on an underlay that is wide enough](bug-one-router-narrows-another-customer.md) | fixed |
 | CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | fixed |
+| DL1 | [A live route can go missing if border A of one site and a border of the other are lost together](bug-crossed-losses-of-borders.md) | open |
+| DL2 | [A PE's fresh routes are filtered 112 s after its restart, if the borders have restarted since](bug-restarted-pes-fresh-routes-are-filtered.md) | fixed |
 | DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | fixed |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
@@ -534,6 +543,11 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | F27 | [Over equal-cost paths, ICMP errors missed the machine whose packet they quoted](bug-icmp-errors-miss-their-flow.md) | fixed |
 | F29 | [A neighbour in the site's own AS was accepted, and discarded every route](bug-neighbour-in-our-as.md) | fixed |
 | F31b | [One lucky answer let a standby take over from a gate whose switch faltered for every node](bug-lucky-standby-vouches.md) | fixed |
+| FW1 | [Long packets from a second data centre vanished with no ICMP](bug-too-big-by-a-second-hub.md) | fixed |
+| FW4 | [The Internet got no ICMP from a customer with a default route of its own](bug-no-too-big-for-the-internet.md) | fixed |
+| FW5 | [Splitting a static route sent packets by the default route for a moment](bug-split-static-route-leaks.md) | fixed |
+| FW6 | [The gate's strict uRPF dropped an anycast address beyond its 64th circuit](bug-anycast-on-many-circuits.md) | fixed |
+| FW7 | [An ACL that permits UDP dropped later IPv6 fragments behind another header](bug-later-fragment-behind-a-header.md) | fixed |
 | G301 | [Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails](bug-new-gate-lacks-waiting-packets.md) | open |
 | G302 | [Sessions that had just opened were reset when both hosts stalled for two seconds](bug-stalled-hosts-of-new-sessions.md) | fixed |
 | G304 | [After the loss of both hosts, a few packets took a route that the peers had seen withdrawn](bug-gate-sweeps-after-the-peers.md) | fixed |
@@ -554,6 +568,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G490 | [A reflector running FRR that is short of CPU can drop a restarted sandbox's routes for a few seconds](bug-slow-frr-drops-a-restarted-sandbox.md) | open |
 | G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
 | G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
+| G602 | [A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own](bug-half-drained-gateway-keeps-its-specifics.md) | fixed |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | open |
@@ -571,6 +586,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K10 | [A dual-homed prefix was blackholed for 109 s beside a live backup](bug-dual-homed-prefix-blackholed.md) | fixed |
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
+| KN13 | [Routes that only one border had go at once when it restarts](bug-lost-borders-own-routes-go-at-once.md) | fixed |
 | KN20 | [While a customer has no host, packets over a circuit's MTU are lost](bug-large-packets-need-a-host.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
 | KN23 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | open |
@@ -582,6 +598,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | open |
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | open |
+| KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
 | KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
@@ -634,16 +651,16 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | open |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
-| RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | open |
-| RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | open |
-| RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | open |
+| RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
+| RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | fixed |
+| RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | fixed |
 | RV7 | [During a recovery, packets over a circuit's MTU get "net unreachable", and `perch trace` denies routes that forward](bug-large-packets-have-no-last-routes.md) | fixed |
-| RV8 | [A router keeps a dead route for 142 s, if its own sandbox is replaced just before the withdrawal](bug-second-office-prolongs-a-dead-route.md) | open |
+| RV8 | [A router keeps a dead route for 142 s, if its own sandbox is replaced just before the withdrawal](bug-second-office-prolongs-a-dead-route.md) | fixed |
 | RV9 | [When a site with an Internet gateway loses power, other sites send part of their Internet traffic to it for 85 s](bug-dead-gateway-keeps-its-specifics.md) | fixed |
-| RV10 | [A dead reflector's routes stay for 165 s if the borders restart meanwhile](bug-lost-peers-routes-get-a-second-115-s.md) | open |
-| RV12 | [A dead reflector outvotes the withdrawals of a living one for 112 s, if that one has no graceful restart](bug-reflector-without-graceful-restart.md) | open |
-| RV13 | [As a long cut from the reflector heals, the first site that is back withdraws the live routes of the others](bug-border-waits-for-no-late-site.md) | open |
-| RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | open |
+| RV10 | [A dead reflector's routes stay for 165 s if the borders restart meanwhile](bug-lost-peers-routes-get-a-second-115-s.md) | fixed |
+| RV12 | [A dead reflector outvotes the withdrawals of a living one for 112 s, if that one has no graceful restart](bug-reflector-without-graceful-restart.md) | fixed |
+| RV13 | [As a long cut from the reflector heals, the first site that is back withdraws the live routes of the others](bug-border-waits-for-no-late-site.md) | fixed |
+| RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | fixed |
 | RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | fixed |
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | open |
@@ -675,6 +692,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |
+| YA1 | [A shadow of the last release refuses border B while a client has been lost for 25 s](bug-older-shadow-refuses-confined-routes.md) | fixed |
+| YA2 | [A customer with the RD of another vendor's PE hid that PE's route from another tenant](bug-shared-rd-hides-another-pes-route.md) | fixed |
+| YA3 | [With a low budget, a border held back a customer's routes minutes after it had recovered](bug-border-paces-for-ever.md) | fixed |
+| YA4 | [A dead site's routes stay for 77 s though BFD to it has failed](bug-dead-site-draws-traffic-despite-bfd.md) | open |
+| YC1 | [A drain of the only gateway with IPv6 ended IPv6 for a customer with a default route of its own](bug-drain-ends-the-only-ipv6.md) | fixed |
+| YC2 | [A policy that accepts `unverified` by name filtered every route on a site without caches](bug-policy-that-accepts-unverified.md) | fixed |
+| YC3 | [Long packets from a drained gateway got no too-big message if the customer had a default route of its own](bug-no-too-big-by-a-drained-gateway.md) | fixed |
+| YC4 | [A gateway whose import policy removes all communities announced 192.0.0.8/32 upstream](bug-dummy-route-reaches-the-upstream.md) | fixed |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
@@ -694,6 +719,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A46 | [Customers whose nodes all lost power during a move were shown as serving](bug-serving-in-a-dead-handover.md) | fixed |
 | A49 | [`perch replace-controller` asked one site whether another's controller was down](bug-replacement-asks-another-site.md) | fixed |
 | A74 | [A rollback that was stored already was called in effect at once](bug-repeated-rollback-does-not-wait.md) | fixed |
+| AP1 | [A leader of the last release called the repeat of a stored change invalid](bug-repeat-under-the-last-release.md) | fixed |
+| AP6 | [A site that never had a customer told its fleet to restore it](bug-empty-site-blocks-the-fleet.md) | fixed |
 | B17 | [A leader that has just been cut off shows repairs that it never makes](bug-totals-before-the-commit.md) | fixed |
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
@@ -720,7 +747,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G394 | [The status says healthy while the borders drop routes for lack of memory](bug-full-border-is-called-healthy.md) | fixed |
 | G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
-| G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | open |
+| G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | fixed |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
@@ -925,7 +952,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | --- | --- | --- |
 | B1 | [Handing out labels to many new customers took a time that grew with the square of their number](bug-label-search.md) | fixed |
 | B18 | [After a flood began, a light customer could be diverted with the flooder for a second](bug-light-sender-is-diverted.md) | fixed |
-| B21 | [A light customer can lose half its packets for seconds at the gate of one that floods](bug-light-customer-loses-beside-a-flood.md) | limit |
+| B21 | [A light customer can lose half its packets for seconds at the gate of one that floods](bug-light-customer-loses-beside-a-flood.md) | open |
 | B30 | [A customer that came to an overloaded gate could stay diverted with a stranger that floods](bug-stranger-stays-diverted.md) | fixed |
 | B32 | [At an overloaded gate, a light customer whose backlog had once passed 64 kB lost most of its packets](bug-long-backlog-loses-its-turns.md) | fixed |
 | B53 | [The announcements of many thousands of circuits with few switches can stall their new gate](bug-narrow-announcements-stall-the-gate.md) | fixed |
