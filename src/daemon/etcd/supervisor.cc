@@ -297,6 +297,8 @@ std::string Supervisor::watch(const Server& server) {
     // is safe whatever the cause. A round counts for little if this machine was paused in it.
     const Duration round = std::min(monotonic_now() - last_round, kLongestRound);
     last_round = monotonic_now();
+    // While it was paused or cut off, the others may have gone on without its writes.
+    if (round == kLongestRound || others->size() + 1 < majority()) shares_history_ = false;
     if (state_ == State::starting && !is_learners_copy_ &&
         std::cmp_greater_equal(std::ranges::count(*others, State::voting, &Standing::state), majority())) {
       left_behind += round;
