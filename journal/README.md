@@ -700,6 +700,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | YC2 | [A policy that accepts `unverified` by name filtered every route on a site without caches](bug-policy-that-accepts-unverified.md) | fixed |
 | YC3 | [Long packets from a drained gateway got no too-big message if the customer had a default route of its own](bug-no-too-big-by-a-drained-gateway.md) | fixed |
 | YC4 | [A gateway whose import policy removes all communities announced 192.0.0.8/32 upstream](bug-dummy-route-reaches-the-upstream.md) | fixed |
+| YD2 | [A customer with the RD of another vendor's PE hides that PE's route from another tenant, if its own is the better](bug-customer-first-hides-another-pe.md) | open |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
@@ -923,6 +924,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G10 | [Certificates expired unseen, until an election cut off every node](bug-certificates-expire-unseen.md) | fixed |
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
 | G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | fixed |
+| G603 | [No controller could lead on a store in which 0.1.0 had left an era or a receipt](bug-new-fields-in-untagged-records.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
@@ -940,6 +942,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XA2 | [A trial that gave an Internet target to a VPN was never rolled back](bug-trial-with-an-internet-target-never-lapses.md) | fixed |
 | Y1 | [A leader whose etcd had lost writes stopped both solos of a quarantined customer](bug-lost-writes-stop-solos.md) | fixed |
 | Y2 | [An era did not wait for a new I/O node, because others had been started again](bug-witness-names-too-few.md) | fixed |
+| YD1 | [A controller that was paused while an old disk outvoted its write led beside the others' leader](bug-two-leaders-after-a-pause.md) | fixed |
 | Z33 | [Two controllers that were revoked and renewed together could stay out for good](bug-retired-members-resume.md) | fixed |
 | Z38 | [A deletion could not be undone just after a partner had left](bug-deletion-that-cannot-be-undone.md) | fixed |
 | Z40 | [A controller that ran through a sole-survivor step ignored the new leader, and then deposed it](bug-follower-of-a-lost-history.md) | fixed |

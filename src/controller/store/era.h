@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/format.h"
 #include "config/numbering.h"
 #include "ownership/term.h"
 
@@ -40,6 +41,10 @@ struct EraRecord {
   uint32_t named_by_witnesses = 0;  // of the gates that this era has awaited
 
   bool has_lost_customers = false;  // the site is blank, and a node has reported one
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &has_lost_customers ? kTenantFormat : Format{};
+  }
 
   [[nodiscard]] bool awaits(Incarnation gate) const {
     return std::ranges::count(awaited_gates, gate, &ownership::Process::incarnation) > 0;

@@ -225,6 +225,10 @@ struct ReceiptRecord {
   // It overtakes by `subjects` and the first of these, but not by the second.
   std::vector<std::string> further_subjects;
   std::vector<std::string> spared_subjects;
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &further_subjects || field == &spared_subjects ? kTenantFormat : Format{};
+  }
 };
 
 struct PatchRecord {
