@@ -701,6 +701,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | YC3 | [Long packets from a drained gateway got no too-big message if the customer had a default route of its own](bug-no-too-big-by-a-drained-gateway.md) | fixed |
 | YC4 | [A gateway whose import policy removes all communities announced 192.0.0.8/32 upstream](bug-dummy-route-reaches-the-upstream.md) | fixed |
 | YD2 | [A customer with the RD of another vendor's PE hides that PE's route from another tenant, if its own is the better](bug-customer-first-hides-another-pe.md) | open |
+| YF1 | [Disabling a circuit deprecated its hosts' IPv6 addresses, though a second router served the LAN](bug-other-routers-subnet-is-taken-back.md) | fixed |
+| YF2 | [After `bfd` is taken off a neighbour but not off its router, an outage of 5 s still resets the session once](bug-bfd-that-is-off-resets.md) | open |
+| YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](bug-rollback-after-bfd-is-taken-off.md) | open |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |

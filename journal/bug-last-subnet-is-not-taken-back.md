@@ -8,7 +8,7 @@ Bug CT20, PB6. Fixed. Effect: routing.
 
 **Cause.** Former prefixes are advertised only from an address that the circuit still has.
 
-**Fix.** The advertisements that end a router take back its former subnets too. Removed DNS servers get a lifetime of zero, and a circuit that is removed, or whose customer is deleted, takes back all that it had.
+**Fix.** The advertisements that end a router take back its former subnets too. Removed DNS servers get a lifetime of zero.
 
 **Test.** `RouterAdvertisements.TakeBackTheLastSubnetAndTheDnsServers`, and `tests/interop/test_last_subnet_is_not_taken_back.py`.
 

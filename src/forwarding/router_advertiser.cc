@@ -59,10 +59,6 @@ wire::RouterAdvertisement taking_back(wire::RouterAdvertisement advertisement,
   return advertisement;
 }
 
-wire::RouterAdvertisement taking_all_back(const Interface& interface) {
-  return taking_back({.mtu = interface.mtu}, prefixes_of(interface), config_of(interface).dns_servers);
-}
-
 template <class T>
 void note_gone(std::vector<T>& former, const std::vector<T>& before, const std::vector<T>& after,
                size_t most) {
@@ -100,12 +96,13 @@ Duration random_interval(const Interface& interface, Random& random) {
 
 }  // namespace
 
+// They take back no subnet or DNS server, as another router of the LAN may go on serving those.
 void send_final_advertisements(const Interfaces& before, const Interfaces& after, wire::FrameSink& out) {
   for (const Interface& interface : before.all()) {
     const auto source = source_on(interface, before.mac());
     if (!source || after.find(interface.vni) != nullptr) continue;
     wire::add_router_advertisement(out, to_all_nodes(interface, before.mac()), *source, wire::kAllNodes,
-                                   taking_all_back(interface));
+                                   {.mtu = interface.mtu});
   }
 }
 
@@ -186,7 +183,7 @@ void RouterAdvertiser::multicast(const Link& link, const Interface& on, const Ma
   const bool is_shut_down = link.former_source && !link.source && on.advertises_router;
   if (is_shut_down)
     return wire::add_router_advertisement(out, everywhere, *link.former_source, wire::kAllNodes,
-                                          taking_all_back(on));
+                                          {.mtu = on.mtu});
   if (link.former_source) advertise(*link.former_source, {.mtu = on.mtu});  // RFC 4861, 6.2.5 and 6.2.8
   if (link.source) advertise(*link.source, advertisement_on(on));
   if (link.quick_ones > 0) wire::add_mld_reports(out, {on.vni}, mac, multicast_groups_on(on, mac));

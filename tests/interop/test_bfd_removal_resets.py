@@ -25,3 +25,4 @@ def test_taking_bfd_off_a_neighbour_resets_nothing(world, daemon):
         net.apply()
         eventually(lambda: "20.0.0.0/24" in link.router.prefixes())
         assert acme.peer(link)["resets"] == before, "the session was reset"
+        assert link.router.bfd_is_up()
