@@ -928,6 +928,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
 | G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | fixed |
 | G603 | [No controller could lead on a store in which 0.1.0 had left an era or a receipt](bug-new-fields-in-untagged-records.md) | fixed |
+| G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | open |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |

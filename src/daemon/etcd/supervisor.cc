@@ -109,10 +109,10 @@ Result<std::vector<Standing>> Supervisor::hear_others() {
   });
   for (const Standing& other : others) {
     remember(record_, other);
-    note_state(others_.found_at(other), other.state);
     if (other.record.is_voter) note_voter(other.record.member);
     trust_.learn(other.record.certificates);
   }
+  note_states(others);
   record_.certificates = trust_.certificates();
   revoked_ = trust_.revoked();
   if (const auto saved = trust_.save_list(); !saved) return saved.error();
@@ -494,15 +494,15 @@ bool Supervisor::is_quorum_a_majority(std::vector<Member> members) const {
 bool Supervisor::trusts(Ipv4Address member) const {
   if (!trust_.admits(member)) return false;
   const std::scoped_lock lock(mutex_);
-  return vetted_.contains(member);
+  return member == config_.address ? published_.state == State::voting : !unvetted_.contains(member);
 }
 
-void Supervisor::note_state(Ipv4Address controller, State state) {
+void Supervisor::note_states(const std::vector<Standing>& others) {
   const std::scoped_lock lock(mutex_);
-  if (state == State::voting || state == State::stalled) {
-    vetted_.insert(controller);
-  } else {
-    vetted_.erase(controller);
+  unvetted_.clear();
+  for (const Standing& other : others) {
+    if (other.state != State::voting && other.state != State::stalled)
+      unvetted_.insert(others_.found_at(other));
   }
 }
 
@@ -523,7 +523,6 @@ void Supervisor::note_answer(Time asked_at) {
 
 void Supervisor::publish(State state, std::string reason) {
   state_ = state;
-  note_state(config_.address, state);
   Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log(), "", log_end_};
   {
     const std::scoped_lock lock(mutex_);

@@ -66,7 +66,7 @@ class Supervisor {
 
   [[nodiscard]] size_t majority() const { return config_.controllers.size() / 2 + 1; }
 
-  void note_state(Ipv4Address controller, State state);
+  void note_states(const std::vector<Standing>& others);
   void note_voter(uint64_t member);
   void settle_doubts(std::vector<Member>& members) const;
   void note_answer(Time asked_at);
@@ -98,7 +98,7 @@ class Supervisor {
 
   mutable std::mutex mutex_;
   std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
-  std::set<Ipv4Address> vetted_;     // members that voted, when their controllers last spoke
+  std::set<Ipv4Address> unvetted_;   // members whose controllers say that they do not vote
   Standing published_;
   Time answered_at_{};
   std::stop_token stop_;
