@@ -444,6 +444,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
 | XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |
 | XF1, XF3 | [A shared service discarded a small partner's routes, or closed its only useful session](bug-small-partner-pays-for-a-leak.md) | fixed |
+| YE1 | [Behind EVPN, a circuit stays dark after a mended loop at a leaf that is not among its `switches`](bug-conflict-at-an-unlisted-leaf.md) | open |
+| YE2 | [Once a gate has outbid an EVPN route, a failover to an I/O node of 0.2.0 leaves the customer dark](bug-old-standby-after-an-outbid.md) | open |
+| YE3 | [A new customer with a deleted one's MAC address is dark after a gate's loss, if the fabric sends I/O nodes none of each other's routes](bug-reused-mac-without-reflection.md) | open |
 | Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
