@@ -1,1 +1,1 @@
-perch_tests(border USES border sandbox_net)
+perch_tests(border SHARDS 4 USES border sandbox_net)

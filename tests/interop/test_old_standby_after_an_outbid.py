@@ -52,7 +52,7 @@ def two_leaves(world, is_listed=True):
 @pytest.mark.parametrize("loops, is_old", [(True, True), (False, True), (True, False)],
                          ids=["old_standby", "control_no_conflict", "control_new_standby"])
 def test_the_standby_takes_over(world, loops, is_old):
-    old = os.environ.get("PERCH_OLD_BIN", "/tmp/bin-9a66ff08") + "/perchd"
+    old = os.environ.get("PERCH_UPGRADE_FROM", "")
     if not os.path.exists(old):
         pytest.skip("needs the last release's programs")
     fabric, host, loop_once = two_leaves(world)
