@@ -111,10 +111,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} runs, but cannot hear the leader"}
       - alert: PerchSwitchPathLost
-        expr: max by (site, switch) (perch_switch_paths_lost) > 0
+        expr: max by (site, switch) (perch_switch_paths_lost) > 0 or max by (site) (perch_nodes_lacking_evpn_sessions) > 0
         for: 30s
         labels: {severity: ticket}
-        annotations: {summary: "{{ $labels.site }}: {{ $value }} I/O nodes cannot reach switch {{ $labels.switch }}, which others do"}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} I/O nodes {{ with $labels.switch }}cannot reach switch {{ . }}, which others do{{ else }}lack an EVPN session{{ end }}"}
       - alert: PerchPathLossy
         expr: max by (site) (perch_paths_lossy) > 0
         for: 30s
@@ -126,10 +126,20 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: no I/O node gets an answer through switch {{ $labels.switch }}"}
       - alert: PerchSessionsDown
-        expr: max by (site, problem) (perch_customers_without_sessions) > 0
+        expr: >
+          max by (site, problem) (perch_customers_without_sessions) > 0
+          or label_replace(max by (site) (perch_border_sessions_down) > 0, "problem", "border_peer_down", "", "")
+          or label_replace(max by (site) (perch_borders_down) > 0, "problem", "border_down", "", "")
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers lack BGP sessions or a core gateway ({{ $labels.problem }})"}
+        annotations: {summary: "{{ $labels.site }}: customers or borders lack BGP sessions or a core gateway ({{ $labels.problem }}: {{ $value }})"}
+      - alert: PerchRoutesDropped
+        expr: >
+          label_replace(max by (site) (perch_customers_refusing_routes) > 0, "problem", "routes_refused", "", "")
+          or label_replace(max by (site) (perch_borders_lacking_routes) > 0, "problem", "border_lacks_routes", "", "")
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers or borders lack routes that they are sent ({{ $labels.problem }})"}
       - alert: PerchPathMtuTooSmall
         expr: max by (site, to) (perch_paths_too_narrow) > 0
         for: 1m

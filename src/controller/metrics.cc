@@ -1,5 +1,7 @@
 #include "controller/metrics.h"
 
+#include "controller/api/border_views.h"
+#include "controller/api/evpn_views.h"
 #include "controller/api/session_problems.h"
 #include "controller/api/views.h"
 #include "controller/site/outages.h"
@@ -61,12 +63,15 @@ void measure_borders(const Cell& cell, Metrics& metrics) {
   size_t sessions_down = 0;
   for (const auto& [name, id] : cell.border_ids) {
     down += is_served(cell.customers.at(id), cell.fleet) ? 0 : 1;
-    sessions_down += backbone_sessions_down(cell.customers.at(id), cell).size();
+    sessions_down += border_peers_down(cell.customers.at(id), cell).size();
   }
   metrics.add({"borders_down", "Borders that are not being served."}, down);
   metrics.add(
       {"border_sessions_down", "Sessions between borders and routers outside the site that are down."},
       sessions_down);
+  const auto lacks_routes = [](const SessionFault& fault) { return fault.kind == "border_lacks_routes"; };
+  metrics.add({"borders_lacking_routes", "Borders that have dropped routes for lack of memory."},
+              static_cast<size_t>(std::ranges::count_if(find_border_faults(cell), lacks_routes)));
 }
 
 void measure_sessions(const Cell& cell, const WellCustomers& well, Metrics& metrics) {
@@ -122,6 +127,12 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
       "I/O nodes that cannot reach a switch which others do, or that its flood list lacks."};
   if (lost_by.empty()) metrics.add(kLost, 0);
   for (const auto& [address, nodes] : lost_by) metrics.add(kLost, nodes, "switch", to_string(address));
+
+  const auto lacks_evpn = [&](const auto& entry) {
+    return !evpn_fault_of(leader.cell, entry.second).empty();
+  };
+  metrics.add({"nodes_lacking_evpn_sessions", "I/O nodes that lack a session to the EVPN fabric."},
+              static_cast<size_t>(std::ranges::count_if(leader.cell.fleet.nodes(), lacks_evpn)));
 
   constexpr Metrics::Family kSilent{"switches_silent", "Switches that answer no node."};
   if (leader.paths.silent().empty()) metrics.add(kSilent, 0);

@@ -44,7 +44,6 @@ def alerts_without_reflectors(backbone, reflectors, problem):
     return {each["metric"]["alertname"] for each in query('ALERTS{severity="page"}')}
 
 
-@pytest.mark.known_bug("OP6", "alerts_without_reflectors")
 def test_borders_that_have_lost_all_their_peers_raise_an_alert(world):
     backbone = BehindBorders(world)
     assert alerts_without_reflectors(backbone, backbone.reflectors, "border_peer_down")

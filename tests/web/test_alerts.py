@@ -25,6 +25,30 @@ HEALTHY = {
     'perch_etcd_commit_seconds_bucket{le="+Inf"}': "0+300x20",
 }
 
+# The series that rises with each problem. For the leader's, see tests/controller/alert_figures_test.cc.
+SERIES_OF_PROBLEM = {
+    "bad_certificate": 'perch_bundles_rejected_total{reason="bad_certificate"}',
+    "impostor": 'perch_bundles_rejected_total{reason="impostor"}',
+    "wrong_role": 'perch_bundles_rejected_total{reason="wrong_role"}',
+    "wrong_source": 'perch_packets_dropped_total{reason="wrong_source"}',
+    "wrong_circuit": 'perch_packets_dropped_total{reason="wrong_circuit"}',
+    "recovering": "perch_longest_outage_seconds{}",
+    "not_in_flood_list": 'perch_switch_paths_lost{switch="192.0.2.1"}',
+    "evpn_session_down": "perch_nodes_lacking_evpn_sessions{}",
+    "reflector_down": 'perch_customers_without_sessions{problem="reflector_down"}',
+    "sessions_down": 'perch_customers_without_sessions{problem="sessions_down"}',
+    "gateways_down": 'perch_customers_without_sessions{problem="gateways_down"}',
+    "host_full": 'perch_customers_without_sessions{problem="host_full"}',
+    "border_peer_down": "perch_border_sessions_down{}",
+    "border_down": "perch_borders_down{}",
+    "routes_refused": "perch_customers_refusing_routes{}",
+    "border_lacks_routes": "perch_borders_lacking_routes{}",
+}
+SETTINGS = {"data_dir", "expected_routes", "mtu", "bundle_bytes"}
+ENTRIES = re.findall(r"^### (\w+)(.*?)(?=^#|\Z)", (ROOT / "docs/runbook.md").read_text(), re.M | re.S)
+PROBLEMS = [(alert, word) for alert, text in ENTRIES for word in re.findall(r"`((?!perch_)[a-z_]+)`", text)
+            if word not in SETTINGS]
+
 FAULTS = [
     ("PerchConfigNotInEffect", "perch_customers_behind_config{}", "3x20"),
     ("PerchEtcdMemberNotVoting", "perch_etcd_voting{}", "0x20"),
@@ -52,6 +76,7 @@ FAULTS = [
     ("PerchPathLossy", "perch_paths_lossy{}", "1x20"),
     ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
     ("PerchSessionsDown", 'perch_customers_without_sessions{problem="reflector_down"}', "5x20"),
+    ("PerchRoutesDropped", "perch_customers_refusing_routes{}", "1x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),
     ("PerchNotScraped", "up{}", "0x20"),
@@ -82,3 +107,8 @@ def test_nothing_fires_through_a_night_of_patching(tmp_path):
 @pytest.mark.parametrize("alert, name, values", FAULTS)
 def test_a_fault_fires_its_alert_and_no_other(tmp_path, alert, name, values):
     expect_firing(tmp_path, HEALTHY | {name: values}, [alert], [20])
+
+
+@pytest.mark.parametrize("alert, problem", PROBLEMS)
+def test_a_problem_that_the_runbook_names_under_an_alert_raises_it(tmp_path, alert, problem):
+    expect_firing(tmp_path, HEALTHY | {SERIES_OF_PROBLEM[problem]: "0+90x20"}, [alert], [20])

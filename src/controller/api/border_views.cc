@@ -17,16 +17,22 @@ Json borders_view(const Cell& cell) {
 
 Answer list_borders(const Call& call) { return ok({{"borders", borders_view(call.cell())}}); }
 
+std::vector<std::string> border_peers_down(const Customer& border, const Cell& cell) {
+  std::vector<std::string> peers;
+  if (!cell.site || !cell.site->borders) return peers;
+  const std::vector<Ipv4Address> down = backbone_sessions_down(border, cell);
+  for (const config::BorderPeer& peer : cell.site->borders->peers) {
+    if (!peer.shutdown && std::ranges::count(down, peer.address) != 0)
+      peers.push_back(to_string(peer.address));
+  }
+  return peers;
+}
+
 std::vector<SessionFault> find_border_faults(const Cell& cell) {
   std::vector<SessionFault> faults;
   if (!cell.site || !cell.site->borders) return faults;
   for (const auto& [name, id] : cell.border_ids) {
-    const std::vector<Ipv4Address> down = backbone_sessions_down(cell.customers.at(id), cell);
-    std::vector<std::string> peers;
-    for (const config::BorderPeer& peer : cell.site->borders->peers) {
-      if (!peer.shutdown && std::ranges::count(down, peer.address) != 0)
-        peers.push_back(to_string(peer.address));
-    }
+    const std::vector<std::string> peers = border_peers_down(cell.customers.at(id), cell);
     if (!peers.empty())
       faults.push_back({"border_peer_down", fmt::format("{} has no session to {}", name, list_some(peers))});
     const proto::ReplicaReport* report = cell.customers.at(id).owner_report();
