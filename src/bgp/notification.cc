@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "base/ids.h"
+#include "base/legible.h"
 #include "base/reader.h"
 #include "base/writer.h"
 
@@ -50,18 +51,10 @@ std::string name_of(ErrorCode code) {
   return fmt::format("error {}/{}", raw(code) >> 8, raw(code) & 0xff);
 }
 
-// The peer chose these bytes, and they end up on an operator's terminal and in JSON.
-std::string printable(Bytes text) {
-  std::string result(text_of(text));
-  std::ranges::replace_if(
-      result, [](char c) { return c < ' ' || c > '~'; }, '?');
-  return result;
-}
-
 std::string describe(ErrorCode code, Reader data) {
   if (code == ErrorCode::shut_down || code == ErrorCode::administrative_reset) {
     const Bytes text = data.take(data.u8());
-    if (!text.empty()) return fmt::format("{} \"{}\"", name_of(code), printable(text));
+    if (!text.empty()) return fmt::format("{} \"{}\"", name_of(code), legible(text_of(text)));
   }
   return name_of(code);
 }

@@ -7,6 +7,8 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "base/legible.h"
+
 namespace perch::cli {
 namespace {
 
@@ -14,13 +16,8 @@ std::string text_of(const Json& value) {
   if (value.empty()) return "";
   if (value.is_boolean()) return value ? "yes" : "no";
   if (value.is_number()) return value.dump();
-  if (value.is_string()) {
-    // Some text comes from peers, who must not get to steer the terminal.
-    auto text = value.get<std::string>();
-    std::ranges::replace_if(
-        text, [](unsigned char c) { return std::iscntrl(c) != 0; }, '?');
-    return text;
-  }
+  // Some text comes from peers, who must not get to steer the terminal.
+  if (value.is_string()) return legible(value.get<std::string>());
   std::vector<std::string> items;
   for (const auto& [key, item] : value.items())
     items.push_back((value.is_object() ? key + "=" : "") + text_of(item));

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <functional>
 
+#include "base/legible.h"
+
 namespace perch::config {
 namespace {
 
@@ -82,9 +84,7 @@ bool take_length(std::string_view& rest, std::string_view word, std::optional<ui
 
 std::string abridged(std::string_view text) {
   constexpr size_t kLongest = 64;
-  std::string shown(text.substr(0, kLongest));
-  std::ranges::replace_if(shown, std::not_fn(printable), '?');
-  return text.size() > kLongest ? shown + "..." : shown;
+  return legible(text, kLongest);
 }
 
 bool is_printable(std::string_view text) { return std::ranges::all_of(text, printable); }
