@@ -1,6 +1,6 @@
 # The audit log records a clear as done, though it never happened
 
-Bug KN31. Open. Effect: status.
+Bug KN31. Fixed. Effect: status.
 
 **Found by** a reading of the project's own records, KN31.
 
@@ -8,6 +8,8 @@ Bug KN31. Open. Effect: status.
 
 **Cause.** [The record is committed first](operator-commands.md), and is not amended. By that design a clear can also be done twice, if its answer and then both copies are lost; that has no test.
 
-**Until it is fixed.** Look in `perch show history` for the clears that took place.
+**Fix.** The record is committed with status 202, and gets the owner's result when that comes. A try that no owner answered, or that only repeated another, stays at 202.
 
-**Test.** `tests/sim/audited_clear_test.cc`. No fix has been tried.
+**Test.** `tests/sim/audited_clear_test.cc`.
+
+**Cost.** A second write to etcd, and a second line in the log, for each clear.

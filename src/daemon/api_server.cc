@@ -19,7 +19,6 @@ namespace {
 using controller::Response;
 
 constexpr size_t kSmallBodyBytes = 4 << 10;
-constexpr size_t kMaxBodyBytesInAll = 2 * ApiServer::kMaxBodyBytes;
 constexpr Duration kTokenCheck = 2s;  // while a body arrives
 constexpr Duration kStopCheck = 100ms;
 constexpr Duration kLossOfLeaderNoticed = 2s;  // twice what a follower takes
@@ -167,7 +166,7 @@ Response ApiServer::serve(const httplib::Request& http, const httplib::ContentRe
   if (http.is_multipart_form_data()) return invalid(400, "send the document itself as the body, not a form");
 
   size_t counted = 0;
-  const absl::Cleanup uncount = [&] { body_bytes_ -= counted; };
+  const absl::Cleanup uncount = [&] { configs_.release(client, counted); };
   if (content != nullptr) {
     if (auto refusal = read_body(*content, request, counted)) return *std::move(refusal);
     std::move(body_left_unread).Cancel();
@@ -202,10 +201,12 @@ std::optional<Response> ApiServer::read_body(const httplib::ContentReader& conte
     request.body.append(data, size);
     if (request.body.size() > max_body_bytes(request)) refusal = too_large(request);
     if (refusal || !is_config) return !refusal;
-    counted += size;
-    if ((body_bytes_ += size) > kMaxBodyBytesInAll) {
+    if (!configs_.take(client_of(request), size)) {
       refusal = controller::refused("too many large requests at once");
-    } else if (runtime::monotonic_now() >= check_at) {
+      return false;
+    }
+    counted += size;
+    if (runtime::monotonic_now() >= check_at) {
       if (Response sender = who_sent(request); sender.status == 401) refusal = std::move(sender);
       check_at = runtime::monotonic_now() + kTokenCheck;
     }

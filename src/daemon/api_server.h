@@ -8,6 +8,7 @@
 #include "base/result.h"
 #include "config/size.h"
 #include "controller/api/api.h"
+#include "daemon/body_room.h"
 #include "daemon/client_slots.h"
 #include "daemon/http_server.h"
 #include "daemon/throttle.h"
@@ -60,7 +61,7 @@ class ApiServer {
   Endpoint local_;
   Handler handler_;
   std::atomic<bool> stopping_ = false;
-  std::atomic<size_t> body_bytes_ = 0;  // of all configs in progress
+  BodyRoom configs_{kMaxBodyBytes};
   Throttle throttle_;
   ClientSlots changes_{kMaxChangesForToken};
   ClientSlots forwarded_{kMaxForwardedForToken};

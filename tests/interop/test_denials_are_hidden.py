@@ -31,7 +31,6 @@ def recorded_tries_for_a_backup(world, beside_a_stale_client):
     return sum("/v1/backup" in entry["request"] for entry in denials(site))
 
 
-@pytest.mark.known_bug("GD9", "recorded_tries_for_a_backup")
 def test_another_clients_wrong_token_hides_no_denial(world):
     assert recorded_tries_for_a_backup(world, beside_a_stale_client=True) == 10
 
@@ -40,7 +39,6 @@ def test_control_with_no_other_client(world):
     assert recorded_tries_for_a_backup(world, beside_a_stale_client=False) == 10
 
 
-@pytest.mark.known_bug("GD9", r".former-admin. in str\(denials\(site\)\)")
 def test_a_revoked_token_is_named(world):
     site = Site(world, hosts=1, io_nodes=1)
     former_admin = Api(site, new_token(site, "former-admin", "admin"))

@@ -36,7 +36,6 @@ def failed_scrapes_for_billing(world, floods):
     return failures
 
 
-@pytest.mark.known_bug("GD18", "failed_scrapes_for_billing")
 def test_one_tokens_scrapes_fail_none_of_anothers(world):
     assert failed_scrapes_for_billing(world, floods=True) == []
 

@@ -40,7 +40,6 @@ def apply_beside_uploads(world, uploads):
     return result.stderr
 
 
-@pytest.mark.known_bug("GD18", "apply_beside_uploads")
 def test_one_tokens_uploads_fail_no_change_of_anothers(world):
     assert apply_beside_uploads(world, 2) == ""
 

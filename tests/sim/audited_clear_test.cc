@@ -1,6 +1,5 @@
 // A clear is recorded before the owner is asked, and the owner may be out of the leader's reach.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -9,7 +8,6 @@ namespace {
 class AuditedClear : public SeatsTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(AuditedClear, IsRecordedAsDoneOnlyIfItWas) {
-  const KnownBug bug("KN31", "the audit log has another count", GetParam());
   start_customers();
   if (GetParam()) cut(holder_of("owner"), site.controllers());
   call("POST", customer + "/clear", {{"peer", lab_config()["neighbours"][0]["address"]}});
@@ -19,6 +17,7 @@ TEST_P(AuditedClear, IsRecordedAsDoneOnlyIfItWas) {
     return entry["status"] == 200 && entry["request"].get<std::string>().find("/clear") != std::string::npos;
   });
   EXPECT_EQ(resets(), static_cast<uint64_t>(recorded)) << "the audit log has another count";
+  EXPECT_EQ(entries.back().at("status"), GetParam() ? 202 : 200);
 }
 
 INSTANTIATE_TEST_SUITE_P(Owners, AuditedClear, testing::Bool(),

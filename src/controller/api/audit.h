@@ -17,9 +17,16 @@ std::string summary_of(const RevisionRecord& revision);
 
 class Audit {
  public:
+  // The status of a change that a node has been asked to make, and has not said that it has made.
+  static constexpr int kPassedOn = 202;
+
   Audit(Ledger& ledger, const Stored& stored);
 
-  void add(Time now, const AuditRecord& record);
+  // Returns its sequence number, or zero for a denial that is left out.
+  uint64_t add(Time now, const AuditRecord& record);
+
+  // For a record with kPassedOn, once the node has answered.
+  void settle(uint64_t sequence, int status, std::string_view remark);
 
   // Puts a backup's records before those that a blank site has made.
   void restore(const std::map<uint64_t, AuditRecord>& earlier);
@@ -33,16 +40,27 @@ class Audit {
  private:
   enum class Kind : uint8_t { change, capture, denial, refusal };
 
+  // The sequence numbers of one kind, the oldest first.
+  struct Kept {
+    std::deque<uint64_t> latest;
+    // By token. Whoever has the most of these loses one first, so a flood pushes out only its sender's own.
+    std::map<std::string, std::deque<uint64_t>> earlier;
+    size_t earlier_count = 0;
+  };
+
   static Kind kind_of(const AuditRecord& record);
   [[nodiscard]] uint64_t next_sequence() const { return records_.empty() ? 1 : records_.rbegin()->first + 1; }
+  [[nodiscard]] bool is_within_ration(Time now, const AuditRecord& denial);
   void store(uint64_t sequence, const AuditRecord& record);
+  void keep(uint64_t sequence);
 
   Ledger& ledger_;
   std::map<uint64_t, AuditRecord> records_;
 
   // Apart, so that a flood of one kind cannot push out another.
-  std::map<Kind, std::deque<uint64_t>> kept_;
-  std::map<std::string, TokenBucket> denied_;  // by token, so that one cannot hide another's
+  std::map<Kind, Kept> kept_;
+  // By token and address, so that one client cannot hide another's.
+  std::map<std::pair<std::string, std::string>, TokenBucket> denied_;
   std::map<std::pair<CustomerId, std::string>, Time> capturing_until_;
 };
 

@@ -42,6 +42,11 @@ void turn_away(LeaderState& leader, const Request& request, Response response, c
   reply_behind_changes(leader, std::move(response), reply);
 }
 
+void refuse_token(LeaderState& leader, Request& request, const Error& why, const Reply& reply) {
+  request.caller = leader.tokens.holder_of(request.token);
+  turn_away(leader, request, unauthenticated(why.message), reply);
+}
+
 // Answers the request if it is not allowed. A customer learns nothing of whether another exists.
 bool is_allowed(const Call& call, Access needed, const Reply& reply) {
   const Principal& caller = call.request.caller;
@@ -145,7 +150,7 @@ void FrontDesk::admit(Request request, Reply reply) {
   if (leader_.tokens.awaits_nodes())
     return reply(refused("etcd has lost writes, and the leader has yet to hear the nodes; try again"));
   const auto caller = leader_.tokens.authenticate(request.token);
-  if (!caller) return turn_away(leader_, request, unauthenticated(caller.error().message), reply);
+  if (!caller) return refuse_token(leader_, request, caller.error(), reply);
   reply = [reply = std::move(reply)](Response response) {
     response.authenticated = true;
     reply(std::move(response));
@@ -171,7 +176,7 @@ void FrontDesk::seat(Visit visit) {
 
 bool FrontDesk::serve_again(Visit& visit, SharedAnswers* shared) {
   const auto caller = leader_.tokens.authenticate(visit.request.token);
-  if (!caller) turn_away(leader_, visit.request, unauthenticated(caller.error().message), visit.reply);
+  if (!caller) refuse_token(leader_, visit.request, caller.error(), visit.reply);
   return !caller || serve(visit, shared);
 }
 

@@ -86,12 +86,18 @@ Result<Json, Response> read_clear(const Call& call, const Customer& customer) {
 }
 
 // Once the owner has been asked, no failure may say that nothing was done.
-Reply adding_receipt(LeaderState& leader, const Request& request, Ticket ticket, Reply reply) {
-  return [&leader, request, ticket, reply = std::move(reply)](Response answer) {
+Reply recording_outcome(LeaderState& leader, const Request& request, Ticket ticket, uint64_t audited_as,
+                        Reply reply) {
+  return [&leader, request, ticket, audited_as, reply = std::move(reply)](Response answer) {
     if (answer.status == 503)
       return reply(outcome_unknown("no owner has said whether it has cleared; repeat the request"));
-    if (answer.status != 200 || leader.cell.ledger.is_resigning() || leader.receipts.check(ticket, request))
-      return reply(std::move(answer));
+    if (leader.cell.ledger.is_resigning()) return reply(std::move(answer));
+    const std::optional<Response> earlier = leader.receipts.check(ticket, request);
+    if (earlier && earlier->status == 200) return reply(std::move(answer));  // a repeat, which did nothing
+    const Json result = parse_shallow(answer.body);
+    const bool cleared_none = result.contains("cleared") && result["cleared"] == 0;
+    leader.audit.settle(audited_as, answer.status, cleared_none ? " cleared=none" : "");
+    if (answer.status != 200 || earlier) return reply(std::move(answer));
     leader.receipts.add(ticket, request, answer);
     leader.cell.ledger.then([reply, answer = std::move(answer)](Outcome /*either way*/) { reply(answer); });
   };
@@ -158,7 +164,8 @@ Answer set_shutdown(const Call& call, bool shutdown) {
 Answer disable(const Call& call) { return set_shutdown(call, true); }
 Answer enable(const Call& call) { return set_shutdown(call, false); }
 
-// The audit record is committed before the owner hears of the clear, so no clear goes unrecorded.
+// The audit record is committed before the owner hears of the clear, so no clear goes unrecorded. It says
+// "done" only once the owner has.
 void clear(const Call& call, Reply reply) {
   LeaderState& leader = call.leader;
   const auto refuse = [&](Response refusal) {
@@ -176,14 +183,17 @@ void clear(const Call& call, Reply reply) {
   const auto arguments = read_clear(call, *customer);
   if (!arguments) return refuse(arguments.error());
 
-  Response accepted{.summary = fmt::format("peer={} kind={}", arguments->value("peer", "all"),
+  Response accepted{.status = Audit::kPassedOn,
+                    .summary = fmt::format("peer={} kind={}", arguments->value("peer", "all"),
                                            arguments->value("kind", ""))};
   if (arguments->contains("message")) accepted.summary += " message=" + arguments->value("message", "");
-  leader.audit.add(call.cell().now(), describe(call.request, accepted, leader.options.wall_clock()));
-  call.cell().ledger.then([&leader, request = call.request, id = customer->id, ticket = *ticket,
+  const uint64_t audited_as =
+      leader.audit.add(call.cell().now(), describe(call.request, accepted, leader.options.wall_clock()));
+  call.cell().ledger.then([&leader, request = call.request, id = customer->id, ticket = *ticket, audited_as,
                            arguments = to_text(*arguments), reply = std::move(reply)](Outcome outcome) {
     if (outcome != Outcome::committed) return reply(refused("the leader is changing; try again"));
-    leader.queries.command(request, id, "clear", arguments, adding_receipt(leader, request, ticket, reply));
+    leader.queries.command(request, id, "clear", arguments,
+                           recording_outcome(leader, request, ticket, audited_as, reply));
   });
 }
 

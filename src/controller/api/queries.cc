@@ -98,6 +98,7 @@ std::optional<Response> Queries::check_room(const Principal& caller) const {
   size_t own = 0;
   size_t alike = 0;
   for (const auto& [id, query] : open_) {
+    if (query.command) continue;  // the API's server limits each token's changes
     own += query.caller == caller;
     alike += is_customer(query.caller) == is_customer(caller);
   }

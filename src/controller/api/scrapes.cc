@@ -6,7 +6,8 @@ namespace perch::controller {
 namespace {
 
 constexpr Duration kPageTimeout = 3s;
-constexpr size_t kMaxOpen = 8;
+constexpr size_t kMaxOpenOfAToken = 8;
+constexpr size_t kMaxOpen = 2 * kMaxOpenOfAToken;
 constexpr size_t kMaxBytes = 128 << 20;  // of one scrape; a row takes some 50
 
 }  // namespace
@@ -16,6 +17,10 @@ Scrapes::~Scrapes() {
 }
 
 void Scrapes::start(const Request& request, Role counted_by, const Customer* only, Reply reply) {
+  if (std::ranges::count(open_, request.caller, &Scrape::caller) == kMaxOpenOfAToken) {
+    return reply(rate_limited(fmt::format("token {} may have {} scrapes under way; try again",
+                                          request.caller.name, kMaxOpenOfAToken)));
+  }
   if (open_.size() == kMaxOpen) return reply(refused("too many scrapes are under way; try again"));
   Scrape& scrape = open_.emplace_back(Scrape{{}, request.caller, request.abandoned, std::move(reply)});
   scrape.question.set_id(queries_.next_id());

@@ -147,6 +147,11 @@ Result<Principal> Tokens::authenticate(std::string_view token) const {
       record.holder.name, advice);
 }
 
+Principal Tokens::holder_of(std::string_view token) const {
+  const auto found = records_.find(security::hash_token(token));
+  return found == records_.end() ? Principal{} : found->second.holder;
+}
+
 // By id, so that a new customer with an old one's name is not open to the old one's token.
 bool Tokens::allows(const Principal& caller, Access needed, const std::string& customer) const {
   if (caller.access != Access::customer)

@@ -41,6 +41,9 @@ class Tokens {
 
   [[nodiscard]] Result<Principal> authenticate(std::string_view token) const;
 
+  // Whose it is or was, whether or not it works. Nameless if the site does not know.
+  [[nodiscard]] Principal holder_of(std::string_view token) const;
+
   // `customer` is the one that the request is about, if any.
   [[nodiscard]] bool allows(const Principal& caller, Access needed, const std::string& customer) const;
 
