@@ -938,6 +938,7 @@ components:
         shadows: *count
         standbys: *count
         gates: *count
+        borders: {type: array, items: *text, description: "Those with a part on the node. The four counts above leave them out."}
         holds: *count
         routes: *count
         packets_per_s: *count
@@ -972,6 +973,7 @@ components:
         remaining: *count
         holds: *count
         moved_aside: *count
+        more_blocked: {type: integer, description: Customers beyond those that `blocked` lists}
         for_patch: *flag
         blocked:
           type: array
@@ -1156,6 +1158,7 @@ components:
       required: [name, vni, addresses, mtu]
       properties:
         disabled: *flag
+        why_disabled: {type: string, description: "From the history, while that has it. Not for a customer's token."}
         name: *text
         vni: *count
         vlan: *count

@@ -108,7 +108,8 @@ void nodes(const Arguments& arguments) {
               {"BUILD", "build"},
               {"FORMATS", formats},
               {"DRAIN", "drain/state"},
-              {"FAST-PATH", fast_path}});
+              {"FAST-PATH", fast_path},
+              {"BORDERS", "borders"}});
 }
 
 void get_customers(const Arguments& arguments) {

@@ -10,7 +10,30 @@
 namespace perch::controller {
 namespace {
 
-void add_circuits(const config::Customer& customer, Json& rows) {
+constexpr std::string_view kCircuit = "circuit ";
+
+using Reasons = std::map<std::string, std::string>;  // by circuit
+
+// A circuit's config has no place for the text of `perch disable`, so it is in the revision's comment.
+Reasons reasons_in(const History& history, const config::Customer& customer) {
+  Reasons reasons;
+  for (const auto& [revision, record] : history.revisions()) {
+    const Signature& signature = record.signature;
+    std::string_view comment = signature.comment;
+    if ((signature.action != "disable" && signature.action != "enable") || !comment.starts_with(kCircuit) ||
+        std::ranges::count(record.changed, customer.name) == 0)
+      continue;
+    comment.remove_prefix(kCircuit.size());
+    const size_t colon = comment.find(": ");
+    const std::string circuit(comment.substr(0, colon));
+    reasons.erase(circuit);
+    if (signature.action == "disable" && colon != std::string_view::npos)
+      reasons[circuit] = fmt::format("{} (revision {})", comment.substr(colon + 2), raw(revision));
+  }
+  return reasons;
+}
+
+void add_circuits(const config::Customer& customer, const Reasons& reasons, Json& rows) {
   for (const config::Circuit& circuit : customer.circuits) {
     if (!circuit.shutdown) continue;
     Json addresses = Json::array();
@@ -20,6 +43,7 @@ void add_circuits(const config::Customer& customer, Json& rows) {
                     {"mtu", circuit.mtu},
                     {"disabled", true}});
     config::add_circuit_key(rows.back(), circuit.vni);
+    if (reasons.contains(circuit.name)) rows.back()["why_disabled"] = reasons.at(circuit.name);
   }
 }
 
@@ -59,18 +83,23 @@ void add_peers(const config::Customer& customer, const std::optional<IpAddress>&
 
 }  // namespace
 
-Reply adding_disabled_rows(std::shared_ptr<const CustomerRecord> customer, const std::string& what,
-                           const std::string& peer, Reply reply) {
+Reply adding_disabled_rows(const Call& call, std::shared_ptr<const CustomerRecord> customer, Reply reply) {
+  const std::string& what = call.names[1];
   if ((what != "circuits" && what != "peers") ||
       std::ranges::none_of(customer->config.circuits, &config::Circuit::shutdown))
     return reply;
-  return [customer = std::move(customer), what, peer, reply = std::move(reply)](Response response) {
+  // A customer's own token may not read the history.
+  const Reasons reasons = call.request.caller.access == Access::customer
+                              ? Reasons{}
+                              : reasons_in(call.leader.catalog.history(), customer->config);
+  return [customer = std::move(customer), what, peer = call.argument("peer"), reasons,
+          reply = std::move(reply)](Response response) {
     if (response.status != 200) return reply(std::move(response));
-    reply(deferred([customer, what, peer, response = std::move(response)] {
+    reply(deferred([customer, what, peer, reasons, response = std::move(response)] {
       Json page = parse_shallow(response.render ? response.render() : response.body);
       if (!page.contains(what) || !page[what].is_array() || page.contains("next")) return page;
       if (what == "circuits") {
-        add_circuits(customer->config, page[what]);
+        add_circuits(customer->config, reasons, page[what]);
       } else {
         add_peers(customer->config, IpAddress::parse(peer), page[what]);
       }

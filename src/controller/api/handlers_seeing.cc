@@ -90,7 +90,7 @@ void show(const Call& call, Reply reply) {
     if (!limit) return reply(invalid({"limit", "must be a number"}));
     arguments["limit"] = *limit;
   }
-  reply = adding_disabled_rows(customer->stored, call.names[1], call.argument("peer"), std::move(reply));
+  reply = adding_disabled_rows(call, customer->stored, std::move(reply));
   if (call.names[1] == "circuits") reply = adding_counters(call, customer->id, std::move(reply));
   if (call.names[1] == "trace")
     reply = adding_evpn_step(call.cell(), *customer, call.argument("circuit"), std::move(reply));

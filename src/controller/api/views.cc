@@ -197,14 +197,18 @@ Json node_view(const LeaderState& leader, const Node& node) {
   size_t standbys = 0;
   uint64_t routes = 0;
   uint64_t packets_per_s = 0;
+  std::set<std::string> borders;
   for (const CustomerId id : node.customers) {
     const Customer& customer = cell.customers.at(id);
-    if (customer.is_border()) continue;
+    const Link* link = customer.link(node.process());
+    if (link && link->replica) routes += link->replica->routes();
+    if (customer.is_border()) {
+      borders.insert(customer.name());
+      continue;
+    }
     Company company = seated(customer);
     for (const Seat seat : kSeats) seats[seat] += company[seat] && *company[seat] == node.process() ? 1 : 0;
     if (const Process* standby = standby_of(customer); standby && *standby == node.process()) ++standbys;
-    const Link* link = customer.link(node.process());
-    if (link && link->replica) routes += link->replica->routes();
     if (!node.up) continue;  // its last rates say nothing of the present
     if (link && link->replica) packets_per_s += link->replica->packets_per_s();
     if (link && link->gate) packets_per_s += link->gate->packets_per_s();
@@ -230,6 +234,7 @@ Json node_view(const LeaderState& leader, const Node& node) {
             {"counters", node.counters}};
   if (node.record.role == Role::io)
     view.update({{"table_bytes", node.table_bytes}, {"table_capacity_bytes", node.table_capacity_bytes}});
+  if (!borders.empty()) view["borders"] = borders;
   view["group"] = node.group;
   if (node.capacity_pps != 0) view["capacity_pps"] = node.capacity_pps;
   if (!node.fast_path.empty()) view["fast_path"] = node.fast_path;
@@ -269,6 +274,8 @@ Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progres
   Json view{{"node", node.name()},        {"state", to_string(progress.state)},
             {"total", progress.total},    {"remaining", progress.remaining},
             {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  if (progress.blocked.size() > kMaxBlockersShown)
+    view["more_blocked"] = progress.blocked.size() - kMaxBlockersShown;
   for (const LostSessions& lost : progress.lost_sessions)
     view["lost_sessions"].push_back(
         {{"customer", lost.customer}, {"before", lost.before}, {"now", lost.now}});
