@@ -32,6 +32,7 @@ export const customerLink = (site, name) => name && html`<a href="${url("site", 
 export const nodeLink = (site, name) => (name ? html`<a href="${url("site", site.name, "node", name)}">${name}</a>` : "–");
 export const crumbs = (site, ...rest) => html`<nav class="crumbs"><a href="#/">Fleet</a> / ${siteLink(site)}${rest.map((part) => html` / ${part}`)}</nav>`;
 
+export const isBorder = (name) => name.startsWith("border:");
 export const customerApi = (name) => `/v1/customers/${encodeURIComponent(name)}`;
 export const statusOf = (site) => feed(site, "/v1/status");
 export const userOf = (site) => feed(site, "/v1/whoami", { interval: 3000 });
