@@ -16,29 +16,30 @@ void GateWatch::on_announcement(Time now, Endpoint from) {
   grace_ends_ = now + kGrace;
 }
 
-uint32_t GateWatch::on_contested_frame(Time now, Endpoint from) {
+GateWatch::Late GateWatch::on_contested_frame(Time now, Endpoint from) {
   if (gate_.node == Endpoint{}) {
     gate_ = {from, now};
-    return 0;
+    return {};
   }
   if (from == gate_.node) {
     const bool was_away = now - std::exchange(gate_.heard, now) > kGrace;
-    if (!was_away && now - visitor_->since <= kGrace) return 0;
-    const uint32_t frames = std::exchange(visitor_, std::nullopt)->frames;
-    return was_away ? 0 : frames;
+    if (!was_away && now - visitor_->spoke.first <= kGrace) return {};
+    const Late spoke = std::exchange(visitor_, std::nullopt)->spoke;
+    return was_away ? Late{} : spoke;
   }
   if (from == replaced_.node && now - replaced_.heard < kGrace) {
     replaced_.heard = now;
-    return now > grace_ends_ ? 1 : 0;
+    return now > grace_ends_ ? Late{1, now, now} : Late{};
   }
-  if (now <= grace_ends_) return 0;
-  if (!visitor_ || visitor_->node != from) visitor_ = Visitor{from, now};
-  ++visitor_->frames;
-  if (now - visitor_->since > kGrace) {
+  if (now <= grace_ends_) return {};
+  if (!visitor_ || visitor_->node != from) visitor_ = Visitor{from, {.first = now}};
+  ++visitor_->spoke.frames;
+  visitor_->spoke.last = now;
+  if (now - visitor_->spoke.first > kGrace) {
     replaced_ = std::exchange(gate_, {from, now});
     visitor_.reset();
   }
-  return 0;
+  return {};
 }
 
 }  // namespace perch::lab

@@ -15,16 +15,22 @@ namespace perch::lab {
 
 class GateWatch {
  public:
+  struct Late {
+    uint32_t frames = 0;
+    Time first{};
+    Time last{};
+  };
+
   void on_announcement(Time now, Endpoint from);
 
   [[nodiscard]] bool is_contested(Endpoint from) const { return from != gate_.node || visitor_; }
 
-  // Returns how many frames this one shows to have been late.
-  uint32_t on_frame(Time now, Endpoint from) {
+  // Returns the frames that this one shows to have been late.
+  Late on_frame(Time now, Endpoint from) {
     if (is_contested(from)) [[unlikely]]
       return on_contested_frame(now, from);
     gate_.heard = now;
-    return 0;
+    return {};
   }
 
  private:
@@ -34,11 +40,10 @@ class GateWatch {
   };
   struct Visitor {
     Endpoint node;
-    Time since{};
-    uint32_t frames = 0;
+    Late spoke;
   };
 
-  uint32_t on_contested_frame(Time now, Endpoint from);
+  Late on_contested_frame(Time now, Endpoint from);
 
   Speaker gate_;
   Speaker replaced_;

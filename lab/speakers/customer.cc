@@ -121,10 +121,14 @@ void Customer::on_peer_polled(Time now, PeerIndex peer) {
   routes_.set_arriving(false);
 }
 
-void Customer::note_late_frames(Time now, uint32_t frames) {
-  context_.recorder.incident(
-      Incident::Kind::late_frame, plan_.index, now,
-      [&] { return fmt::format("{} frames came from a gate that had been replaced", frames); }, frames);
+// Both ends are dated, as the verdict allows late frames only near a gate's waking.
+void Customer::note_late_frames(const GateWatch::Late& late) {
+  const auto evidence = [&] {
+    return fmt::format("{} frames came from a gate that had been replaced", late.frames);
+  };
+  context_.recorder.incident(Incident::Kind::late_frame, plan_.index, late.first, evidence, 1);
+  if (late.frames > 1)
+    context_.recorder.incident(Incident::Kind::late_frame, plan_.index, late.last, evidence, late.frames - 1);
 }
 
 void Customer::add_progress(Progress& progress) const {

@@ -18,8 +18,8 @@ class Customer {
     if (gate != common_gate_) [[unlikely]]
       learn_gate(arrived, peer, gate);
     if (announcement) gates_.on_announcement(now, gate);
-    if (const uint32_t late = gates_.on_frame(now, gate)) [[unlikely]]
-      note_late_frames(now, late);
+    if (const GateWatch::Late late = gates_.on_frame(now, gate); late.frames != 0) [[unlikely]]
+      note_late_frames(late);
   }
 
   // Whether learn() would do no more than note the time.
@@ -84,7 +84,7 @@ class Customer {
   [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }
   void learn_gate(Time arrived, PeerIndex peer, Endpoint gate);
   void forget_old_lapses(Time now);
-  void note_late_frames(Time now, uint32_t frames);
+  void note_late_frames(const GateWatch::Late& late);
 
   ShardContext& context_;
   const CustomerPlan& plan_;

@@ -18,7 +18,6 @@ load: {pps: 40000, framing: plain, sizes: 200}
 
 
 @pytest.mark.parametrize("fault, times", [("pause", 28), ("kill", 8)], ids=["pauses", "control"])
-@pytest.mark.known_bug("LD9", r"\[each for each in report\[.violations.\] if each\[.promise.\]")
 def test_one_late_batch_is_no_second_owner(tmp_path, fault, times):
     steps = "".join(f'  - {{at_s: {2 + 6 * i}, {fault}: ["io-of:busy-0"], for_s: 2.5}}\n' for i in range(times))
     report = lab_run.play(tmp_path, f"{SCENARIO}steps:\n{steps}run_s: {2 + 6 * times}\n")

@@ -655,7 +655,7 @@ TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
   const auto speak = [&](std::initializer_list<Endpoint> nodes, Duration time) {
     uint32_t late = 0;
     for (const Time end = now + time; now < end; now += 100ms) {
-      for (const Endpoint node : nodes) late += watch.on_frame(now, node);
+      for (const Endpoint node : nodes) late += watch.on_frame(now, node).frames;
     }
     return late;
   };
@@ -666,6 +666,21 @@ TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {
   EXPECT_EQ(speak({kFirst}, 3s), 0);
   watch.on_announcement(now, kSecond);
   EXPECT_EQ(speak({kSecond, kFirst}, 1500ms), 4);
+}
+
+TEST(GateWatch, DatesAVisitorsFramesByWhenTheyCame) {
+  constexpr Endpoint kGate{{1}, 4789};
+  constexpr Endpoint kVisitor{{2}, 4789};
+  GateWatch watch;
+  const Time woke{1h};
+  watch.on_frame(woke, kGate);
+  watch.on_frame(woke + 1ms, kVisitor);
+  watch.on_frame(woke + 700ms, kVisitor);
+  watch.on_frame(woke + 800ms, kGate);
+  const GateWatch::Late late = watch.on_frame(woke + 1100ms, kGate);
+  EXPECT_EQ(late.frames, 2);
+  EXPECT_EQ(late.first, woke + 1ms);
+  EXPECT_EQ(late.last, woke + 700ms);
 }
 
 TEST_F(Checker, TellsAChangeOfGateFromLateFrames) {
