@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -141,13 +140,16 @@ INSTANTIATE_TEST_SUITE_P(With, VpnRoute, ::testing::ValuesIn(offers()),
                          [](const auto& each) { return each.param.name; });
 
 TEST(VpnRouteWithoutTheBottomBit, IsUsedThoughItsRdLooksLikeALabel) {
-  const KnownBug bug("KN23", "lost with the RD 0001 0b000001 0005");
-  for (const char* rd : {"0001 0a000001 0005", "0001 0b000001 0005"}) {
+  for (const std::string rd :
+       {"0001 0a000001 0005", "0001 0b000001 0005", "0001 cb000101 0005", "0000 fd00 00000005"}) {
     Sim sim;
     sim.start();
     sim.reflector(0).send(announcement({.labels = "000640", .rd = rd}, prefix("20.0.2.0/24")));
     sim.settle();
     EXPECT_TRUE(sim.ce(0).routes.contains(prefix("20.0.2.0/24"))) << "lost with the RD " << rd;
+    sim.reflector(0).send(withdrawal("000640" + rd, prefix("20.0.2.0/24")));
+    sim.settle();
+    EXPECT_FALSE(sim.ce(0).routes.contains(prefix("20.0.2.0/24"))) << "kept with the RD " << rd;
   }
 }
 
