@@ -1,13 +1,15 @@
-# A customer with the RD of another vendor's PE hides that PE's route from another tenant, if its own is the better
+# A customer with the RD of another vendor's PE hid that PE's route from another tenant, if its own was the better
 
-Bug YD2. Open. Effect: routing.
+Bug YD2. Fixed. Effect: routing.
 
 **Found by** an independent test of the fixes to the borders, YD2.
 
 **How it showed.** The other tenant's branch had no route after 20 s, and the status had no problem.
 
-**Cause.** A border sends a client only the best path of each RD and prefix. So the customer never sees the stranger's, and keeps the RD.
+**Cause.** A border sent a client only the best path of each RD and prefix. So the customer never saw the stranger's, and kept the RD.
 
-**Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
+**Fix.** A client whose route hides one that it does not import is sent that route, and then its withdrawal. It then [leaves the RD](colliding-rds.md).
 
-**Test.** `tests/interop/test_customer_first_hides_another_pe.py`. No fix has been tried.
+**Test.** `Sites.ACustomerWhoseRoutesHideAllOfAStrangersLeavesTheirRd` and `tests/interop/test_customer_first_hides_another_pe.py`.
+
+**Cost.** Two UPDATEs for each hidden record of up to 64 prefixes, only to a client that shares an RD.

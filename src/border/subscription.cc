@@ -57,6 +57,32 @@ class UpdatePacker {
   size_t paths_ = 0;
 };
 
+// A client is sent such routes only because it shares their RD.
+bool is_stranger(const Filter& filter, const Source::Kind& kind) {
+  return filter.is_client && filter.passes(kind) && !filter.names_a_target_of(kind);
+}
+
+bool may_concern(const Filter& filter, const Source& source) {
+  return source.best_routes != 0 || (source.routes != 0 && is_stranger(filter, source.kind));
+}
+
+// A client whose route hides a stranger's leaves the RD once it has seen one. It is withdrawn at once, as no
+// later change of an alternate is passed on.
+void show_hidden_route(TableKey key, const RdTable& table, Record alternate, Ipv4Address client,
+                       Buffer& out) {
+  Buffer hidden;
+  routing::for_each_packed(key.family, alternate.prefixes, [&](const Prefix& prefix) {
+    if (hidden.empty() && table.source(table.records_of(prefix).front().source).kind.peer == client)
+      hidden = routing::packed({&prefix, 1});
+  });
+  if (hidden.empty()) return;
+  alternate.prefixes = hidden;
+  UpdatePacker packer(key, table, out);
+  packer.add(alternate);
+  packer.finish();
+  withdraw(key, hidden, out);
+}
+
 }  // namespace
 
 // Routes go from a client to all other peers, and from any other peer to clients (RFC 4456, 6).
@@ -64,9 +90,12 @@ bool Filter::passes(const Source::Kind& kind) const {
   if (kind.peer == peer || (!kind.from_client && !is_client) || targets.empty()) return false;
   if (is_client ? kind.only_outside : kind.only_inside) return false;
   if ((only_external && !kind.external) || (kind.long_lived_stale && !takes_long_lived_stale)) return false;
-  return targets.front() == kEveryTarget || std::ranges::any_of(kind.targets, [&](Target target) {
-           return std::ranges::binary_search(targets, target);
-         });
+  return targets.front() == kEveryTarget || names_a_target_of(kind);
+}
+
+bool Filter::names_a_target_of(const Source::Kind& kind) const {
+  return std::ranges::any_of(kind.targets,
+                             [&](Target target) { return std::ranges::binary_search(targets, target); });
 }
 
 void Filter::add(Target target) {
@@ -95,7 +124,7 @@ bool Subscription::wake(RecordNumber end_of_log) {
 
 void Subscription::set_filter(Filter filter, const RdTable& table) {
   const auto differs = [&](const Source& source) {
-    return source.best_routes != 0 && filter.passes(source.kind) != filter_.passes(source.kind);
+    return may_concern(filter, source) && filter.passes(source.kind) != filter_.passes(source.kind);
   };
   if (std::ranges::any_of(table.sources(), differs)) rewind();
   filter_ = std::move(filter);
@@ -154,7 +183,7 @@ std::pair<RecordNumber, RecordNumber> Subscription::records_of_concern(const RdT
   RecordNumber first = table.end();
   RecordNumber last = 0;
   for (const Source& source : table.sources()) {
-    if (source.best_routes == 0 || source.last_record < cursor_) continue;
+    if (!may_concern(filter_, source) || source.last_record < cursor_) continue;
     if (!filter_.passes(source.kind) && !(earlier_ && earlier_->filter.passes(source.kind))) continue;
     first = std::min(first, std::max(cursor_, source.first_record));
     last = std::max(last, source.last_record);
@@ -175,8 +204,13 @@ Sent Subscription::send(TableKey key, const RdTable& table, size_t most_prefixes
     if (cursor_ > range.second) return false;
     if (prefixes >= most_prefixes || out.size() >= most_bytes || ++records > kMostRecordsInATurn)
       return false;
-    if (record.rank == Record::Rank::alternate) return true;
     const Source::Kind& kind = table.source(record.source).kind;
+    if (record.rank == Record::Rank::alternate) {
+      if (!is_stranger(filter_, kind)) return true;
+      records += count_packed(record.prefixes);
+      show_hidden_route(key, table, record, filter_.peer, out);
+      return true;
+    }
     const bool passes = filter_.passes(kind);
     if (passes ? !is_due(record, kind) : !may_hold(kind, record.since)) return true;
     prefixes += count_packed(record.prefixes);

@@ -28,6 +28,7 @@ struct Filter {
   Targets targets;
 
   [[nodiscard]] bool passes(const Source::Kind& kind) const;
+  [[nodiscard]] bool names_a_target_of(const Source::Kind& kind) const;
   void add(Target target);
   void remove(Target target);
 };

@@ -17,6 +17,21 @@ TEST_F(Sites, RoutesGoOnlyWhereTheirTargetIsImported) {
   EXPECT_EQ(seen_outside()["received"], 2 * kRoutes);
 }
 
+TEST_F(Sites, ACustomerWhoseRoutesHideAllOfAStrangersLeavesTheirRd) {
+  const config::Customer hidden = east->config().customer;
+  set_routes(east, 0);
+  run_for(1s);
+  stranger->configure(now, [&](config::Customer& customer) {
+    customer.identity.rd = hidden.identity.rd;
+    customer.static_routes = hidden.static_routes;
+  });
+  run_for(20s);
+  set_routes(east, kRoutes);
+  run_for(5s);
+  EXPECT_EQ(routes_at(west), 2 * kRoutes);
+  EXPECT_EQ(routes_at(stranger), 0);
+}
+
 TEST_F(Sites, ABorderListsItsRoutesAPageAtATime) {
   const auto list = [&](nlohmann::json arguments) {
     std::vector<nlohmann::json> rows;

@@ -12,7 +12,6 @@ PE, SERVERS = "100.64.0.5", "10.1.0.0/16"
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("YD2", "branch.router.prefixes")
 @pytest.mark.parametrize("rd", ["64500:7", "64500:8"], ids=["same_rd", "control_other_rd"])
 def test_the_bank_gets_its_head_offices_route(world, rd):
     with closing(Network(world)) as net:
