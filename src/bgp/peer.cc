@@ -88,6 +88,8 @@ routing::ImportRules Peer::import_rules(const PeerContext& context) const {
     rules.expired_next_hops.addresses = aged_pes_->expired();
     const std::vector<Ipv4Address> silent = std::exchange(rules.silent_next_hops, {});
     std::ranges::set_union(silent, aged_pes_->doubted(), std::back_inserter(rules.silent_next_hops));
+    std::ranges::set_intersection(aged_pes_->doubted(), aged_pes_->dark(),
+                                  std::back_inserter(rules.lost_next_hops));
   }
   // A reflector that was lost soon after another sandbox's restart may have held routes from before that
   // one's fault. Once it is back, that concerns only those which it has not sent again.

@@ -67,6 +67,10 @@ class Peer {
   // After loading, for the config that it was saved with.
   void rebind(const PeerConfig& config) { config_ = config; }
   [[nodiscard]] routing::ImportRules import_rules(const PeerContext& context) const;
+  [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
+  [[nodiscard]] bool has_doubted_pes() const { return aged_pes_ && !aged_pes_->doubted().empty(); }
+  // Returns whether its import rules may have changed.
+  bool set_dark_pes(const std::vector<Ipv4Address>& dark) { return aged_pes_ && aged_pes_->set_dark(dark); }
   // It lingers until its connections have closed.
   void retire(PeerContext& context);
   // Another recovery has begun. `previous_fault` is that of the one which was under way, if any.
@@ -179,7 +183,6 @@ class Peer {
   void withdraw(PeerContext& context, const NlriList& nlri, UpdateSlice& slice);
   [[nodiscard]] std::optional<IpAddress> usable_next_hop(const Announcement& routes) const;
   void read_notices(PeerContext& context, Bytes body);
-  [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
   void expire_aged_pes(PeerContext& context);
   void renumber(PeerContext& context);
   void on_helper_event(PeerContext& context, RestartHelper::Event event);

@@ -196,6 +196,23 @@ void Speaker::set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector
   review_backbone_imports(now);
 }
 
+std::vector<Ipv4Address> Speaker::doubted_pes() const {
+  std::vector<Ipv4Address> all;
+  for (const Peer& peer : peers_) {
+    const std::vector<Ipv4Address> own = peer.doubted_pes();
+    if (own.empty()) continue;
+    const std::vector<Ipv4Address> others = std::exchange(all, {});
+    std::ranges::set_union(others, own, std::back_inserter(all));
+  }
+  return all;
+}
+
+void Speaker::set_dark_pes(Time now, const std::vector<Ipv4Address>& dark) {
+  bool has_changed = false;
+  for (Peer& peer : peers_) has_changed |= peer.set_dark_pes(dark);
+  if (has_changed) review_backbone_imports(now);
+}
+
 void Speaker::review_backbone_imports(Time now) {
   PeerContext context = context_at(now);
   for (Peer& peer : peers_) {

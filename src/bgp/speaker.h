@@ -65,6 +65,10 @@ class Speaker {
   // The other PEs that have stopped answering, and those that have restarted, each in order. Call it every
   // few seconds while there are any.
   void set_silent_pes(Time now, std::vector<SilentPe> silent, std::vector<RestartedPe> restarted = {});
+  // See forwarding/doubted_pes.h. Both lists are in order.
+  [[nodiscard]] bool has_doubted_pes() const { return has_doubted_pes_; }
+  [[nodiscard]] std::vector<Ipv4Address> doubted_pes() const;
+  void set_dark_pes(Time now, const std::vector<Ipv4Address>& dark);
   [[nodiscard]] Time fault() const { return recovery_.fault(); }  // from which it is recovering
 
   // Runs the timers that are due and sends what other calls left to send.
@@ -161,6 +165,7 @@ class Speaker {
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
             awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, shed_pes_.paths,
             shed_pes_.excess_stands_until);
+    archive.advisory(has_doubted_pes_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -216,6 +221,7 @@ class Speaker {
   Recovery recovery_;
   std::vector<SilentPe> silent_pes_;
   std::vector<RestartedPe> restarted_pes_;
+  bool has_doubted_pes_ = false;
   ShedPes shed_pes_;
   InternetGateways internet_gateways_;
   Random random_;

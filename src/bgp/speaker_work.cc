@@ -127,6 +127,7 @@ void Speaker::review(PeerContext& context) {
     for (Peer& peer : peers_) peer.start_export_if_allowed(context);
   }
   review_shed_pes(context);
+  has_doubted_pes_ = std::ranges::any_of(peers_, &Peer::has_doubted_pes);
   review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
   if (now < shed_pes_.excess_stands_until) review_at_ = std::min(review_at_, shed_pes_.excess_stands_until);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);

@@ -30,7 +30,8 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
       forwarder_.links_.pes().watches(packet.source.v4()))
     return refer_to_control(packet.source);
   Buffer body;
-  if (const auto reply = is_from_core ? reply_to_probe(*message, interfaces_.core_address()) : std::nullopt) {
+  if (const auto reply =
+          is_from_core ? wire::reply_to_probe(*message, interfaces_.core_address()) : std::nullopt) {
     if (!meters_.probes.take(now_, kProbeRate)) return Drop::echo_limit;
     message = reply;
     message->body = body = forwarder_.links_.pes().body_of_reply(now_);

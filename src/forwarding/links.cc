@@ -135,7 +135,10 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
   } else if (packet.protocol == wire::Protocol::icmp) {
-    if (const auto reply = in.core ? wire::parse_icmp(packet) : std::nullopt)
+    const auto reply = in.core ? wire::parse_icmp(packet) : std::nullopt;
+    if (!reply) return;
+    doubted_pes_.on_reply(packet.source.v4());
+    if (wire::purpose_of(*reply) == wire::ProbeFor::routing)
       pes_.on_reply(now, packet.source.v4(), reply->body);
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);

@@ -5,8 +5,8 @@
 
 #include "fib/update.h"
 #include "forwarding/bfd_session.h"
+#include "forwarding/doubted_pes.h"
 #include "forwarding/neighbours.h"
-#include "forwarding/pe_watch.h"
 #include "forwarding/router_advertiser.h"
 
 namespace perch::forwarding {
@@ -87,6 +87,11 @@ class Links {
   }
   void note_own_fault(Time fault) { pes_.note_own_fault(fault); }
   [[nodiscard]] const PeWatch& pes() const { return pes_; }
+  void probe_doubted_pes(Time now, std::span<const Ipv4Address> doubted, const routing::RemotePes& in_table,
+                         wire::FrameSink& out) {
+    doubted_pes_.poll(now, doubted, in_table, *interfaces_, neighbours_, out);
+  }
+  [[nodiscard]] const DoubtedPes& doubted_pes() const { return doubted_pes_; }
 
   // As in sandbox::Sandbox. Each leaves something to send, so poll() next.
   void resume(Time now);
@@ -120,6 +125,7 @@ class Links {
   template <class Archive>
   void fields(Archive& a) {
     a(started_, neighbours_, bfd_, bfd_at_, pes_, random_, bfd_changed_, advertiser_);
+    a.advisory(doubted_pes_);
   }
 
  private:
@@ -170,6 +176,7 @@ class Links {
   std::vector<BfdPeer> bfd_;  // by key()
   Time bfd_at_ = kNever;      // no later than any session's deadline
   PeWatch pes_;
+  DoubtedPes doubted_pes_;
   Random random_;
   bool bfd_changed_ = false;  // since take_bfd_down()
   RouterAdvertiser advertiser_;

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kInterval = 3s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kIntervalIfNeverHeard = 60s;
-constexpr Duration kLeastGap = 100ms;  // between polls
-constexpr size_t kMostProbesInAPoll = 80;
 
 // Longer than a failover or a promotion takes. Probes are counted and not timed, so an outage of our own
 // costs one.
@@ -18,39 +16,20 @@ constexpr uint8_t kProbesUntilSilent = 6;
 // A reflector may hold routes from before a fault for 112 s, and we may outlast that reflector by 115 s.
 constexpr Duration kFaultMatters = 230s;
 
-constexpr uint32_t kAsksOfLocalInterface = 0x01;
-constexpr uint32_t kActiveWithIpv4 = 0x06;
+}  // namespace
 
-// An extension (RFC 4884, 7) that names an interface by its address (RFC 8335, 2.1).
-std::array<uint8_t, 16> name_interface(Ipv4Address address) {
-  std::array<uint8_t, 16> body{0x20, 0, 0, 0, 0, 12, 3, 3, 0, 1, 4, 0};
-  store_be(&body[12], address.value);
-  store_be(&body[2], wire::checksum(body));
-  return body;
-}
-
-// Retries take other flows, and so other gateways.
-void probe(Time now, Ipv4Address pe, uint8_t attempt, const Interfaces& interfaces, Neighbours& neighbours,
-           wire::FrameSink& out) {
+void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, const Interfaces& interfaces,
+              Neighbours& neighbours, wire::FrameSink& out) {
   const auto flow = static_cast<uint32_t>(mix(uint64_t{pe.value} << 8 | attempt));
   const auto neighbour = core_neighbour(interfaces, neighbours, pe, flow);
   if (!neighbour) return;
   const auto hop = neighbours.hop_to(interfaces.core(), IpAddress::from(*neighbour));
   if (!hop) return neighbours.resolve(now, interfaces.core(), IpAddress::from(*neighbour));
-  const auto body = name_interface(pe);
-  const wire::IcmpMessage request{wire::kExtendedEchoRequest.ipv4, kAsksOfLocalInterface, body};
+  const wire::PeProbe probe(pe);
+  const wire::IcmpMessage request = probe.message(purpose);
   const wire::IpHeader header{IpAddress::from(interfaces.core_address()), IpAddress::from(pe),
                               wire::Protocol::icmp, 64, wire::kNetworkControl};
   wire::write_icmp(wire::add_ip_frame(out, *hop, header, request.size()), header, request);
-}
-
-}  // namespace
-
-std::optional<wire::IcmpMessage> reply_to_probe(const wire::IcmpMessage& message, Ipv4Address own) {
-  if (message.kind != wire::kExtendedEchoRequest.ipv4 ||
-      !std::ranges::equal(message.body, name_interface(own)))
-    return std::nullopt;
-  return {{wire::kExtendedEchoReply.ipv4, (message.parameter & ~uint32_t{0xff}) | kActiveWithIpv4}};
 }
 
 bool PeWatch::is_silent(const Pe& pe) {
@@ -105,7 +84,7 @@ void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interface
   size_t sent = 0;
   const auto probe_if_due = [&](Pe& pe) {
     if (sent == kMostProbesInAPoll || (pe.probed_at != Time{} && due_at(pe) > now)) return;
-    probe(now, pe.address, pe.unanswered, interfaces, neighbours, out);
+    probe_pe(now, pe.address, wire::ProbeFor::routing, pe.unanswered, interfaces, neighbours, out);
     pe.probed_at = now;
     if (pe.unanswered < kProbesUntilSilent) ++pe.unanswered;
     ++sent;

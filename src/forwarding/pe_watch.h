@@ -9,13 +9,15 @@
 
 #include "forwarding/neighbours.h"
 #include "routing/table.h"
-#include "wire/icmp.h"
+#include "wire/pe_probe.h"
 
 namespace perch::forwarding {
 
 class PeWatch {
  public:
-  static constexpr size_t kMostPes = 32768;  // more than there are customers in all sites
+  static constexpr size_t kMostPes = 32768;     // more than there are customers in all sites
+  static constexpr Duration kLeastGap = 100ms;  // between polls
+  static constexpr size_t kMostProbesInAPoll = 80;
 
   void on_reply(Time now, Ipv4Address from, Bytes body = {});
 
@@ -63,7 +65,8 @@ class PeWatch {
   std::optional<Time> own_fault_;
 };
 
-// The answer to a probe, if that is what `message` is and it asks for `own`.
-std::optional<wire::IcmpMessage> reply_to_probe(const wire::IcmpMessage& message, Ipv4Address own);
+// Each attempt takes another flow, and so other gateways.
+void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, const Interfaces& interfaces,
+              Neighbours& neighbours, wire::FrameSink& out);
 
 }  // namespace perch::forwarding

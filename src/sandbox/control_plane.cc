@@ -189,6 +189,10 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
       links_.probe_pes(now_, in_table, *this);
       speaker_.set_silent_pes(now_, links_.pes().silent(), links_.pes().restarted());
     }
+    if (links_.doubted_pes().next_deadline(speaker_.has_doubted_pes()) <= now_) {
+      links_.probe_doubted_pes(now_, speaker_.doubted_pes(), plane_.table_.remote_pes(), *this);
+      speaker_.set_dark_pes(now_, links_.doubted_pes().dark());
+    }
     poll_links();
     with_bgp([&](auto& bgp) { bgp.poll(now_, *this); });
   }

@@ -31,6 +31,7 @@ class ControlPlane {
   [[nodiscard]] Time next_deadline() const {
     return std::min({last_words_.empty() ? kNever : last_words_.front().due_at, links_.next_deadline(),
                      links_.pes().next_deadline(table_.remote_pes()),
+                     links_.doubted_pes().next_deadline(speaker_.has_doubted_pes()),
                      with_bgp([](const auto& bgp) { return bgp.next_deadline(); })});
   }
   [[nodiscard]] const Progress& progress() const { return progress_; }

@@ -32,7 +32,6 @@ def seconds_of_loss(world, backup_prefix):
         return max(stream.lost, default=0)
 
 
-@pytest.mark.known_bug("YA4", "seconds_of_loss")
 def test_traffic_takes_the_backups_summary_within_seconds(world):
     assert seconds_of_loss(world, "10.5.0.0/16") < 5
 

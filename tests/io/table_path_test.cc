@@ -6,6 +6,8 @@
 #include "../node/wiretap.h"
 #include "io/datapath/dispatcher.h"
 #include "wire/arp.h"
+#include "wire/ip_frame.h"
+#include "wire/pe_probe.h"
 
 namespace perch::io {
 namespace {
@@ -162,6 +164,30 @@ TEST_F(TablePath, AnswersArpForItsOwnAddressOnlyUnderTheLease) {
   EXPECT_EQ(replies_for({own.value + 2}), 0U);
   network.time += 10ms;
   EXPECT_EQ(replies_for(own), 0U) << "it would draw the switch back from the next gate";
+}
+
+TEST_F(TablePath, WithNoHostTellsAnotherPeThatItForwardsButNotThatItRoutes) {
+  const Circuit& core = customer.attachment.core();
+  const auto replies_to = [&](wire::ProbeFor purpose) {
+    const wire::PeProbe probe(core.addresses.front().v4());
+    const wire::IcmpMessage message = probe.message(purpose);
+    const wire::IpHeader header{IpAddress::from(Ipv4Address{0x64410007}), core.addresses.front(),
+                                wire::Protocol::icmp};
+    Buffer frame(wire::kEthernetHeaderBytes + wire::ip_header_bytes(Family::ipv4) + message.size());
+    Writer out(frame);
+    wire::write_ethernet(out, {customer.attachment.mac(), {{2, 0, 0, 0, 0, 9}}, wire::EtherType::ipv4});
+    wire::write_ip(out, header, message.size());
+    wire::write_icmp(out.extend(message.size()), header, message);
+    dispatcher.answer_for_absent_owner(network.time, customer, core,
+                                       {{core.vni, core.switches.front().address}, frame});
+    egress.flush();
+    return std::exchange(network.sent, {}).size();
+  };
+  customer.steering = Kind::closed;
+  EXPECT_EQ(replies_to(wire::ProbeFor::forwarding), 0U);
+  fib.renew(owner, network.time + 10ms);
+  EXPECT_EQ(replies_to(wire::ProbeFor::forwarding), 1U);
+  EXPECT_EQ(replies_to(wire::ProbeFor::routing), 0U);
 }
 
 TEST_F(TablePath, GivesACapturedCustomerBackToTheKernelIfItOverloadsUserSpace) {

@@ -3,6 +3,7 @@
 #include "io/datapath/outer_header.h"
 #include "io/tables/orphaned_table.h"
 #include "wire/neighbour_replies.h"
+#include "wire/pe_probe.h"
 
 namespace perch::io {
 namespace {
@@ -23,6 +24,15 @@ bool is_own(const Circuit& circuit, const MacAddress& mac, const IpAddress& addr
   return std::ranges::count(circuit.addresses, address) != 0;
 }
 
+void answer_probe(const wire::IpPacket& packet, const wire::Hop& back, wire::FrameSink& out) {
+  const auto probe = packet.family() == Family::ipv4 ? wire::parse_icmp(packet) : std::nullopt;
+  if (!probe || wire::purpose_of(*probe) != wire::ProbeFor::forwarding) return;
+  const auto reply = wire::reply_to_probe(*probe, packet.destination.v4());
+  if (!reply) return;
+  const wire::IpHeader header{packet.destination, packet.source, packet.protocol, 64, packet.traffic_class};
+  wire::write_icmp(wire::add_ip_frame(out, back, header, reply->size()), header, *reply);
+}
+
 // Empty if there is none.
 Buffer reply_to(const wire::Frame& frame, const Circuit& circuit, const MacAddress& mac) {
   const auto ethernet = wire::parse_ethernet(frame.bytes);
@@ -38,6 +48,8 @@ Buffer reply_to(const wire::Frame& frame, const Circuit& circuit, const MacAddre
     if (message && message->type == wire::NdType::solicitation &&
         !(message->mac && message->mac->is_multicast()) && is_own(circuit, mac, message->target))
       wire::add_nd_reply(reply, {frame.port, mac, ethernet->source}, packet->source, message->target);
+  } else if (packet && circuit.is_core && is_own(circuit, mac, packet->destination)) {
+    answer_probe(*packet, {frame.port, mac, ethernet->source}, reply);
   }
   return std::move(reply.bytes);
 }

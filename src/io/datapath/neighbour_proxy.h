@@ -7,7 +7,8 @@
 
 namespace perch::io {
 
-// Does nothing unless the frame asks for one of the sandbox's addresses on that circuit.
+// Does nothing unless the frame asks for one of the sandbox's addresses on that circuit, or is another
+// PE's question whether the sandbox forwards.
 void answer_neighbour_request(Time now, Egress& egress, ForwardingState& customer, const Circuit& circuit,
                               const wire::Frame& frame);
 

@@ -1,0 +1,27 @@
+#pragma once
+
+// The probes that sandboxes send to other PEs: Extended Echo Requests (RFC 8335).
+
+#include "wire/icmp.h"
+
+namespace perch::wire {
+
+// It is the probe's identifier. A sandbox answers both, and a gate that has no host only the second.
+enum class ProbeFor : uint16_t { routing, forwarding };
+
+// Of a probe or its reply.
+inline ProbeFor purpose_of(const IcmpMessage& message) { return ProbeFor(message.parameter >> 16); }
+
+class PeProbe {
+ public:
+  explicit PeProbe(Ipv4Address pe);
+  [[nodiscard]] IcmpMessage message(ProbeFor purpose) const;  // which points into this
+
+ private:
+  std::array<uint8_t, 16> body_{0x20, 0, 0, 0, 0, 12, 3, 3, 0, 1, 4, 0};
+};
+
+// The answer to a probe, if that is what `message` is and it asks for `own`.
+std::optional<IcmpMessage> reply_to_probe(const IcmpMessage& message, Ipv4Address own);
+
+}  // namespace perch::wire
