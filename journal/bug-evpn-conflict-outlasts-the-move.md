@@ -9,11 +9,10 @@ stayed dark.
 
 **Cause.** A gate's mobility sequence is its epoch, which the leaves had outbid. The next gate knows of no rival.
 
-**Fix.** The sequence is the epoch plus an offset, which rises in steps of 65,536 (`src/io/handover/mac_sequence.h`). A new gate starts above every route that it has heard for the address.
-A running gate outbids a leaf after 10 s, and then once a minute at most, so no move is needed any more. The leader passes the offset on to the customer's other I/O nodes.
+**Fix.** A new gate gets above every route that it has heard for the address (`src/io/handover/mac_sequence.h`). A running gate outbids a leaf after 10 s, and then once a minute at most, so no move is needed any more.
 
-**Tried.** On paper: one more than the highest, as in RFC 7432. A gate that has been replaced unawares could then beat its successor. With steps, the successor takes up the same offset and wins by its epoch.
+**Tried.** On paper: one more than the highest, as in RFC 7432. A gate that has been replaced unawares could then beat its successor. An offset to the epoch was built, and [shut out the last release](bug-old-standby-after-an-outbid.md). The epoch itself now rises.
 
 **Test.** `tests/node/evpn_test.cc`: the three whose names begin with `AGate`; `tests/interop/test_evpn_conflict_outlasts_the_move.py`.
 
-**Cost.** One new field each in a gate's report and in its orders. A gate of the last release knows no offset, so its routes lose to those of a newer gate that has had to outbid somebody, for as long as those last.
+**Cost.** One new field each in a gate's report and in its orders.

@@ -31,8 +31,8 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_unheeding_switch(customer.unheeding_switch.value);
   if (const auto its_switch = customer.bypass ? customer.bypass->bypassing_switch() : std::nullopt)
     report.set_bypassing_switch(its_switch->value);
-  report.set_mac_sequence(customer.mac_sequence.epoch);
-  report.set_mac_sequence_offset(customer.mac_sequence.offset);
+  report.set_mac_sequence(customer.mac_sequence.value);
+  report.set_mac_sequence_floor(customer.mac_sequence.floor);
   report.set_rival_vtep(customer.rival_vtep.value);
   report.set_has_ready_shadow(customer.gate.has_ready_shadow());
   report.set_pause_us(static_cast<uint32_t>(customer.gate.last_pause() / 1us));

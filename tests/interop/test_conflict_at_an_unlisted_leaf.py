@@ -47,7 +47,6 @@ def two_leaves(world, is_listed=True):
     return fabric, host, loop_once
 
 
-@pytest.mark.known_bug("YE1", "dark_s")
 @pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "control"])
 def test_the_gate_takes_its_address_back(world, is_listed):
     fabric, host, loop_once = two_leaves(world, is_listed)

@@ -48,7 +48,6 @@ def two_leaves(world, is_listed=True):
     return fabric, host, loop_once
 
 
-@pytest.mark.known_bug("YE2", "dark < 3")
 @pytest.mark.parametrize("loops, is_old", [(True, True), (False, True), (True, False)],
                          ids=["old_standby", "control_no_conflict", "control_new_standby"])
 def test_the_standby_takes_over(world, loops, is_old):

@@ -11,7 +11,6 @@ from world import UNDERLAY, eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("YE3", "the new customer is dark")
 @pytest.mark.parametrize("reflects", [False, True], ids=["no_reflection", "control"])
 def test_a_new_customer_with_a_deleted_ones_mac_address_is_reached(world, reflects):
     fabric = Fabric(world, io_nodes=3)

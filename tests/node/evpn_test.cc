@@ -76,6 +76,17 @@ class EvpnSite final : wire::FrameSink {
     say(message);
   }
 
+  // As the leader does for a gate's floor.
+  void assign_term(Epoch epoch) {
+    proto::FromController order;
+    order.mutable_assign()->set_customer(raw(GateAndHost::kCustomer));
+    const ownership::Members earlier = term_;
+    term_ = {epoch, GateAndHost::kGate, GateAndHost::kHost};
+    ownership::to_proto({term_, {earlier}}, *order.mutable_assign()->mutable_term());
+    for (const GateAndHost::End* end : {&site_.gate, &site_.host})
+      end->node->on_message(kLeader, bytes_of(order.SerializeAsString()));
+  }
+
   // Where a packet by the static route goes.
   std::optional<Place> forward() {
     constexpr MacAddress kSender{{2, 0, 0, 0, 0, 9}};
@@ -107,16 +118,26 @@ class EvpnSite final : wire::FrameSink {
       }
       for (const Buffer& message : std::exchange(site_.gate.network.messages, {})) on_bytes(message);
       site_.run_round();
+      lead();
     }
   }
 
   std::optional<Place> router = Place{kFirst, kLeft};  // which answers for fd00::2
-  uint32_t sequence = 0;                               // of the gate's latest route for the sandbox
+  bool makes_terms = true;
+  uint32_t sequence = 0;  // of the gate's latest route for the sandbox
 
  private:
   static evpn::Route route_of(MacAddress mac, bool with_address) {
     return with_address ? evpn::Route{evpn::Route::Kind::mac_ip, kVni, mac, ip("fd00::2")}
                         : evpn::Route{evpn::Route::Kind::mac, kVni, mac};
+  }
+
+  void lead() {
+    proto::FromController order;
+    order.mutable_lead();
+    for (const GateAndHost::End* end : {&site_.gate, &site_.host})
+      end->node->on_message(kLeader, bytes_of(order.SerializeAsString()));
+    if (makes_terms && Epoch{floor_} > term_.epoch) assign_term(ownership::next_term(Epoch{floor_}));
   }
 
   void say(Bytes bytes) {
@@ -146,6 +167,9 @@ class EvpnSite final : wire::FrameSink {
 
   // The messages to the leader come here too, and are no BGP.
   void on_bytes(Bytes bytes) {
+    if (proto::FromNode message; message.ParseFromString(std::string(text_of(bytes)))) {
+      for (const proto::GateReport& report : message.report().gates()) floor_ = report.mac_sequence_floor();
+    }
     while (bytes.size() >= bgp::kHeaderBytes) {
       const auto header = bgp::decode_header(bytes);
       if (!header) return;
@@ -159,6 +183,9 @@ class EvpnSite final : wire::FrameSink {
 
   CircuitKey circuit_;
   GateAndHost site_;
+  ownership::Members term_{ownership::kFirstEpoch, GateAndHost::kGate, GateAndHost::kHost,
+                           GateAndHost::kOther};
+  uint32_t floor_ = 0;
   std::vector<std::pair<wire::Port, Buffer>> arriving_;
   std::optional<Place> forwarded_to_;
 };
@@ -264,15 +291,20 @@ TEST(BehindEvpn, AGateTakesItsAddressBackFromALeafButTooSeldomToHaveItFrozen) {
   EXPECT_EQ(moves, 4);
 }
 
-TEST(BehindEvpn, AGateBeatsAnEarlierOneThatHasRaisedItsSequenceAndNeverALaterOne) {
-  constexpr uint32_t kRaised = 1 << 16;
-  for (const uint32_t other : {6U, kRaised + 6, 10'000'002U, kRaised}) {
-    EvpnSite site;
-    site.run_for(2s);
-    ASSERT_EQ(site.sequence, 2);
-    site.announce({kSandbox, kOtherGate}, other);
-    site.run_for(20s);
-    EXPECT_EQ(site.sequence > other, other == kRaised) << other;
+// So the next gate wins by its epoch alone, which is all that one of the last release announces.
+TEST(BehindEvpn, AGateOutbidsAnyVtepButOnlyWithTheEpochOfATermThatItHasStarted) {
+  for (const Ipv4Address vtep : {kLeft, kOtherGate}) {
+    for (const uint32_t other : {6U, 65'536U, 10'000'002U}) {
+      EvpnSite site;
+      site.makes_terms = false;
+      site.run_for(2s);
+      site.announce({kSandbox, vtep}, other);
+      site.run_for(20s);
+      EXPECT_EQ(site.sequence, 2);
+      site.assign_term(Epoch{other + 2});
+      site.run_for(1s);
+      EXPECT_EQ(site.sequence, other + 2);
+    }
   }
 }
 

@@ -37,9 +37,8 @@ bool comes_by_fabric(const Cell& cell, const Customer& customer, const std::stri
 Json evpn_step(const Node& gate, const MacAddress& mac, const proto::GateReport& report) {
   const bool is_in_fabric =
       std::ranges::any_of(gate.paths.vtep.sessions(), &proto::Vtep::Session::is_established);
-  std::string detail =
-      fmt::format("{} announces {} at VTEP {}, with sequence {}", gate.name(), mac,
-                  gate.process().endpoint.address, report.mac_sequence() + report.mac_sequence_offset());
+  std::string detail = fmt::format("{} announces {} at VTEP {}, with sequence {}", gate.name(), mac,
+                                   gate.process().endpoint.address, report.mac_sequence());
   if (const Ipv4Address rival{report.rival_vtep()}; rival != Ipv4Address{})
     detail += fmt::format("; in at least one VNI, the route of VTEP {} wins", rival);
   if (!is_in_fabric) detail = fmt::format("the gate, {}, has no session to the fabric", gate.name());

@@ -67,6 +67,12 @@ bool free_public_prefixes(VacatedRecord& record) {
   return had_any;
 }
 
+void note_mac(Cell& cell, const VacatedRecord& record) {
+  if (!record.mac) return;
+  Epoch& sequence = cell.vacated_macs[*record.mac];
+  sequence = std::max(sequence, record.mac_sequence);
+}
+
 bool is_return_of(const VacatedRecord& deleted, const config::Customer& customer) {
   return deleted.customer == customer.name && deleted.tenant_or_name() == customer.tenant_or_name() &&
          deleted.address == customer.identity.address && deleted.label == customer.identity.label;
@@ -86,6 +92,7 @@ Vacated::Vacated(Cell& cell, std::map<CustomerId, VacatedRecord> records) : cell
 
 void Vacated::add(CustomerId id, VacatedRecord record) {
   if (record.address && record.label) labels_[{record.address, record.label}].insert(id);
+  note_mac(cell_, record);
   if (record.is_retired) {
     retired_by_age_.emplace(record.revision, id);
     retired_[id] = std::move(record);
@@ -138,6 +145,12 @@ void Vacated::note(const Customer& customer, const config::Customer* next, const
     record.address = customer.config().identity.address;
     record.label = customer.config().identity.label;
     labels_[{record.address, record.label}].insert(customer.id);
+    if (customer.latest() && cell_.site && cell_.site->evpn) {
+      record.mac = customer.config().identity.mac;
+      record.mac_sequence =
+          std::max(customer.latest()->end(), ownership::next_term(customer.mac_moves.floor()));
+      note_mac(cell_, record);
+    }
     Dismissal& dismissal = dismissals_[customer.id] = {cell_.now()};
     if (const std::optional<Term>& term = customer.record.term) {
       term->for_each_term([&](const Members& members) {
@@ -394,6 +407,8 @@ void Vacated::forget_retired(CustomerId id) {
   const auto holders = labels_.find({record.address, record.label});
   holders->second.erase(id);
   if (holders->second.empty()) labels_.erase(holders);
+  if (record.mac && cell_.vacated_macs[*record.mac] <= record.mac_sequence)
+    cell_.vacated_macs.erase(*record.mac);
   cell_.ledger.erase(keys::vacated(id));
 }
 

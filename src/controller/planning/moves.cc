@@ -630,8 +630,9 @@ bool is_flooded_by_leaves(const Cell& cell, const Customer& customer) {
   const proto::GateReport* report = customer.gate_report(gate);
   if (!cell.site || !cell.site->evpn || report == nullptr || report->epoch() == 0 || !cell.fleet.up(gate))
     return false;
-  return report->mac_sequence() == 0 || (Epoch{report->mac_sequence()} == ownership::kFirstEpoch &&
-                                         cell.now() < customer.revised_at + kFirstRouteTakes);
+  const Epoch first = std::max(ownership::kFirstEpoch, customer.mac_moves.floor());
+  return report->mac_sequence() == 0 ||
+         (Epoch{report->mac_sequence()} <= first && cell.now() < customer.revised_at + kFirstRouteTakes);
 }
 
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {

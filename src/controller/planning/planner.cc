@@ -133,9 +133,15 @@ void note_departure(Cell& cell, Customer& customer) {
   cell.save(customer);
 }
 
+// A fabric need not tell a gate of the routes that a deleted customer's gates have left behind.
+void note_reused_mac(const Cell& cell, Customer& customer) {
+  const auto former = cell.vacated_macs.find(customer.config().identity.mac.value_or(MacAddress{}));
+  if (former != cell.vacated_macs.end()) customer.mac_moves.raise_floor(raw(former->second), cell.era);
+}
+
 Epoch next_epoch(const Cell& cell, const Customer& customer) {
   const Epoch first = cell.era.first_epoch_of(customer.id);
-  return customer.latest() ? std::max(first, customer.latest()->end()) : first;
+  return customer.latest() ? std::max({first, customer.latest()->end(), customer.mac_moves.floor()}) : first;
 }
 
 // The operator has chosen neither a gate that the customer comes back to, nor an owner that has ended up in
@@ -224,7 +230,7 @@ void join_line(Cell& cell, Customer& customer) {
   cell.in_line.emplace(customer.place_in_line, customer.id);
 }
 
-void renew_standby(Cell& cell, Customer& customer) {
+void renew_term(Cell& cell, Customer& customer) {
   if (cell.fleet.gathering(cell.now()) || !may_start_another(cell)) return join_line(cell, customer);
   hand_over(cell, customer, present_members(customer, cell.fleet));
 }
@@ -296,8 +302,9 @@ void decide(Cell& cell, Customer& customer) {
   try_links_of_moves(cell, customer);
   if (awaits_rest_of_rack(cell, customer)) return;
   if (const auto members = members_after_moves(cell, customer)) return hand_over(cell, customer, *members);
-  if (needs_new_standby(customer, cell.fleet)) return renew_standby(cell, customer);
   const Members& running = *customer.running();
+  if (needs_new_standby(customer, cell.fleet) || running.epoch < customer.mac_moves.floor())
+    return renew_term(cell, customer);
   if (!running.standby || !cell.fleet.draining(*running.standby) || !customer.obstacle.empty()) return;
   if (const auto free = check_drain_of_standby(customer, running, cell.fleet); !free)
     customer.obstacle = free.error().message;
@@ -338,6 +345,7 @@ void plan(Cell& cell, Customer& customer) {
   });
   if (customer.serving()) customer.divergences.forget_old(cell.now(), customer.serving()->incarnation);
   note_departure(cell, customer);
+  note_reused_mac(cell, customer);
   note_start(cell, customer);
   note_false_start(cell, customer);
   advance_healthy_at(customer, cell.fleet);

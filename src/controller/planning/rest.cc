@@ -12,7 +12,8 @@ namespace {
 
 bool has_work(const Customer& customer, const Fleet& fleet) {
   return customer.running() == nullptr || customer.pending() || !customer.moves.empty() ||
-         !customer.obstacle.empty() || needs_new_standby(customer, fleet);
+         !customer.obstacle.empty() || needs_new_standby(customer, fleet) ||
+         customer.running()->epoch < customer.mac_moves.floor();
 }
 
 bool is_waiting(const Customer& customer) {

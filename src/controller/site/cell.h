@@ -91,6 +91,8 @@ struct Cell {
   std::set<std::string> controller_racks;
   std::set<std::string> vital_racks;  // without one of which the controllers have no majority
 
+  std::map<MacAddress, Epoch> vacated_macs;  // as in VacatedRecord
+
   EraRecord era;
   bool deletes_strays = false;                // it is committed that the site is not blank
   std::map<CustomerId, Term> reported_terms;  // of earlier eras, by their gates; see catalog/eras.h

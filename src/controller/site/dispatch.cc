@@ -108,7 +108,7 @@ class Dispatcher {
         node.record.role == Role::io && (would_lose_pledges_and_leader() || awaits_pledge_at(node));
     if (node.record.role == Role::io) {
       orders.short_hold_s = customer_.short_hold_s;
-      orders.mac_sequence_offset = customer_.mac_moves.offset();
+      orders.mac_sequence_floor = customer_.mac_moves.floor();
       if (!is_go_between(node)) return orders;
       orders.unreached = customer_.unreached;
       for (const Process* learner : learners_) orders.learners.push_back(learner->incarnation);
@@ -135,7 +135,7 @@ class Dispatcher {
     if (reported_revision(link) != orders.revision) add_config(assign);
     to_proto(term_, *assign.mutable_term());
     assign.set_short_hold_s(orders.short_hold_s);
-    assign.set_mac_sequence_offset(orders.mac_sequence_offset);
+    assign.set_mac_sequence_floor(raw(orders.mac_sequence_floor));
     assign.set_keeps_pledge(orders.keeps_pledge);
     assign.set_relieve_epoch(raw(orders.relieve_epoch));
     node->record.role == Role::io ? fill_for_gate(assign, *node) : fill_for_host(assign, *node);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "controller/store/era.h"
 
 namespace perch::controller {
 
@@ -37,13 +38,14 @@ class MacMoves {
     if (told.count(now) > count(now)) counts_until_ = told.counts_until_;
   }
 
-  // See io/handover/mac_sequence.h. Returns whether that is news.
-  bool note_offset(uint32_t offset) {
-    if (offset <= offset_) return false;
-    offset_ = offset;
+  // See io/handover/mac_sequence.h. Returns whether that is news. The number comes from the fabric, which
+  // must not use up the era's epochs.
+  bool raise_floor(uint32_t floor, const EraRecord& era) {
+    if (floor <= raw(floor_) || floor > era.number * kEpochsPerEra + kEpochsPerEra / 2) return false;
+    floor_ = ownership::term_of(Epoch{floor + 1});
     return true;
   }
-  [[nodiscard]] uint32_t offset() const { return offset_; }
+  [[nodiscard]] Epoch floor() const { return floor_; }
 
   [[nodiscard]] bool allows_drain(Time now) const { return count(now) < kMostInWindow; }
 
@@ -59,7 +61,7 @@ class MacMoves {
   }
 
   uint32_t sequence_ = 0;
-  uint32_t offset_ = 0;
+  Epoch floor_{};
   std::array<Time, kMostInWindow> counts_until_{Time::min(), Time::min(), Time::min(), Time::min()};
 };
 

@@ -16,7 +16,7 @@ struct Orders {
   bool keeps_pledge = false;
   uint32_t short_hold_s = 0;
   std::vector<Incarnation> unreached;
-  uint32_t mac_sequence_offset = 0;
+  Epoch mac_sequence_floor{};
 
   bool operator==(const Orders&) const = default;
 };

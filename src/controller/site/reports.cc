@@ -104,8 +104,9 @@ class Intake {
     const Epoch epoch{report.epoch()};
     if (report.state() != Gate::STATE_OPEN || !has_seat(*customer, Seat::gate, epoch)) return;
     customer->mac_moves.note(cell_.now(), std::min(report.mac_sequence(), raw(epoch)));
-    if (customer->mac_moves.note_offset(report.mac_sequence_offset())) cell_.to_plan.insert(customer->id);
     note_epoch(*customer, epoch);
+    if (epoch == customer->active && customer->mac_moves.raise_floor(report.mac_sequence_floor(), cell_.era))
+      cell_.to_plan.insert(customer->id);
     if (ownership::term_of(epoch) == ownership::term_of(customer->active))
       customer->revision_at_gate = Revision{report.assigned_revision()};
     if (epoch == customer->active) cell_.bypasses.on_gate_report(*customer, report);

@@ -136,10 +136,13 @@ struct VacatedRecord {
   bool is_retired = false;                    // only the label is left, which no other tenant is given
   std::vector<config::Tenure> tenures;        // its Internet access, and its earlier tenants' targets
   bool hosts_have_let_go = false;             // of a deleted customer
+  std::optional<MacAddress> mac;  // of one behind EVPN, whose gates have announced it below `mac_sequence`
+  Epoch mac_sequence{};
 
   [[nodiscard]] const std::string& tenant_or_name() const { return tenant.empty() ? customer : tenant; }
   [[nodiscard]] Format since(const void* field) const {
-    return field == &tenant || field == &is_retired || field == &tenures || field == &hosts_have_let_go
+    return field == &tenant || field == &is_retired || field == &tenures || field == &hosts_have_let_go ||
+                   field == &mac || field == &mac_sequence
                ? kTenantFormat
                : Format{};
   }

@@ -22,16 +22,22 @@ bool wants_frames(Time now, const Customer& customer) {
 }
 
 // A term that keeps the gate keeps the sequence, so a move between hosts tells the fabric nothing.
-uint32_t epoch_for_sequence(Time now, const Customer& customer) {
-  const Epoch term = ownership::term_of(customer.gate.epoch());
-  const uint32_t present = customer.mac_sequence.epoch;
-  if (term == Epoch{}) return wants_frames(now, customer) ? present : 0;
-  return customer.gate.is_new_gate() || present == 0 ? raw(term) : present;
+uint32_t sequence_of(Time now, const Customer& customer) {
+  const uint32_t term = raw(ownership::term_of(customer.gate.epoch()));
+  const MacSequence& sequence = customer.mac_sequence;
+  if (now < customer.announces_from) return 0;
+  if (term == 0) return wants_frames(now, customer) ? sequence.value : 0;
+  const bool reaches_floor = sequence.value < sequence.floor && sequence.floor <= term;
+  return customer.gate.is_new_gate() || sequence.value == 0 || reaches_floor ? term : sequence.value;
 }
 
-bool has_switch(const Attachment& attachment, Ipv4Address address) {
-  const auto has_it = [&](const Circuit& circuit) { return circuit.find_switch(address) != nullptr; };
-  return has_it(attachment.core()) || std::ranges::any_of(attachment.circuits(), has_it);
+// No sequence beats a static route.
+std::optional<uint32_t> highest_movable(const std::vector<evpn::Rival>& rivals) {
+  std::optional<uint32_t> highest;
+  for (const evpn::Rival& rival : rivals) {
+    if (rival.sequence != evpn::kStaticSequence) highest = std::max(highest.value_or(0), rival.sequence);
+  }
+  return highest;
 }
 
 // The VLANs of one VNI may use the same addresses, and a leaf has one table for them all. So a tagged
@@ -46,7 +52,7 @@ void add_circuit(evpn::Station& station, const Circuit& circuit, MacAddress mac)
 
 evpn::Station station_of(const Customer& customer, const config::Evpn& config) {
   evpn::Station station;
-  if (customer.mac_sequence.epoch != 0) station.sequence = customer.mac_sequence.value();
+  if (customer.mac_sequence.value != 0) station.sequence = customer.mac_sequence.value;
   const auto add = [&](const Circuit& circuit) {
     if (std::ranges::any_of(circuit.switches, [&](Endpoint each) { return config.has_leaf(each.address); }))
       add_circuit(station, circuit, customer.attachment.mac());
@@ -97,7 +103,7 @@ void EvpnRoutes::announce_probes(const proto::Switches& switches) {
 }
 
 void EvpnRoutes::on_order(Time now, Customer& customer, const proto::Assign& order) {
-  customer.mac_sequence.offset = std::max(customer.mac_sequence.offset, order.mac_sequence_offset());
+  customer.mac_sequence.floor = std::max(customer.mac_sequence.floor, order.mac_sequence_floor());
   moved_at_.erase(customer.id);
   for (const uint32_t age : order.mac_moves_ms_ago()) moved_at_[customer.id].push_back(now - age * 1ms);
 }
@@ -108,7 +114,7 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
   const auto holder = customer_of_.find(mac);
   const bool is_displaced = holder != customer_of_.end() && holder->second > customer.id;
   if (!config_ || customer.state == Customer::State::dropped || is_displaced) {
-    customer.mac_sequence.epoch = 0;
+    customer.mac_sequence = {};
     customer.rival_vtep = {};
     customer.awaits_fabric = false;
     moved_at_.erase(customer.id);
@@ -117,59 +123,42 @@ Time EvpnRoutes::follow(Time now, Customer& customer) {
   }
   if (!told_.contains(customer.id) && customer.gate.latest_term() == ownership::kFirstEpoch)
     customer.announces_from = now + kNewMacDelay;
-  const bool is_new = now < customer.announces_from;
   MacSequence& sequence = customer.mac_sequence;
-  if (const uint32_t epoch = is_new ? 0 : epoch_for_sequence(now, customer); epoch != sequence.epoch) {
+  if (now >= sequence.outbids_at) outbid(now, customer);
+  if (const uint32_t value = sequence_of(now, customer); value != sequence.value) {
     tell_vtep(now, customer, *config_);  // which must know the VNIs to look in
-    sequence.epoch = epoch;
-    if (Epoch{epoch} > ownership::kFirstEpoch) moved_at_[customer.id].push_back(now);
-    if (epoch != 0) sequence.outbid(vtep_->highest_sequence_of(mac));
+    const bool has_outbid = now < sequence.rests_until && sequence.value != 0;
+    sequence.value = value;
+    if (Epoch{value} > ownership::kFirstEpoch) moved_at_[customer.id].push_back(now);
+    if (const uint32_t highest = vtep_->highest_sequence_of(mac);
+        value != 0 && highest >= value && !has_outbid)
+      sequence.floor = std::max(sequence.floor, highest + 1);
   }
   tell_vtep(now, customer, *config_);
-  return is_new ? customer.announces_from : sequence.outbids_leaf_at;
+  return now < customer.announces_from ? customer.announces_from : sequence.outbids_at;
 }
 
 void EvpnRoutes::tell_vtep(Time now, Customer& customer, const config::Evpn& config) {
   const MacAddress mac = customer.attachment.mac();
-  const MacSequence& sequence = customer.mac_sequence;
-  Told told{mac, customer.attachment.revision(), sequence.value(), customer.is_gate()};
-  if (told_[customer.id] == told && now < sequence.outbids_leaf_at) return;
+  const Told told{mac, customer.attachment.revision(), customer.mac_sequence.value, customer.is_gate()};
+  if (told_[customer.id] == told) return;
   if (told_[customer.id].mac != mac) forget(customer.id);
-  customer_of_[mac] = customer.id;
-  evpn::Station station = station_of(customer, config);
-  vtep_->set_station(mac, station);
-  contest(now, customer);
-  if (sequence.value() != told.sequence) {
-    station.sequence = told.sequence = sequence.value();
-    vtep_->set_station(mac, station);
-  }
   told_[customer.id] = told;
-  judge_rivals(customer, station.vnis.size());
+  customer_of_[mac] = customer.id;
+  const evpn::Station station = station_of(customer, config);
+  vtep_->set_station(mac, station);
+  judge_rivals(now, customer, station.vnis.size());
 }
 
-// A gate may have been replaced without knowing it, so it never outbids what may be another gate.
-void EvpnRoutes::contest(Time now, Customer& customer) const {
+// The rival may be the gate that has replaced this one, which then never starts a term that is high enough.
+void EvpnRoutes::outbid(Time now, Customer& customer) const {
   MacSequence& sequence = customer.mac_sequence;
-  std::optional<uint32_t> of_leaves;
-  if (customer.is_gate()) {
-    for (const evpn::Rival& rival : vtep_->rivals_of(customer.attachment.mac())) {
-      if (!has_switch(customer.attachment, rival.vtep)) {
-        sequence.match(rival.sequence);
-      } else if (rival.sequence != evpn::kStaticSequence) {
-        of_leaves = std::max(of_leaves.value_or(0), rival.sequence);
-      }
-    }
-  }
-  if (!of_leaves) {
-    sequence.outbids_leaf_at = kNever;
-  } else if (sequence.outbids_leaf_at == kNever) {
-    sequence.outbids_leaf_at = std::max(now + MacSequence::kLeafOutbidAfter, sequence.rests_until);
-  } else if (now >= sequence.outbids_leaf_at) {
-    sequence.outbid(*of_leaves);
-    sequence.outbids_leaf_at = kNever;
-    sequence.rests_until = now + MacSequence::kLeafOutbidGap;
-    spdlog::warn("event=evpn_mac_taken_back customer={} sequence={}", raw(customer.id), sequence.value());
-  }
+  sequence.outbids_at = kNever;
+  const auto highest = highest_movable(vtep_->rivals_of(customer.attachment.mac()));
+  if (!highest) return;
+  sequence.floor = *highest + 1;
+  sequence.rests_until = now + MacSequence::kOutbidGap;
+  spdlog::warn("event=evpn_mac_taken_back customer={} above={}", raw(customer.id), *highest);
 }
 
 void EvpnRoutes::forget(CustomerId id) {
@@ -181,13 +170,18 @@ void EvpnRoutes::forget(CustomerId id) {
 }
 
 // To a gate, a rival is a fault. To one that has left, it is the sign that the fabric has heard the next.
-void EvpnRoutes::judge_rivals(Customer& customer, size_t vnis) const {
+void EvpnRoutes::judge_rivals(Time now, Customer& customer, size_t vnis) const {
   const std::vector<evpn::Rival> rivals = vtep_->rivals_of(customer.attachment.mac());
   std::set<uint32_t> lost_vnis;
   for (const evpn::Rival& rival : rivals) lost_vnis.insert(rival.vni);
   customer.rival_vtep = customer.is_gate() && !rivals.empty() ? rivals.front().vtep : Ipv4Address{};
-  const bool awaits_fabric =
-      customer.mac_sequence.epoch != 0 && !customer.is_gate() && lost_vnis.size() < vnis;
+  MacSequence& sequence = customer.mac_sequence;
+  if (!customer.is_gate() || !highest_movable(rivals)) {
+    sequence.outbids_at = kNever;
+  } else if (sequence.outbids_at == kNever) {
+    sequence.outbids_at = std::max(now + MacSequence::kOutbidAfter, sequence.rests_until);
+  }
+  const bool awaits_fabric = sequence.value != 0 && !customer.is_gate() && lost_vnis.size() < vnis;
   // The leaves have yet to install what we have just heard, so the wait for quiet begins again.
   if (customer.awaits_fabric && !awaits_fabric) customer.drop_at = {};
   customer.awaits_fabric = awaits_fabric;

@@ -66,8 +66,8 @@ class EvpnRoutes {
   void announce_probes(const proto::Switches& switches);
   void tell_vtep(Time now, Customer& customer, const config::Evpn& config);
   void forget(CustomerId id);
-  void contest(Time now, Customer& customer) const;
-  void judge_rivals(Customer& customer, size_t vnis) const;
+  void outbid(Time now, Customer& customer) const;
+  void judge_rivals(Time now, Customer& customer, size_t vnis) const;
 
   std::string node_;
   std::unique_ptr<evpn::Vtep> vtep_;
