@@ -1,6 +1,6 @@
 # On the page, a drain that lost sessions is as green as one that is safe
 
-Bug WB2. Open. Effect: status.
+Bug WB2. Fixed. Effect: status.
 
 **Found by** an independent test of the web page, WB2.
 
@@ -8,6 +8,8 @@ Bug WB2. Open. Effect: status.
 
 **Cause.** The badges in `web/drain.js` and `web/views/site.js` go by the drain's state, and not by `lost_sessions`.
 
-**Until it is fixed.** Look for the words "Safe to switch off", or use `perch drain`, which exits 1.
+**Fix.** Both badges go by `drainState`, and are a red "lost sessions".
 
-**Test.** `tests/web/test_page_after_faults.py`. No fix has been tried.
+**Test.** `tests/web/test_page_after_faults.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A malformed address freezes the page as "healthy, live"
 
-Bug WB7. Open. Effect: status.
+Bug WB7. Fixed. Effect: status.
 
 **Found by** an independent test of the web page, WB7.
 
@@ -8,6 +8,8 @@ Bug WB7. Open. Effect: status.
 
 **Cause.** `currentView` in `web/app.js` does not catch the error of `decodeURIComponent`.
 
-**Until it is fixed.** If the page has stopped changing, correct its address and reload it.
+**Fix.** A stray percent sign stands for itself. If a drawing throws for any other reason, an error replaces the last view.
 
-**Test.** `tests/web/test_page_misleads.py`. No fix has been tried.
+**Test.** `tests/web/test_page_misleads.py`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # The page says "No route matches" when the matches are on the next page
 
-Bug WB4. Open. Effect: status.
+Bug WB4. Fixed. Effect: status.
 
 **Found by** an independent test of the web page, WB4.
 
@@ -8,6 +8,8 @@ Bug WB4. Open. Effect: status.
 
 **Cause.** The API can give an empty page with `next`, and `routes` in `web/views/customer.js` does not follow it.
 
-**Until it is fixed.** Follow "Next page" while there is one, or use `perch show routes`.
+**Fix.** A feed follows `next` until it has a row, and meanwhile the table says that it is still looking. That holds for peers and history too. Circuits are read to their end, where the page had stopped at 500.
 
-**Test.** `tests/web/test_page_of_no_routes.py`. No fix has been tried.
+**Test.** `tests/web/test_page_of_no_routes.py`.
+
+**Cost.** A search that finds nothing walks the whole table at each refresh.

@@ -1,6 +1,6 @@
 # The page says "no controller answers" while some do, and "Outcome unknown" of a dry run
 
-Bug WB8. Open. Effect: status.
+Bug WB8. Fixed. Effect: status.
 
 **Found by** an independent test of the web page, WB8.
 
@@ -8,6 +8,8 @@ Bug WB8. Open. Effect: status.
 
 **Cause.** In `web/fleet.js`, a customer's token learns of no other controller, any failure of `fetch` is taken for silence, and `post` takes every request for a change.
 
-**Until it is fixed.** Open the page at another controller, and check the token. A drain is not asked for until you have agreed to it in the dialog.
+**Fix.** A page that knows one controller names it, and says to sign in at another. A token that cannot be sent is called malformed. A dry run with no answer says that nothing was done.
 
-**Test.** `tests/web/test_page_after_faults.py` and `tests/web/test_page_misleads.py`. No fix has been tried.
+**Test.** `tests/web/test_page_after_faults.py` and `tests/web/test_page_misleads.py`.
+
+**Cost.** None.

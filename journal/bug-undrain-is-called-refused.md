@@ -1,6 +1,6 @@
 # The page says "Refused" of an undrain that was done
 
-Bug WB3. Open. Effect: status.
+Bug WB3. Fixed. Effect: status.
 
 **Found by** an independent test of the web page, WB3.
 
@@ -8,6 +8,8 @@ Bug WB3. Open. Effect: status.
 
 **Cause.** `undrain` in `web/drain.js` makes two requests, and reports the refill's refusal as that of the whole.
 
-**Until it is fixed.** Untick Refill for a host that is off. After a refusal, look whether the node is still drained.
+**Fix.** Refill is offered only for a host that is up. If it fails even so, the dialog says that the node is undrained.
 
-**Test.** `tests/web/test_page_after_faults.py`. No fix has been tried.
+**Test.** `tests/web/test_page_after_faults.py`.
+
+**Cost.** None.

@@ -19,9 +19,18 @@ const COMMANDS = { drain, undrain, refill, clear, disable, enable };
 const siteNamed = (name) => sites.find((site) => site.name === name);
 const brand = html`<a class="brand" href="#/"><img src="icon.svg" alt="">Perch</a>`;
 
+// A percent sign that begins no escape stands for itself.
+function decoded(part) {
+  try {
+    return decodeURIComponent(part);
+  } catch {
+    return part;
+  }
+}
+
 function currentView() {
   const [path, search] = location.hash.split("?");
-  return { path: path.split("/").slice(1).filter(Boolean).map(decodeURIComponent), arguments: Object.fromEntries(new URLSearchParams(search)) };
+  return { path: path.split("/").slice(1).filter(Boolean).map(decoded), arguments: Object.fromEntries(new URLSearchParams(search)) };
 }
 
 function content(view) {
@@ -50,10 +59,15 @@ const signInPage = (problem) => html`<main class="sign-in panel">${brand}
 const account = (user) => html`<div class="account">${user && html`${user.name} <small>${user.role}</small>`}
   <button data-action="sign-out">Sign out</button></div>`;
 
+// The whole search, so that no part of it narrows the list unseen.
+function searchText({ path, arguments: { site, search = "", prefix = "" } }) {
+  return path[0] === "customers" && `${site ? `${site}/` : ""}${search} ${prefix}`.trim();
+}
+
 const operatorsPage = (view, user) => html`
   <header class="top">${brand}
     <form data-action="search" role="search"><input name="search" type="search" aria-label="Search"
-      placeholder="Customer, node, VNI or circuit address; or a customer and a prefix" value="${view.arguments.search}"></form>
+      placeholder="Customer, node, VNI or circuit address; or a customer and a prefix" value="${searchText(view)}"></form>
     <a href="#/customers">Customers</a>${account(user)}
   </header>
   <nav class="sites">${sites.map((site) => html`<a href="${url("site", site.name)}" class="${view.path[1] === site.name && "current"}">
@@ -72,8 +86,10 @@ function page(view) {
 
 // "acme 10.1.0.0/16" looks for a route. Anything else looks for customers and nodes, "ams/acme" in one site.
 function search(text) {
-  const [, site, name, prefix] = text.trim().match(/^(?:([^\s/]+)\/(?=\D))?(\S*)\s*(\S*)/);
-  location.hash = url("customers") + query({ site, search: name, prefix });
+  const [subject, prefix] = text.split(/\s+/);
+  const [, site, name] = subject.match(/^([^/]+)\/(.*)/) ?? [];
+  const namesSite = site && (siteNamed(site) || !/^[\d.]+$|:/.test(site));  // and not a prefix's address
+  location.hash = url("customers") + query(namesSite ? { site, search: name, prefix } : { search: subject, prefix });
 }
 
 const root = document.getElementById("page");
@@ -91,8 +107,8 @@ root.addEventListener("change", ({ target }) => {
 root.addEventListener("submit", (event) => {
   event.preventDefault();
   const { action, url: target } = event.target.dataset;
-  const values = Object.fromEntries(new FormData(event.target));
-  if (action === "token") signIn(signInWithToken(values.token.trim()));
+  const values = Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim()]));
+  if (action === "token") signIn(signInWithToken(values.token));
   else if (action === "search") search(values.search);
   else location.hash = target + query(values);
 });
@@ -103,6 +119,13 @@ if (sites.length === 0) {
   keepDrawing(() => {
     const view = currentView();
     document.title = [view.path[3] ?? view.path[1], "Perch"].filter(Boolean).join(" · ");
-    show(root, page(view));
+    try {
+      show(root, page(view));
+    } catch (error) {
+      // The last drawing would go on calling itself live.
+      show(root, html`<header class="top">${brand}${account()}</header><main>${note(`This view cannot be drawn: ${error.message}`)}</main>`);
+      reportError(error);
+    }
   });
+  addEventListener("hashchange", () => root.querySelectorAll("form").forEach((form) => form.reset()));
 }

@@ -17,4 +17,8 @@ export function ask(title, body, verb) {
   });
 }
 
-export const explainFailure = (error) => ask(error.code === "outcome_unknown" ? "Outcome unknown" : "Refused", html`<p>${error.message}</p>`);
+const FAILURES = { outcome_unknown: "Outcome unknown", unreachable: "Nothing was done" };
+
+// `typed` is the user's own text, which would otherwise be gone with its dialog.
+export const explainFailure = (error, typed) =>
+  ask(FAILURES[error.code] ?? "Refused", html`<p>${error.message}</p>${typed && html`<p>You wrote: ${typed}</p>`}`);

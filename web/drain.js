@@ -5,8 +5,12 @@ import { number } from "./format.js";
 import { html } from "./html.js";
 import { badge, customerLink, mayOperate, nodeLink } from "./parts.js";
 
+// One that has lost sessions is over, but its node is not safe to switch off.
+export const drainState = (drain) => (drain.state === "done" && drain.lost_sessions ? "lost_sessions" : drain.state);
+
 const blockers = (site, drain) => html`<ul>${
-  drain.blocked.map(({ customer, reason }) => html`<li>${customerLink(site, customer)}: ${reason}</li>`)}</ul>`;
+  drain.blocked.map(({ customer, reason }) => html`<li>${customerLink(site, customer)}: ${reason}</li>`)}${
+  drain.more_blocked && html`<li>and ${number(drain.more_blocked)} more</li>`}</ul>`;
 
 const lostSessions = (site, drain) => html`<ul>${drain.lost_sessions.map((lost) => html`
   <li>${customerLink(site, lost.customer)} had ${lost.before} sessions before the drain, and has ${lost.now}</li>`)}</ul>`;
@@ -14,11 +18,11 @@ const lostSessions = (site, drain) => html`<ul>${drain.lost_sessions.map((lost) 
 function verdict(drain) {
   if (drain.state === "done") return drain.lost_sessions ? "Drained, but customers have lost sessions" : "Safe to switch off";
   if (drain.remaining === 0 && drain.lost_sessions) return "Waiting for sessions to return";
-  return `${number(drain.remaining)} of ${number(drain.total)} customers left`;
+  return `${number(drain.remaining)} of ${number(drain.total)} left`;
 }
 
 export const drainProgress = (site, drain) => html`<div class="drain">
-  <b>${nodeLink(site, drain.node)}</b>${badge(drain.state)}
+  <b>${nodeLink(site, drain.node)}</b>${badge(drainState(drain))}
   <progress max="${drain.total || 1}" value="${drain.state === "done" ? drain.total || 1 : drain.total - drain.remaining}"></progress>
   <span>${verdict(drain)}</span>
   ${drain.blocked.length > 0 && blockers(site, drain)}
@@ -26,15 +30,17 @@ export const drainProgress = (site, drain) => html`<div class="drain">
 
 export function drainButton(site, node) {
   if (node.role === "controller" || !mayOperate(site)) return "";
-  const button = (action, text) => html`<button data-action="${action}" data-site="${site.name}" data-node="${node.name}" data-role="${node.role}">${text}</button>`;
+  const button = (action, text) => html`<button data-action="${action}" data-site="${site.name}" data-node="${node.name}"
+    data-role="${node.role}" data-state="${node.state}">${text}</button>`;
   if (node.drain) return button("undrain", "Undrain");
   const isEmpty = node.role === "host" && node.state === "up" && node.owners + node.shadows === 0;
   return [button("drain", "Drain"), isEmpty && button("refill", "Refill")];
 }
 
 export async function drain(site, { node }) {
-  const { drains: [plan], short } = await site.post("/v1/drain?dry_run=true", { nodes: [node] });
-  const body = html`<p>${number(plan.total)} customers have a part on it, and will move with their sessions up.</p>
+  const { drains: [plan], short } = await site.dryRun("/v1/drain", { nodes: [node] });
+  const { borders = [] } = await site.get(`/v1/nodes/${encodeURIComponent(node)}`);
+  const body = html`<p>${[`${number(Math.max(plan.total - borders.length, 0))} customers`, ...borders].join(" and ")} have a part on it, and will move with their sessions up.</p>
     ${plan.moved_aside && html`<p>Room is short, so ${number(plan.moved_aside)} copies on other hosts will move to make it.</p>`}
     ${short.length > 0 && html`<p>${badge("unprotected")} While it is out, customers are not safe from one more failure:</p>
       <ul>${short.map(({ message }) => html`<li>${message}</li>`)}</ul>`}
@@ -42,12 +48,14 @@ export async function drain(site, { node }) {
   if (await ask(`Drain ${node} of ${site.name}?`, body, "Drain")) await site.change("/v1/drain", { nodes: [node] });
 }
 
-export async function undrain(site, { node, role }) {
+export async function undrain(site, { node, role, state }) {
   const body = html`<p>It will take customers again, so it must not be switched off afterwards.</p>
-    ${role === "host" && html`<label class="choice"><input type="checkbox" name="refill" checked>Refill it. Otherwise it stays empty until a customer needs a place.</label>`}`;
+    ${role === "host" && state === "up" && html`<label class="choice"><input type="checkbox" name="refill" checked>Refill it. Otherwise it stays empty until a customer needs a place.</label>`}`;
   const chosen = await ask(`Undrain ${node} of ${site.name}?`, body, "Undrain");
   if (chosen) await site.change("/v1/undrain", { nodes: [node] });
-  if (chosen?.refill) await site.change("/v1/refill", { nodes: [node] });
+  if (!chosen?.refill) return;
+  await site.change("/v1/refill", { nodes: [node] }).catch((error) =>
+    ask(`${node} is undrained`, html`<p>It will take customers again. The refill ${error.code === "outcome_unknown" ? "may have" : "has"} failed: ${error.message}</p>`));
 }
 
 export async function refill(site, { node }) {

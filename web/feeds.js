@@ -19,19 +19,36 @@ class Feed {
   get fresh() { return this.data !== null && !this.error && this.age * 1000 < STALE_MS; }
   get overdue() { return Boolean(this.error) || this.age * 1000 >= (this.data ? STALE_MS : FIRST_ANSWER_MS); }
 
-  async poll(site, path, { interval = 1000, sample }) {
+  async poll(site, path, { interval = 1000, ...options }) {
     setTimeout(changed, FIRST_ANSWER_MS);
     while (!this.stopped) {
-      if (!document.hidden) await this.#fetch(site, path, sample);
+      if (!document.hidden) await this.#fetch(site, path, options);
       await new Promise((resolve) => setTimeout(resolve, interval));
     }
   }
 
-  async #fetch(site, path, sample) {
+  #take(data) {
+    this.data = data;
+    this.error = null;
+    this.#at = performance.now();
+  }
+
+  // A page of the API ends when its time is up, so it may have few rows under `list`, or none, and yet not be the last.
+  async #read(site, path, { list, atLeast = 1 }) {
+    let data = await site.get(path);
+    while (list && data.next && data[list].length < atLeast && !this.stopped) {
+      if (!this.error) this.#take(this.data ?? data);
+      const target = new URL(path, location.origin);
+      target.searchParams.set("after", data.next);
+      const page = await site.get(target.pathname + target.search);
+      data = { ...data, [list]: [...data[list], ...page[list]], next: page.next };
+    }
+    return data;
+  }
+
+  async #fetch(site, path, { sample, ...paging }) {
     try {
-      this.data = await site.get(path);
-      this.error = null;
-      this.#at = performance.now();
+      this.#take(await this.#read(site, path, paging));
       if (sample) this.samples = [...this.samples.slice(-KEPT_SAMPLES), { at: this.#at / 1000, value: sample(this.data) }];
     } catch (error) {
       this.error = error;

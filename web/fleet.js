@@ -6,6 +6,7 @@ const PATIENCE_MS = 2500;
 const HEAD_START_MS = 150;
 const RETRY_PAUSE_MS = 1000;
 const CHANGE_PATIENCE_MS = 15000;
+const NO_ANSWER = { error: { code: "outcome_unknown", message: "there was no answer; look whether it was done before you try again" } };
 
 export class ApiError extends Error {
   constructor(code, message) {
@@ -47,8 +48,17 @@ class Site {
     return origin;
   }
 
+  // A customer's token may not ask which other controllers there are.
+  get #silence() {
+    const message = this.origins.length > 1 ? "no controller answers"
+      : `the controller at ${new URL(this.origin).host} does not answer; if the site has others, sign in at one of them`;
+    return { error: { code: "unreachable", message } };
+  }
+
   // All requests share one choice of controller, which stands until it fails one of them.
   async get(path, tries = 2) {
+    // The browser would send nothing, which looks like silence.
+    if (/[^ -~]/.test(this.token)) throw new ApiError("unauthenticated", "that token has a character that no token has; copy it again");
     const choice = this.#choice ??= this.#choose();
     const origin = await choice;
     const answer = origin && await this.#send(origin, path, PATIENCE_MS).catch(() => null);
@@ -59,7 +69,7 @@ class Site {
     const failed = !answer || answer.error?.code === "refused" || answer.verdict === "no_leader";
     if (failed && this.#choice === choice) this.#choice = null;
     if (failed && origin && tries > 1) return this.get(path, tries - 1);
-    return checked(answer ?? { error: { code: "unreachable", message: "no controller answers" } });
+    return checked(answer ?? this.#silence);
   }
 
   // Every try shows the same ticket, so the change is made once, and one that arrives late undoes no later one.
@@ -68,7 +78,7 @@ class Site {
     const giveUpAt = performance.now() + CHANGE_PATIENCE_MS;
     for (let doubt = null; ;) {
       try {
-        return await this.post(target, body);
+        return await this.#post(target, body, NO_ANSWER);
       } catch (error) {
         if (error.code === "outcome_unknown") doubt = error;
         if (!["outcome_unknown", "refused"].includes(error.code) || performance.now() > giveUpAt) throw doubt ?? error;
@@ -78,8 +88,12 @@ class Site {
     }
   }
 
-  async post(path, body) {
-    const lost = { error: { code: "outcome_unknown", message: "there was no answer; look whether it was done before you try again" } };
+  async dryRun(path, body) {
+    await this.get("/v1/whoami");  // finds a controller that answers
+    return this.#post(`${path}?dry_run=true`, body, this.#silence);
+  }
+
+  async #post(path, body, lost) {
     const options = { method: "POST", body: JSON.stringify(body) };
     return checked(await this.#send(this.origin, path, CHANGE_PATIENCE_MS, options).catch(() => lost));
   }

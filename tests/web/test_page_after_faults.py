@@ -44,7 +44,6 @@ def drain(site, node):
     eventually(lambda: site.nodes()[node]["drain"]["state"] == "done")
 
 
-@pytest.mark.known_bug("WB1", "It holds nothing")
 def test_a_host_that_runs_only_a_border_lists_it(page, site):
     drain(site, "host-3")
     site("POST", "/v1/undrain", {"nodes": ["host-3"]})
@@ -54,9 +53,9 @@ def test_a_host_that_runs_only_a_border_lists_it(page, site):
     page.sees("Customers: ", "h2")
     [text] = page.texts("main")
     assert "border:a" in text, text
+    assert site.nodes()["host-3"]["borders"] == ["border:a"]
 
 
-@pytest.mark.known_bug("WB2", "looks like a success")
 def test_a_drain_that_lost_sessions_is_not_green(page, site):
     config = site("GET", "/v1/customers/branch-0")["config"]
     config["neighbours"][0]["asn"] += 100
@@ -71,7 +70,6 @@ def test_a_drain_that_lost_sessions_is_not_green(page, site):
     assert page.texts(".drain .badge.good, #node-io-0 .badge.good") == [], "it looks like a success"
 
 
-@pytest.mark.known_bug("WB3", "Refused")
 def test_an_undrain_that_was_stored_is_not_called_refused(page, site, fleet):
     drain(site, "host-3")
     kill(fleet, site.nodes()["host-3"])
@@ -96,7 +94,6 @@ def test_customers_that_lost_their_shadow_are_in_an_incident(page, site, fleet):
     assert "branch-0" in page.texts("td"), f"no incident names it: {page.texts('main')}"
 
 
-@pytest.mark.known_bug("WB8", "no controller answers")
 def test_a_customer_is_not_told_that_no_controller_answers_while_two_do(page, site, fleet):
     sign_in(page, site.new_token("portal", "customer", customer="branch-0"))
     page.sees("Established", "td")
@@ -106,10 +103,25 @@ def test_a_customer_is_not_told_that_no_controller_answers_while_two_do(page, si
     assert "no controller answers" not in page.texts("main")[0]
 
 
-@pytest.mark.known_bug("WB8", "Outcome unknown")
 def test_a_dry_run_that_got_no_answer_has_no_unknown_outcome(page, site, fleet):
     page.go(f"/site/{site.name}")
     page.find("#node-host-0 [data-action=drain]")
     kill(fleet, *[node for node in site.nodes().values() if node["role"] == "controller"])
     page.find("#node-host-0 [data-action=drain]").click()
     assert page.find("dialog[open] h2").text != "Outcome unknown"
+
+
+def test_a_blocked_drain_says_how_many_blockers_it_leaves_out(page, site):
+    site("POST", "/v1/apply", {"customers": [{"name": f"shop-{number}"} for number in range(20)]})
+    eventually(lambda: site("GET", "/v1/status")["customers"]["protected"] == 24)
+    drain(site, "io-1")
+    site("POST", "/v1/drain", {"nodes": ["io-0"]})
+    page.go(f"/site/{site.name}/node/io-0")
+    page.sees("and 6 more", ".drain")  # of 24 customers and two borders
+
+
+def test_the_sessions_of_a_customer_with_no_owner_are_unknown(page, site, fleet):
+    kill(fleet, *[node for node in site.nodes().values() if node["role"] == "host"])
+    eventually(lambda: site("GET", "/v1/customers/branch-0")["sessions"] == 0)
+    page.go(f"/site/{site.name}/customer/branch-0")
+    page.sees("Sessions\nunknown", ".figures div")

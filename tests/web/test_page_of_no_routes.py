@@ -19,7 +19,6 @@ run_s: 10
 """
 
 
-@pytest.mark.known_bug("WB4", "No route matches")
 def test_routes_beyond_an_empty_page_are_not_denied(tmp_path):
     (tmp_path / "site.yaml").write_text(SCENARIO)
     with running_fleet(tmp_path / "site.yaml") as fleet, open_page(fleet.sites[0].urls[0], fleet.sites) as page:
@@ -31,3 +30,4 @@ def test_routes_beyond_an_empty_page_are_not_denied(tmp_path):
         page.go(f"/site/{site.name}/customer/border:a/routes?peer={peer}&view=advertised")
         page.sees("live", ".filters + .panel .age")
         assert "No route matches" not in page.texts(".filters + .panel")[0]
+        page.sees("best", ".filters + .panel td")

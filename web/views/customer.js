@@ -1,25 +1,39 @@
 import { feed, query } from "../feeds.js";
 import { duration, number, scaled, sum, time } from "../format.js";
 import { html } from "../html.js";
-import { badge, crumbs, customerApi, dropTable, figures, moveTable, nodeLink, note, pager, panel, seesSite, share, table, url, when,
+import { badge, crumbs, customerApi, dropTable, figures, isBorder, moveTable, nodeLink, note, pager, panel, seesSite, table, url, when,
          withArguments } from "../parts.js";
 import { plot, rates } from "../plot.js";
 import { commandButton } from "../session_commands.js";
-import { stateOf } from "./customers.js";
+import { sessionsOf, stateOf } from "./customers.js";
 import { eventPages } from "./events.js";
 
 const ROUTES_ON_PAGE = 50;
 const CIRCUITS_ON_PAGE = 500;
 const CHANGES_ON_PAGE = 40;
+const ROUTES_FEED = { interval: 2000, list: "routes" };
 const ROUTE_VIEWS = { table: "In the table", received: "As received", advertised: "As advertised to the peer" };
 
 const code = (text) => html`<code>${text}</code>`;
+
+// Seldom, as a config can be large.
+const configOf = ({ site, api }) => feed(site, api, { interval: 10000 }).data?.config;
+const described = (part) => part?.description && html`<br><small>${part.description}</small>`;
+
+function peerCell(subject, { peer, options }) {
+  const neighbour = configOf(subject)?.neighbours?.find((each) => each.address === peer && (!options?.circuit || each.circuit === options.circuit));
+  return html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a> <small>${options?.circuit}</small>${described(neighbour)}`;
+}
+
+const circuitCell = (subject, { name, disabled, why_disabled: why }) => html`
+  <a href="${withArguments(subject.view, { circuit: name })}">${name}</a> ${disabled && badge("disabled")} <small>${why}</small>${
+  described(configOf(subject)?.circuits?.find((each) => each.name === name))}`;
 
 function peerButtons({ site, name }, peer) {
   const button = (action) => commandButton(site, name, action, "peer", peer.peer, peer.options?.circuit);
   if (peer.disabled_circuit) return commandButton(site, name, "enable", "circuit", peer.disabled_circuit);
   if (peer.options?.shutdown) return button("enable");
-  const mayDisable = peer.role === "customer" || (name.startsWith("border:") && peer.role !== "client");
+  const mayDisable = peer.role === "customer" || (isBorder(name) && peer.role !== "client");
   return [button("clear"), mayDisable && button("disable")];
 }
 
@@ -29,7 +43,7 @@ function lastError(peer) {
 }
 
 const peerTable = (subject, peers) => table(peers, {
-  Peer: ({ peer, options }) => html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a> <small>${options?.circuit}</small>`,
+  Peer: (peer) => peerCell(subject, peer),
   "#AS": (peer) => peer.asn,
   Role: (peer) => peer.role,
   State: (peer) => badge(peer.state),
@@ -45,7 +59,7 @@ const peerTable = (subject, peers) => table(peers, {
 });
 
 function sessionChanges(title, { site, api, view }, filters) {
-  const page = feed(site, `${api}/show/history` + query({ ...filters, limit: CHANGES_ON_PAGE }), { interval: 2000 });
+  const page = feed(site, `${api}/show/history` + query({ ...filters, limit: CHANGES_ON_PAGE }), { interval: 2000, list: "history" });
   return panel(title, page, (data) => [table(data.history, {
     When: (change) => when(change.age_s, Date.now() - 1000 * (change.age_s + page.age)),
     Peer: (change) => code(change.peer),
@@ -57,7 +71,7 @@ function sessionChanges(title, { site, api, view }, filters) {
 
 function peerDetail(subject, peer) {
   const sample = ({ peers: [row] }) => ({ ...row, updates: row?.counters?.updates_received, discontinuity: row?.discontinuity_id });
-  const source = feed(subject.site, `${subject.api}/show/peers` + query({ peer }), { sample });
+  const source = feed(subject.site, `${subject.api}/show/peers` + query({ peer }), { sample, list: "peers" });
   const level = (key) => source.samples.map(({ at, value }) => ({ at, value: value[key] ?? 0 }));
   return html`${sessionChanges(`Changes of ${peer}`, subject, { peer })}<div class="columns">
     ${panel(`Routes of ${peer}`, source, () => plot("", { Accepted: level("accepted"), Advertised: level("advertised") }))}
@@ -66,7 +80,7 @@ function peerDetail(subject, peer) {
 
 function sessions(subject) {
   const { site, api, view } = subject;
-  const page = feed(site, `${api}/show/peers` + query({ after: view.arguments.after }), { interval: 2000 });
+  const page = feed(site, `${api}/show/peers` + query({ after: view.arguments.after }), { interval: 2000, list: "peers" });
   return [view.arguments.peer && peerDetail(subject, view.arguments.peer),
           panel("BGP sessions", page, (data) => [peerTable(subject, data.peers), pager(view, data.next)])];
 }
@@ -92,14 +106,13 @@ function counters(data) {
   };
 }
 
-const circuitsOf = ({ site, api }) => feed(site, `${api}/show/circuits?limit=${CIRCUITS_ON_PAGE}`, { sample: counters });
+const circuitsOf = ({ site, api }) => feed(site, `${api}/show/circuits?limit=${CIRCUITS_ON_PAGE}`, { sample: counters, list: "circuits", atLeast: Infinity });
 
 function traffic(subject) {
   const source = circuitsOf(subject);
   const rate = (key) => rates(source.samples, (value) => value[key]);
   return html`<div class="columns">
-    ${panel(source.data?.next ? `Traffic on its first ${CIRCUITS_ON_PAGE} circuits` : "Traffic on its circuits", source,
-            () => plot("bit/s", { In: rate("received"), Out: rate("sent") }))}
+    ${panel("Traffic on its circuits", source, () => plot("bit/s", { In: rate("received"), Out: rate("sent") }))}
     ${panel("Packets", source, () => plot("pps", { Forwarded: rate("forwarded"), Dropped: rate("dropped") }))}</div>`;
 }
 
@@ -113,7 +126,7 @@ function circuitTraffic(subject, name) {
 }
 
 const circuits = (subject) => html`${subject.view.arguments.circuit && circuitTraffic(subject, subject.view.arguments.circuit)}${panel("Circuits", circuitsOf(subject), (data) => table(data.circuits, {
-  Circuit: ({ name, disabled }) => html`<a href="${withArguments(subject.view, { circuit: name })}">${name}</a> ${disabled && badge("disabled")}`,
+  Circuit: (circuit) => circuitCell(subject, circuit),
   "#VNI": (circuit) => circuit.vni,
   VLAN: (circuit) => [circuit.vlan, circuit.inner_vlan].filter(Boolean).join("."),
   Addresses: (circuit) => code(circuit.addresses.join(" ")),
@@ -130,36 +143,36 @@ function nextHop(hop) {
   return html`${code(hop.address ?? hop.kind)}&nbsp;<small>${hop.circuit}</small>`;
 }
 
-const routeTable = (routes) => table(routes.flatMap(({ prefix, paths }) => paths.map((path, i) => ({ ...path, prefix: i === 0 && prefix }))), {
+const routeTable = ({ routes, next }, none = "No route matches.") => table(routes.flatMap(({ prefix, paths }) => paths.map((path, i) => ({ ...path, prefix: i === 0 && prefix }))), {
   Prefix: (path) => path.prefix && code(path.prefix),
   Status: (path) => [badge(path.status ?? "advertised"), path.stale && badge("stale")],
-  From: (path) => path.protocol,
+  From: (path) => (path.peer ? code(path.peer) : path.protocol),
   "Next hop": (path) => (path.next_hop ? nextHop(path.next_hop) : "self"),
   "AS path": (path) => code(path.as_path),
   "#Local pref": (path) => path.local_pref,
   "#MED": (path) => path.med,
   Communities: (path) => html`<small>${path.communities.join(" ")}</small>`,
   Why: (path) => path.reason,
-}, "No route matches.");
+}, next ? "None so far; still looking…" : none);
 
 // No route lies within the prefix, so the longest match of its first address is one that covers it.
 function coveringRoute({ site, api }, { prefix, ...filters }) {
-  const found = feed(site, `${api}/show/routes` + query({ ...filters, prefix: prefix.split("/")[0] }), { interval: 2000 }).data?.routes;
-  return found && [found.length > 0 && note(`No route lies within ${prefix}. This one covers it:`), routeTable(found)];
+  const found = feed(site, `${api}/show/routes` + query({ ...filters, prefix: prefix.split("/")[0] }), ROUTES_FEED).data;
+  return found && [found.routes.length > 0 && note(`No route lies within ${prefix}. This one covers it:`), routeTable(found)];
 }
 
 function routes(subject) {
   const { site, api, view } = subject;
   const { prefix, peer, after } = view.arguments;
   const filters = { prefix, peer, view: view.arguments.view };
-  const page = feed(site, `${api}/show/routes` + query({ ...filters, after, limit: ROUTES_ON_PAGE }), { interval: 2000 });
+  const page = feed(site, `${api}/show/routes` + query({ ...filters, after, limit: ROUTES_ON_PAGE }), ROUTES_FEED);
   const isBare = (data) => data.routes.length === 0 && !data.next && !after && prefix?.includes("/");
   return html`<form class="filters" data-url="${url(...view.path)}">
       <input name="prefix" value="${prefix}" aria-label="Prefix" placeholder="A prefix, or an address for its longest match">
       <input name="peer" value="${peer}" aria-label="Peer" placeholder="Peer">
       <select name="view" aria-label="View">${Object.entries(ROUTE_VIEWS).map(([value, text]) => html`
         <option value="${value}" ${value === filters.view && "selected"}>${text}</option>`)}</select><button>Search</button></form>
-    ${panel("Routes", page, (data) => (isBare(data) ? coveringRoute(subject, filters) : [routeTable(data.routes), pager(view, data.next)]))}`;
+    ${panel("Routes", page, (data) => (isBare(data) ? coveringRoute(subject, filters) : [routeTable(data, after && "There are no more."), pager(view, data.next)]))}`;
 }
 
 const history = (subject) => [
@@ -170,7 +183,7 @@ const history = (subject) => [
 function summary(site, customer) {
   const node = (name) => (seesSite(site) ? nodeLink(site, name) : name ?? "–");
   return html`${figures({
-    Sessions: share(customer.established, customer.sessions),
+    Sessions: sessionsOf(customer),
     Routes: number(customer.routes),
     Memory: scaled(customer.memory_bytes, "B"),
     Owner: node(customer.owner),
@@ -187,7 +200,8 @@ export function customerView(view, site, name) {
   const tabs = { sessions, circuits, routes, history };
   const current = Object.hasOwn(tabs, view.path[4]) ? view.path[4] : "sessions";
   return html`${seesSite(site) && crumbs(site, name)}
-    ${panel(html`<big>${name}</big> ${customer.fresh && badge(stateOf(customer.data))}`, customer, (data) => summary(site, data))}
+    ${panel(html`<big>${name}</big> ${customer.fresh && badge(stateOf(customer.data))}`, customer,
+            (data) => [configOf(subject)?.description && note(configOf(subject).description), summary(site, data)])}
     ${customer.data && html`${traffic(subject)}
       <nav class="tabs">${Object.keys(tabs).map((tab) => html`
         <a class="${tab === current && "current"}" href="${url("site", site.name, "customer", name, tab)}">${tab}</a>`)}</nav>

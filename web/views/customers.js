@@ -12,10 +12,16 @@ export const PAGE = 50;
 
 export const stateOf = (customer) => (customer.state === "serving" && !customer.protected ? "unprotected" : customer.state);
 
+// These figures are its owner's, and a customer that is down may have none to ask.
+export const sessionsOf = (customer) =>
+  (customer.sessions > 0 || ["serving", "recovering"].includes(customer.state) ? share(customer.established, customer.sessions) : "unknown");
+
+const isTroubled = (border) => stateOf(border) !== "serving" || border.established < border.sessions;
+
 export const customerColumns = {
   Customer: (row) => customerLink(row.site, row.name),
   State: (row) => [badge(stateOf(row)), row.move && badge(row.move.phase)],
-  "#Sessions": (row) => share(row.established, row.sessions),
+  "#Sessions": sessionsOf,
   "#Routes": (row) => number(row.routes),
   "#Packets/s": (row) => number(row.packets_per_s),
   "#Memory": (row) => scaled(row.memory_bytes, "B"),
@@ -46,25 +52,31 @@ function matchingNodes(chosen, text) {
     })}</div></section>`;
 }
 
+// Each page of customers comes with all of the site's borders.
+const matchingBorders = (answers, text) => answers.flatMap(({ site, page }) =>
+  (page.data.borders ?? []).filter((border) => border.name.includes(text.toLowerCase()) || border.address === text).map((border) => ({ ...border, site })));
+
 export function customersView(view) {
   const { search, troubled, after, prefix, site: only } = view.arguments;
   const chosen = sites.filter((site) => !only || site.name === only);
+  if (chosen.length === 0) return note(`There is no site ${only} among those that you have signed in to.`);
   const path = "/v1/customers" + query({ search, troubled, after, limit: PAGE, config: "false" });
   const asked = chosen.map((site) => ({ site, page: feed(site, path, { interval: 2000 }) }));
   const answers = asked.filter(({ page }) => page.fresh);
   const missing = asked.filter(({ page }) => !page.fresh);
   const { rows, next } = merge(answers);
+  const borders = search && !after ? matchingBorders(answers, search).filter((border) => !troubled || isTroubled(border)) : [];
   const { Customer, ...others } = customerColumns;
   const routes = (row) => html`<a href="${url("site", row.site.name, "customer", row.name, "routes")}${query({ prefix })}">${row.name}: ${prefix}</a>`;
   const choice = (text, value) => html`<a class="${troubled === value && "current"}" href="${withArguments(view, { troubled: value, after: "" })}">${text}</a>`;
   return html`${search && matchingNodes(chosen, search)}
     <section id="customers" class="panel">
-      <header><h2>Customers: ${number(sum(answers, ({ page }) => page.data.total))}</h2>
+      <header><h2>Customers: ${number(sum(answers, ({ page }) => page.data.total))}${borders.length > 0 && `; borders: ${borders.length}`}</h2>
         <nav class="tabs">${choice("All")}${choice("In trouble", "true")}</nav>
         <span class="age">${answers.length} of ${asked.length} sites, live</span></header>
       <div class="body">
         ${missing.length > 0 && note(html`Left out: ${missing.map(({ site, page }) => html`${siteLink(site)} ${badge(page.overdue ? page.error?.code ?? "unreachable" : "connecting")} `)}`)}
-        ${table(rows, { Customer: prefix ? routes : Customer, Site: (row) => siteLink(row.site), ...others }, "No customer matches.")}
+        ${table([...rows, ...borders], { Customer: prefix ? routes : Customer, Site: (row) => siteLink(row.site), ...others }, "No customer matches.")}
         ${pager(view, next)}
       </div></section>`;
 }

@@ -76,5 +76,5 @@ export function eventsView(view, site) {
       <input name="customer" value="${customer}" aria-label="Customer" placeholder="Customer">
       <input name="node" value="${node}" aria-label="Node" placeholder="Node">
       <input name="kind" value="${kind && words(kind)}" aria-label="Kinds" placeholder="bgp down, promoted"><button>Filter</button></form>
-    ${eventPages("Events", view, site, { customer, node, kind })}`;
+    ${eventPages("Events", view, site, { customer, node, kind: kind?.toLowerCase() })}`;
 }

@@ -19,12 +19,14 @@ const facts = (node) => figures({
   }),
 });
 
-function sandboxes(view, site, name) {
+function sandboxes(view, site, { name, holds }) {
   const page = feed(site, "/v1/customers" + query({ node: name, limit: PAGE, after: view.arguments.after, config: "false" }));
-  const partOf = (customer) => ["owner", "shadow", "gate", "standby"].find((seat) => customer[seat] === name) ?? "copy";
+  const seatOf = (sandbox) => ["owner", "shadow", "gate", "standby"].find((seat) => sandbox[seat] === name);
+  const borders = page.data?.borders?.filter((border) => seatOf(border) || border.holders.includes(name)) ?? [];
   const { Customer, ...others } = customerColumns;
-  return panel(`Customers${page.data ? `: ${number(page.data.total)}` : ""}`, page, (data) => [
-    table(data.customers.map((customer) => ({ ...customer, site })), { Customer, Here: partOf, ...others }, "It holds nothing."),
+  return panel(`Customers${page.data ? `: ${number(page.data.total)}` : ""}${borders.length > 0 ? `; borders: ${borders.length}` : ""}`, page, (data) => [
+    table([...borders, ...data.customers].map((sandbox) => ({ ...sandbox, site })), { Customer, Here: (row) => seatOf(row) ?? "copy", ...others },
+          holds > 0 ? `It has yet to let go of ${number(holds)} that are not listed here.` : "It holds nothing."),
     pager(view, data.next),
   ]);
 }
@@ -37,5 +39,5 @@ export function nodeView(view, site, name) {
     ${node.data?.counters && html`<div class="columns">
       ${panel("Traffic", node, () => plot("pps", { Packets: node.samples }))}
       ${panel("Drops since it started", node, (data) => dropTable(data.counters))}
-    </div>${sandboxes(view, site, name)}`}`;
+    </div>${sandboxes(view, site, node.data)}`}`;
 }

@@ -1,4 +1,4 @@
-import { drainButton, drainProgress } from "../drain.js";
+import { drainButton, drainProgress, drainState } from "../drain.js";
 import { feed, query } from "../feeds.js";
 import { byName, number, scaled, sum } from "../format.js";
 import { html } from "../html.js";
@@ -27,6 +27,7 @@ const counts = (status) => status.customers && figures({
   "Customers served": share(status.customers.ready, status.customers.desired),
   Protected: share(status.customers.protected, status.customers.desired),
   "Config in effect": share(status.customers.in_effect, status.customers.desired),
+  ...(status.borders && { Borders: share(status.borders.ready, status.borders.desired) }),
   Hosts: share(status.hosts.ready, status.hosts.desired),
   "I/O nodes": share(status.io_nodes.ready, status.io_nodes.desired),
   Switches: share(status.switches.ready, status.switches.desired),
@@ -53,12 +54,13 @@ function activity(site, moves) {
 const squares = (kind, count, each) => Array(Math.ceil(count / each)).fill(html`<i class="${kind}"></i>`);
 
 function tile(site, node, each) {
-  const state = node.state === "up" && node.drain ? { done: "drained" }[node.drain.state] ?? node.drain.state : node.state;
+  const state = node.state === "up" && node.drain ? drainState(node.drain).replace("done", "drained") : node.state;
   const isHost = node.role === "host";
   return html`<article id="node-${node.name}" class="tile ${toneOf(state)}">
     <header><b>${nodeLink(site, node.name)}</b><small>${node.rack}</small>${badge(state)}</header>
     <div class="squares" aria-hidden="true">${squares("owner", node.owners, each)}${squares("shadow", node.shadows, each)}${squares("gate", node.gates, each)}</div>
-    <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates · ${number(node.standbys)} standbys`}</p>
+    <p>${isHost ? `${number(node.owners)} owners · ${number(node.shadows)} shadows` : `${number(node.gates)} gates · ${number(node.standbys)} standbys`}${
+      node.borders?.map((name) => ` · ${name}`)}</p>
     <footer><small>${node.state === "up" ? scaled(node.packets_per_s, "pps") : "traffic unknown"}${isHost && ` · ${Math.round(100 * node.memory_planned_bytes / node.memory_bytes)}% full`}</small>
       ${drainButton(site, node)}</footer>
   </article>`;
