@@ -15,16 +15,13 @@ def site():
 @pytest.fixture(scope="module")
 def browser(site):
     with open_page(site.urls[0], [site]) as page:
-        page.go("/")
-        page.type("token", site.token)
-        page.sees("live", "#health")
         yield page
 
 
 @pytest.fixture
-def page(browser):
-    browser.go("/")
-    browser.driver.refresh()
+def page(browser, site):
+    browser.sign_out()
+    browser.type("token", site.token)
     browser.sees("live", "#health")
     return browser
 
@@ -169,4 +166,5 @@ def test_the_routes_search_button_fits_a_phone(page):
     page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", phone)
     page.go("/site/site-0/customer/branch-0/routes")
     button = page.find(".filters button").rect
+    page.driver.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
     assert button["x"] + button["width"] <= phone["width"]
