@@ -73,6 +73,17 @@ std::optional<Endpoint> read_request(const Descriptor& stop, const Descriptor& c
   return Endpoint::parse(target.substr(0, target.find(' ')));
 }
 
+// listen_tcp() would wait for the port, whose holder is as a rule this controller's other screen.
+Descriptor listen_if_free(Endpoint local) {
+  Descriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = runtime::to_sockaddr(local);
+  if (!runtime::set_option(listener, SOL_SOCKET, SO_REUSEADDR, 1) ||
+      bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0 ||
+      listen(listener.get(), SOMAXCONN) != 0)
+    return {};
+  return listener;
+}
+
 Bytes take_with_24_bit_length(Reader& in) {
   const size_t high = in.u8();
   return in.take(high << 16 | in.u16());
@@ -109,7 +120,7 @@ Result<DialScreen::Listener> DialScreen::listen(Ipv4Address own) {
     const NodeConfig usual;
     for (const uint16_t port : {usual.etcd_peer_port, usual.etcd_client_port, usual.api_port}) {
       const Endpoint endpoint{{INADDR_LOOPBACK}, port};
-      if (auto socket = runtime::listen_tcp(endpoint)) return Listener{*std::move(socket), endpoint};
+      if (Descriptor socket = listen_if_free(endpoint)) return Listener{std::move(socket), endpoint};
     }
     spdlog::warn(
         "event=loopback_ports_taken cause=\"TCP {} to {} of 127.0.0.1 are in use; a firewall must allow all "
