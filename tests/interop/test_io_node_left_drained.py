@@ -19,7 +19,6 @@ def order_after_a_patch_that_failed_at(world, node):
         return machines.names()
 
 
-@pytest.mark.known_bug("OP14", "order_after_a_patch_that_failed_at")
 def test_a_new_patch_begins_with_the_io_node_that_was_left_drained(world):
     assert order_after_a_patch_that_failed_at(world, "io-0")[0] == "io-0"
 

@@ -110,14 +110,22 @@ class SitePatch {
 
   void patch_by_role() {
     for (const char* role : {"host", "io", "controller"}) patch(waiting(role, true));
-    for (const char* role : {"host", "io", "controller"}) {
-      for (Names left; !tally_.stopped && !(left = waiting(role, false)).empty();) {
-        const Names batch = next_batch(role, left);
-        left.erase(left.begin(), left.begin() + std::ssize(batch));
-        left.resize(std::min(left.size(), batch.size()));
-        patch(batch, left);
-      }
+    // Left drained, an I/O node could mean no standby for as long as the hosts take.
+    for (const Json& node : site_.nodes) {
+      while (!tally_.stopped && is_left_drained(node) && entry(node.at("name")).stage != Stage::done)
+        patch_next_batch(node.at("role"));
     }
+    for (const char* role : {"host", "io", "controller"}) {
+      while (!tally_.stopped && !waiting(role, false).empty()) patch_next_batch(role);
+    }
+  }
+
+  void patch_next_batch(const std::string& role) {
+    Names left = waiting(role, false);
+    const Names batch = next_batch(role, left);
+    left.erase(left.begin(), left.begin() + std::ssize(batch));
+    left.resize(std::min(left.size(), batch.size()));
+    patch(batch, left);
   }
 
   void patch_by_rack() {

@@ -2,6 +2,8 @@
 
 #include <regex>
 
+#include <fmt/ranges.h>
+
 #include "base/format.h"
 #include "cli/operating/patch_waves.h"
 #include "cli/operating/promises.h"
@@ -41,7 +43,7 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
   std::map<std::pair<std::string, std::string>, int> turns;
   for (Json& node : site.nodes) node["turn"] = turns[{node.at("role"), node.value("rack", "")}]++;
   std::ranges::stable_sort(site.nodes, {}, [&](const Json& node) {
-    return std::tuple(is_controller(node), text_at(node, "role"), !is_left_drained(node),
+    return std::tuple(!is_left_drained(node), is_controller(node), text_at(node, "role"),
                       node.value("leader", false), node.at("turn").get<int>(), text_at(node, "rack"));
   });
   return site;
@@ -76,8 +78,15 @@ std::vector<Site> survey(const Arguments& arguments) {
   for (size_t i = 0; i < contexts.size(); ++i)
     sites.push_back(survey(contexts[i], answers.given[i].second, arguments.patch));
   for (const std::string& name : arguments.patch.skipped) {
-    if (std::ranges::none_of(sites, [&](const Site& site) { return has(site.skipped, name); }))
-      give_up(Cause::bad_input, "--skip: there is no node {}", name);
+    Names found_in;
+    for (const Site& site : sites) {
+      if (has(site.skipped, name)) found_in.push_back(site.name());
+    }
+    if (found_in.empty()) give_up(Cause::bad_input, "--skip: there is no node {}", name);
+    if (found_in.size() > 1) {
+      give_up(Cause::bad_input, "--skip: {0} each have a node {1}; say which, as in {2}/{1}",
+              fmt::join(found_in, ", "), name, found_in.front());
+    }
   }
   for (Site& site : sites) {
     if (!arguments.patch.version.empty())
