@@ -25,7 +25,9 @@ paths:
       summary: What has happened lately
       description: >
         The latest `limit` (1,000), the oldest first. `skip` leaves out the latest so many, and `earlier` counts the rest. To
-        follow them, pass the answer's `last` as `after`, with its `generation`; `wait_s` (up to 10) then waits for one. Besides
+        follow them, pass the answer's `last` as `after`, with its `generation`; `wait_s` (up to 10) then waits for one. With
+        `after` and no `skip`, the answer has the next `limit` instead, `last` is where they end, and `later` counts the rest.
+        `has_gap` says that some event after `after` has been forgotten, though perhaps none that was asked for. Besides
         those of sessions (sessions.md), the kinds are leading, era, node, format, config, placed, promoted, failed_over,
         repaired, recovered, deleted, drain, undrain, drained, packing, refill, refilled, fenced, cloned, pardoned, patch,
         path_lost, path_lossy, path_restored, switch_silent, not_in_flood_list, path_mtu, diverged, copying, handover, moved and
@@ -705,7 +707,7 @@ components:
       required: [verdict, leader, problems]
       properties:
         site: {type: [string, "null"]}
-        verdict: {enum: [healthy, degraded, down, no_leader]}
+        verdict: {enum: [healthy, degraded, down, unknown, no_leader]}
         lacks: {type: string, description: "The protection that a site with one I/O node cannot give"}
         leader: *node
         generation: *count
@@ -749,6 +751,8 @@ components:
         generation: *count
         last: *count
         earlier: *count
+        later: *count
+        has_gap: {type: boolean}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
     Event:
       type: object
@@ -865,7 +869,7 @@ components:
         id: *count
         revision: *count
         revision_in_effect: *count
-        state: {enum: [unplaced, starting, serving, recovering, down, waiting]}
+        state: {enum: [unplaced, starting, serving, recovering, down, waiting, unknown]}
         protected: *flag
         protected_as_site_allows: *flag
         shadow_in_step: *flag

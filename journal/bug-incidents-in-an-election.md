@@ -1,13 +1,15 @@
 # `perch incidents` fails during an election, and calls the site unreachable
 
-Bug OP15. Open. Effect: status.
+Bug OP15. Fixed. Effect: status.
 
 **Found by** an independent test of the operator's tools, OP15.
 
 **How it showed.** During an election `perch incidents` exited 1, and called the site unreachable.
 
-**Cause.** It hurries as if there were other sites to show.
+**Cause.** The command asked as if of a fleet, in which no site's election is waited for.
 
-**Until it is fixed.** Run it again.
+**Fix.** `ask_each` hurries only if there are several sites. That mends `perch check` too.
 
-**Test.** `tests/interop/test_incidents_in_an_election.py`. No fix has been tried.
+**Test.** `tests/cli/test_reading_events.py` and `tests/interop/test_incidents_in_an_election.py`.
+
+**Cost.** With one site that is really unreachable, these commands take 5 s to say so, as the others do.

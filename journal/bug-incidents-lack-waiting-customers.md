@@ -1,13 +1,15 @@
 # `perch incidents` says that no customer has felt a fault, while customers are down and wait for a fence
 
-Bug OP5. Open. Effect: status.
+Bug OP5. Fixed. Effect: status.
 
 **Found by** an independent test of the operator's tools, OP5.
 
 **How it showed.** A customer was down and waited for a fence, and `perch incidents` had nothing.
 
-**Cause.** An outage needs `down_since`, which is set only if a member is known to be gone or cut off.
+**Cause.** An outage was noted only if a member was gone, or said that it was cut off. With both silent there is neither.
 
-**Until it is fixed.** Go by `perch status`.
+**Fix.** A customer is also down when the leader hears neither its gate nor its owner, and no other node hears one of them. It then gets a `recovered` event and counts in `perch_outage_seconds` too.
 
-**Test.** `tests/interop/test_incidents_lack_waiting_customers.py`. No fix has been tried.
+**Test.** `OnRecord.ACustomerThatWaitsForAFenceIsDownAndThenWas`, and `tests/interop/test_incidents_lack_waiting_customers.py`.
+
+**Cost.** Members that are cut off from every node that the leader hears cannot be told from dead ones, so their customer is recorded as down even if it still forwards.

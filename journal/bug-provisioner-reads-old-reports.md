@@ -1,13 +1,15 @@
 # A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request
 
-Bug ST6. Open. Effect: status.
+Bug ST6. Fixed. Effect: status.
 
 **Found by** an independent test of the store, ST6.
 
 **How it showed.** A provisioner was told `protected` 20 ms after the shadow's host had been stopped, 15 times in 15.
 
-**Cause.** The wait for newer reports is skipped by another rule than the one that admits a provisioner's reads.
+**Cause.** Two predicates said who may ask. The one that decides whether a request waits for newer reports did not know that a provisioner may read.
 
-**Until it is fixed.** Ask with an operator's token.
+**Fix.** One predicate for both, `may_ask` in `controller/api/front_desk.cc`.
 
-**Test.** `tests/interop/test_provisioner_reads_old_reports.py`. No fix has been tried.
+**Test.** `Provisioner.IsNotToldOfProtectionByAShadowThatHasJustFrozen`, and `tests/interop/test_provisioner_reads_old_reports.py`.
+
+**Cost.** A provisioner's reads wait as an operator's do: up to 0.9 s just after a node has fallen silent.

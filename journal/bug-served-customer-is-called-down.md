@@ -1,14 +1,18 @@
 # A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site
 
-Bug GT9. Open. Effect: status.
+Bug GT9. Fixed. Effect: status.
 
 **Found by** an independent test of the gates, GT9.
 
 **How it showed.** With a gate and an owner cut off from the controllers, no packet was lost, but the status said that the site
 was down.
 
-**Cause.** `is_served` needs the leader itself to hear one of the two.
+**Cause.** Whatever was not known to be served was shown as `down`.
 
-**Until it is fixed.** Check the customer's traffic before you act on `down` in a partition.
+**Tried.** Letting the shadow or the standby vouch was argued. They know that the two run, but not that the two hear each other.
 
-**Test.** `tests/interop/test_served_customer_is_called_down.py`. No fix has been tried.
+**Fix.** A customer is `unknown` if the leader hears neither its gate nor its owner, while other nodes hear both or it hears no node at all. The problem is `out_of_reach`, and the site's verdict is `unknown` unless another customer is down.
+
+**Test.** `OnRecord.ACustomerWhoseGateAndOwnerOnlyTheControllersMissIsNotCalledDown`, `LeaderThatHearsNoNode.*`, and `tests/interop/test_served_customer_is_called_down.py`.
+
+**Cost.** A new state and a new verdict in the API. `perch status` still exits 1, and the alert still fires, as the customer may be down.

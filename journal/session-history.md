@@ -1,6 +1,8 @@
 # The history of sessions, and events that outlive a leader
 
-Topic: operating. Each sandbox keeps the history of its own sessions as journalled state, and tells the leader a short digest of it again whenever either changes. Only the leader's own events go to etcd.
+Topic: operating. Each sandbox keeps the history of its own sessions as journalled state, and tells the leader a short digest of it again whenever either changes.
+
+How events are stored, and incidents found, [has since changed](recorded-incidents.md).
 
 ## The problem
 

@@ -7,7 +7,7 @@ import { html } from "./html.js";
 const TONES = {
   good: ["healthy", "up", "serving", "Established", "best", "multipath", "done", "moved", "recovered", "drained", "bgp_up", "bfd_up"],
   busy: ["draining", "copying", "handover", "queued", "starting", "drain", "patching", "cleared", "lost_protection"],
-  warning: ["degraded", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "etcd_other_cluster", "incompatible_build", "rpki_caches_lost", "no_rpki_data",
+  warning: ["degraded", "unknown", "config_not_in_effect", "config_lost", "certificate_expiring", "etcd_not_compacted", "etcd_other_cluster", "incompatible_build", "rpki_caches_lost", "no_rpki_data",
             "recovering", "unprotected", "silent", "blocked", "stale", "promoted", "failed_over", "no_standby", "repaired", "diverged", "filtered",
             "node_down", "overloaded", "path_lost", "path_lossy", "switch_silent", "switch_not_following", "not_in_flood_list",
             "evpn_session_down", "evpn_mac_conflict",

@@ -62,10 +62,10 @@ groups:
   - name: perch-crashes
     rules:
       - alert: PerchCustomersDown
-        expr: max by (site) (sum by (site, node) (perch_customers{state=~"down|unplaced"})) > 0
+        expr: max by (site) (sum by (site, node) (perch_customers{state=~"down|unplaced|unknown"})) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers are not served"}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers are not served, or not known to be"}
       - alert: PerchOutageNearDeadline
         expr: max by (site) (perch_longest_outage_seconds) > 60
         labels: {severity: page}

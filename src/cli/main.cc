@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "base/ids.h"
-#include "cli/sites/client.h"
+#include "cli/sites/fleet.h"
 #include "cli/syntax.h"
 
 namespace perch::cli {
@@ -27,8 +27,7 @@ int run(int argc, char** argv) {
   } catch (const Failure& failure) {
     return report(failure);
   } catch (const Json::exception& error) {
-    return report(
-        {Cause::failed, fmt::format("cannot understand the controller's answer: {}", error.what())});
+    return report(not_understood(error));
   } catch (const std::system_error& error) {
     return error.code() == std::errc::broken_pipe ? kExitFailed : report({Cause::failed, error.what()});
   }

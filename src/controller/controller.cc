@@ -141,7 +141,6 @@ class Controller::State {
 
   Time poll() {
     if (auto victory = election_.take_victory()) take_over(*victory);
-    if (leader_ && leaving_ && !ledger_->is_resigning()) leader_->before_resigning();
     if (ledger_ && leaving_) ledger_->resign({.generation = generation_});
     if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
       spdlog::warn("event=stepping_down cause=\"{}\"",
@@ -158,6 +157,7 @@ class Controller::State {
     if (desk_) deadline = std::min(deadline, desk_->poll());
     if (now > ledger_->confirmed_at() + Election::kTakeover)
       deadline = std::min(deadline, election_.poll(false));
+    if (leader_ && ledger_->is_due(now)) leader_->before_transaction();
     return std::min(deadline, ledger_->poll(now));
   }
 

@@ -266,7 +266,6 @@ void Leader::tick(Time now) {
   budget_.tick(cell);
   queries.tick();
   scrapes.tick();
-  if (ticks_ % kTicksPerSweep == 0) event_store_.flush();
   review_format();
   paths.tick();
   send_switches(cell);

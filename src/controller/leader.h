@@ -21,7 +21,7 @@ class Leader : public LeaderState {
   void on_report(runtime::StreamId stream, const proto::Hello& hello, const proto::Report& report);
   void on_closed(runtime::StreamId stream, runtime::CloseReason reason);
   Time poll();
-  void before_resigning() { event_store_.flush(); }
+  void before_transaction() { event_store_.flush(); }
 
  private:
   Node* admit(runtime::StreamId stream, const proto::Hello& hello);

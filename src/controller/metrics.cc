@@ -29,7 +29,7 @@ class Census {
 
 void measure_customers(const Leader& leader, const WellCustomers& well, Metrics& metrics) {
   const Cell& cell = leader.cell;
-  Census states{"unplaced", "starting", "serving", "recovering", "down", "waiting"};
+  Census states{"unplaced", "starting", "serving", "recovering", "down", "waiting", "unknown"};
   size_t unprotected = 0;
   size_t behind = leader.catalog.vacated().deletions_not_in_effect().size();
   size_t quarantined = 0;
@@ -38,7 +38,7 @@ void measure_customers(const Leader& leader, const WellCustomers& well, Metrics&
   states.count("serving", cell.ids.size() - others.size());
   for (const auto& [name, id] : others) {
     const Customer& customer = cell.customers.at(id);
-    const std::string_view state = state_of(customer, cell.fleet);
+    const std::string_view state = state_of(customer, cell);
     states.count(state);
     unprotected += state == "serving" && !is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
     behind += customer.revision_in_effect() < cell.revision_of(customer) ? 1 : 0;

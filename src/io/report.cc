@@ -23,6 +23,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_assigned_revision(raw(customer.attachment.revision()));
   report.set_keeps_removed_circuit(!customer.removed_circuits.empty());
   report.set_failover_us(static_cast<uint32_t>(std::min<Duration>(customer.gate.last_failover(), 1h) / 1us));
+  report.set_was_handed_over(customer.gate.was_handed_over());
   report.set_recovering(customer.gate.is_recovering());
   report.set_noted_revision(raw(customer.gate.noted_revision()));
   report.set_awaits_expiry(customer.gate.awaits_expiry());

@@ -38,7 +38,6 @@ TEST(AfterARestore, AHostThatWasSafeToSwitchOffGetsNoCustomer) {
 }
 
 TEST(AfterAnElection, NoEventsNumberIsGivenOutAgain) {
-  const KnownBug bug("KN7", "the numbers went back");
   TestSite site;
   site.provision("acme", 1);
   site.run_for(5s);

@@ -36,7 +36,6 @@ def freeze(site, gate, _):
     site.processes[gate].signal(signal.SIGSTOP)
 
 
-@pytest.mark.known_bug("RC7", "causes_of_failovers")
 def test_a_gate_that_hands_over_is_not_called_silent(world):
     assert not [cause for cause in causes_of_failovers(world, cut_from_the_switch) if "silent" in cause]
 

@@ -18,7 +18,6 @@ def blocked_drains_after_switching_off(world, silently):
     return [each for each in site.json("status")["problems"] if each["kind"] == "drain_blocked"], int(metric[1])
 
 
-@pytest.mark.known_bug("OP13", "blocked_drains_after_switching_off")
 def test_a_finished_drain_is_not_blocked_once_the_power_is_off(world):
     assert blocked_drains_after_switching_off(world, silently=True) == ([], 0)
 

@@ -10,7 +10,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("is_mixed", [True, False], ids=["one_site_at_0_1", "control_both_upgraded"])
-@pytest.mark.known_bug("ST11", r".ams. in events\.stdout")
 def test_the_upgraded_site_s_events_are_shown(tmp_path, is_mixed):
     programs = programs_of(RELEASE_0_1) if is_mixed else BIN
     with Site(tmp_path, name="ams", number=1) as ams, Site(tmp_path, name="fra", number=2, programs=programs) as fra:

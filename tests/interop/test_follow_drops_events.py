@@ -39,7 +39,6 @@ def follow_a_drain(world, reader):
     return count(followed), count(listed["events"]), (world.folder / "complaints").read_text()
 
 
-@pytest.mark.known_bug("OP12", "printed == listed or complaints")
 def test_a_reader_that_pauses_gets_every_event_or_is_told(world):
     printed, listed, complaints = follow_a_drain(world, "until test -e go-on; do sleep 0.1; done; cat")
     assert printed == listed or complaints, f"{printed} of {listed}"

@@ -15,7 +15,6 @@ PERCH = "perch --config ../site/admin.yaml"
 
 
 @pytest.mark.parametrize("after_s", [0, 5], ids=["before_the_election", "control_after_the_election"])
-@pytest.mark.known_bug("PC3", r"assert .* in printed")
 def test_a_session_ends_after_the_leader_has_lost_power(world, monkeypatch, after_s):
     monkeypatch.setattr(backbone, "Site", SpreadSite)
     network = BehindBorders(world, controllers=3)

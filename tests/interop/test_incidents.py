@@ -40,7 +40,6 @@ def assert_one_short_incident(incidents):
     assert len(incidents) == 1
 
 
-@pytest.mark.known_bug("RC2", r"max\(row\.get\(.outage_s., 0\) for each in incidents for row in")
 def test_one_fault_is_one_incident_with_its_true_outage(world):
     assert_one_short_incident(incidents_after_losing_both_hosts(world, has_a_dark_office=True))
 

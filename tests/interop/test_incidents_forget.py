@@ -25,7 +25,6 @@ def incident_after_flaps(world, flaps):
     return [(row["effect"], row["sessions_lost"]) for row in effects_on(site, "acme")]
 
 
-@pytest.mark.known_bug("OP10", "incident_after_flaps")
 def test_an_incident_keeps_its_lost_sessions_when_a_router_flaps_later(world):
     assert incident_after_flaps(world, 18) == [("lost_sessions", 3)]
 

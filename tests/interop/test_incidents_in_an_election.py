@@ -12,7 +12,6 @@ def ask_as_the_leader_dies(world, command):
     return perch(site, command)
 
 
-@pytest.mark.known_bug("OP15", "status == 0")
 def test_incidents_outlasts_an_election(world):
     status, output = ask_as_the_leader_dies(world, "incidents")
     assert status == 0, output

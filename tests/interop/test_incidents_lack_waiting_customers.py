@@ -21,7 +21,6 @@ def effects_of_losing(world, seats, silently):
     return [row["effect"] for row in effects_on(site, "acme")]
 
 
-@pytest.mark.known_bug("OP5", "effects_of_losing")
 def test_a_customer_whose_gate_and_owner_lost_power_is_down(world):
     assert effects_of_losing(world, ["gate", "owner"], silently=True) == ["is_down"]
 

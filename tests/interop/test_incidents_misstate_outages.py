@@ -31,13 +31,11 @@ def lose_both_io_nodes(world, apart_s, down_s):
     return row, row["unix_ms"] / 1000 - fault_at
 
 
-@pytest.mark.known_bug("OP11", r"row\[.effect.\] == .was_down.")
 def test_ten_seconds_with_no_gate_are_not_called_a_failover(world):
     row, _ = lose_both_io_nodes(world, apart_s=3, down_s=10)
     assert row["effect"] == "was_down"
 
 
-@pytest.mark.known_bug("OP11", r"late_s < 3 and len\(row\[.causes.\]\) == 2")
 def test_a_long_outage_is_dated_by_its_fault(world):
     row, late_s = lose_both_io_nodes(world, apart_s=0, down_s=30)
     assert late_s < 3 and len(row["causes"]) == 2, row

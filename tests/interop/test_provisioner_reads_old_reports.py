@@ -10,7 +10,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("role", ["provisioner", "operator"], ids=["provisioner", "control_operator"])
-@pytest.mark.known_bug("ST6", r"answers == \[False\] \* 5")
 def test_a_customer_whose_shadow_has_stopped_is_not_protected(tmp_path, role):
     with Site(tmp_path, hosts=2, io_nodes=2) as site:
         token = site.token(site.new_context("reader", role))

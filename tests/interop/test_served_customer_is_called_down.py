@@ -34,7 +34,6 @@ def play(world, seats_cut_off):
         assert "is not being served" not in status, f"no packet and no session was lost, but:\n{status}"
 
 
-@pytest.mark.known_bug("GT9", "no packet and no session was lost")
 def test_gate_and_owner_are_cut_off_from_the_controllers(world):
     play(world, ["gate", "owner"])
 

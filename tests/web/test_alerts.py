@@ -27,6 +27,7 @@ HEALTHY = {
 
 # The series that rises with each problem. For the leader's, see tests/controller/alert_figures_test.cc.
 SERIES_OF_PROBLEM = {
+    "unknown": 'perch_customers{state="unknown"}',
     "bad_certificate": 'perch_bundles_rejected_total{reason="bad_certificate"}',
     "impostor": 'perch_bundles_rejected_total{reason="impostor"}',
     "wrong_role": 'perch_bundles_rejected_total{reason="wrong_role"}',

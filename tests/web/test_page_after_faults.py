@@ -83,7 +83,6 @@ def test_an_undrain_that_was_stored_is_not_called_refused(page, site, fleet):
     assert "Refused" not in page.texts("dialog[open] h2")
 
 
-@pytest.mark.known_bug("WB5", "no incident names")
 def test_customers_that_lost_their_shadow_are_in_an_incident(page, site, fleet):
     shadow = site("GET", "/v1/customers/branch-0")["shadow"]
     kill(fleet, site.nodes()[shadow])

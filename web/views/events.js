@@ -14,7 +14,7 @@ const EFFECTS = {
   lost_sessions: "lost sessions",
   was_down: "had no sandbox for a time",
   failed_over: "failed over with no session lost",
-  lost_protection: "only had a spare replaced",
+  lost_protection: "only lost a spare",
 };
 
 const incidentsOf = (site) => feed(site, "/v1/incidents", { interval: 2000 });

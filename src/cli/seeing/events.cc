@@ -25,10 +25,26 @@ Table event_table(bool with_site) {
   return Table(std::move(columns));
 }
 
+// Release 0.1.0 gives only their ages.
+Json get_events(Client& client, const Query& query) {
+  Json page = client.get("/v1/events", query);
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  for (Json& event : page.at("events"))
+    event.emplace("unix_ms", (now - from_seconds(event.at("age_s").get<double>())) / 1ms);
+  return page;
+}
+
+void tell_of_earlier(const Json& page, const std::string& where) {
+  if (page.value("earlier", 0) == 0) return;
+  std::fflush(stdout);
+  fmt::print(stderr, "there are {} earlier ones{}; narrow the list, or go back with --skip\n",
+             text_at(page, "earlier"), where);
+}
+
 Json wait_for_events(Client& client, const Query& query) {
   for (bool said = false;; std::this_thread::sleep_for(1s)) {
     try {
-      Json page = client.get("/v1/events", query);
+      Json page = get_events(client, query);
       if (said) fmt::print(stderr, "{} answers again\n", client.site().name);
       return page;
     } catch (const Failure& failure) {
@@ -41,13 +57,19 @@ Json wait_for_events(Client& client, const Query& query) {
 
 // Until `print` returns false.
 void follow(Client& client, Query query, Json page, const std::function<bool(Json&)>& print) {
-  while (print(page.at("events"))) {
+  for (bool had_gap = false; print(page.at("events"));) {
     query["after"] = page.at("last").dump();
     query.erase("limit");
     query.erase("skip");
+    query.erase("within_s");  // which would hide what has come while the reader was slow
     query["wait_s"] = "5";
     query["generation"] = page.at("generation").dump();
     page = wait_for_events(client, query);
+    // An earlier release gives a follower the latest page, not the next.
+    const bool has_gap = page.value("has_gap", false) || page.value("earlier", 0) != 0;
+    if (!std::exchange(had_gap, has_gap) && has_gap)
+      fmt::print(stderr, "{}: events are missing here, as they came faster than they were read\n",
+                 client.site().name);
   }
 }
 
@@ -57,7 +79,7 @@ void follow(const Arguments& arguments) {
   std::mutex printing;
   const auto follow_site = [&](Client& client) {
     const Query& query = arguments.filters;
-    follow(client, query, fleet ? wait_for_events(client, query) : client.get("/v1/events", query),
+    follow(client, query, fleet ? wait_for_events(client, query) : get_events(client, query),
            [&](Json& events) {
              const std::scoped_lock lock(printing);
              for (Json& event : events) {
@@ -71,11 +93,16 @@ void follow(const Arguments& arguments) {
   };
   if (Client only(chosen_sites(arguments.api).front()); !fleet) return void(follow_site(only));
   in_each(chosen_sites(arguments.api), [&](Client& client) {
+    const auto leave_out = [&](const Failure& failure) {  // at once, as the others may never end
+      fmt::print(stderr, "{} is left out: {}\n", client.site().name, failure.message);
+    };
     try {
       return follow_site(client);
     } catch (const Failure& failure) {
-      fmt::print(stderr, "{} is left out: {}\n", client.site().name,
-                 failure.message);  // the others may never end
+      leave_out(failure);
+      throw;
+    } catch (const Json::exception& error) {
+      leave_out(not_understood(error));
       throw;
     }
   }).insist_on_all();
@@ -83,12 +110,14 @@ void follow(const Arguments& arguments) {
 
 // Ages need no common clock.
 void print_fleet_events(const Arguments& arguments) {
-  Answers answers = get_each(arguments.api, "/v1/events", arguments.filters);
+  Answers answers =
+      ask_each(arguments.api, [&](Client& client) { return get_events(client, arguments.filters); });
   Json events = answers.join("events");
   std::ranges::stable_sort(events.get_ref<Json::array_t&>(), std::greater{},
                            [](const Json& event) { return event.at("age_s").get<double>(); });
   arguments.json ? print_json({{"events", std::move(events)}, {"unreachable", answers.unreachable()}})
                  : event_table(/*with_site=*/true).print(events);
+  for (const auto& [site, page] : answers.given) tell_of_earlier(page, " in " + site);
   answers.insist_on_all();
 }
 
@@ -101,12 +130,10 @@ void events(const Arguments& given) {
     arguments.filters["within_s"] = fmt::format("{:.0f}", std::ceil(arguments.within_s));
   if (arguments.wait) return follow(arguments);
   if (is_fleet(arguments.api)) return print_fleet_events(arguments);
-  const Json answer = Client(arguments.api).get("/v1/events", arguments.filters);
+  Client client(arguments.api);
+  const Json answer = get_events(client, arguments.filters);
   arguments.json ? print_json(answer) : event_table(/*with_site=*/false).print(answer.at("events"));
-  if (arguments.json || answer.at("earlier") == 0) return;
-  std::fflush(stdout);
-  fmt::print(stderr, "there are {} earlier ones; narrow the list, or go back with --skip\n",
-             text_at(answer, "earlier"));
+  if (!arguments.json) tell_of_earlier(answer, "");
 }
 
 }  // namespace perch::cli

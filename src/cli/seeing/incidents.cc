@@ -28,6 +28,12 @@ void print_incident(const Json& incident) {
 
 void incidents(const Arguments& arguments) {
   Answers answers = get_each(arguments.api, "/v1/incidents");
+  answers.read_each([](const std::string& /*site*/, const Json& answer) {
+    for (const Json& each : answer.at("incidents")) {
+      std::ignore = std::tuple(each.at("age_s").get<double>(), each.at("unix_ms").get<int64_t>(),
+                               &each.at("causes"), &each.at("customers"));
+    }
+  });
   Json all = answers.join("incidents");
   std::ranges::stable_sort(all.get_ref<Json::array_t&>(), std::greater{},
                            [](const Json& incident) { return incident.at("age_s").get<double>(); });

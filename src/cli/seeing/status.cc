@@ -78,7 +78,8 @@ Json leaders_status(Client& client) {
 
 // The sites that need attention come first.
 Json fleet_status(const Answers& answers) {
-  constexpr std::array<std::string_view, 4> kWorstFirst{"down", "unreachable", "degraded", "healthy"};
+  constexpr std::array<std::string_view, 5> kWorstFirst{"down", "unreachable", "unknown", "degraded",
+                                                        "healthy"};
   Json::array_t sites;
   for (const auto& [site, status] : answers.given) sites.push_back(status);
   for (const auto& [site, failure] : answers.missing) {
@@ -89,7 +90,7 @@ Json fleet_status(const Answers& answers) {
       sites, {}, [&](const Json& site) { return std::ranges::find(kWorstFirst, text_at(site, "verdict")); });
   const auto collisions = find_collisions({answers.given.begin(), answers.given.end()});
   std::string verdict = sites.front().at("verdict");
-  if (verdict == "unreachable") verdict = "incomplete";
+  if (verdict == "unreachable" || verdict == "unknown") verdict = "incomplete";
   if (verdict == "healthy" && !collisions.empty()) verdict = "degraded";
   return {{"verdict", verdict},
           {"totals", totals_of(answers)},
@@ -156,6 +157,8 @@ void show_fleet(const Arguments& arguments) {
   if (!answers.missing.empty())
     give_up(Cause::failed, "nothing is known of {} of {} sites", answers.missing.size(),
             fleet.at("sites").size());
+  if (fleet.at("verdict") == "incomplete")
+    give_up(Cause::failed, "it is not known whether some customers are served");
 }
 
 }  // namespace
@@ -176,6 +179,7 @@ void status(const Arguments& arguments) {
     for (const Json& problem : problems) print_problem(problem, site_option(arguments.api));
   }
   if (verdict == "down") give_up(Cause::failed, "some customers are not served");
+  if (verdict == "unknown") give_up(Cause::failed, "it is not known whether some customers are served");
   if (verdict == "no_leader")
     give_up(Cause::failed,
             "no controller leads; customers keep routing, but a majority must be up for any change");

@@ -6,11 +6,27 @@
 
 namespace perch::cli {
 
+Failure not_understood(const Json::exception& error) {
+  return {Cause::failed, fmt::format("cannot understand the controller's answer: {}", error.what())};
+}
+
+void Answers::read_each(const std::function<void(const std::string& site, Json& answer)>& read) {
+  for (auto& [site, answer] : std::exchange(given, {})) {
+    try {
+      read(site, answer);
+      given.emplace_back(std::move(site), std::move(answer));
+    } catch (const Json::exception& error) {
+      missing.emplace_back(site, not_understood(error));
+    }
+  }
+}
+
 Json Answers::join(const char* key) {
   Json rows = Json::array();
-  for (auto& [site, answer] : given) {
-    for (Json& row : answer.at(key)) rows.emplace_back(std::move(row))["site"] = site;
-  }
+  read_each([&](const std::string& site, Json& answer) {
+    for (Json& row : answer.at(key)) row["site"] = site;
+    for (Json& row : answer.at(key)) rows.push_back(std::move(row));
+  });
   return rows;
 }
 
@@ -48,14 +64,17 @@ Answers in_each(const std::vector<security::SiteContext>& sites, const SiteTask&
       answers.given.emplace_back(sites[i].name, pending[i].get());
     } catch (const Failure& failure) {
       answers.missing.emplace_back(sites[i].name, failure);
+    } catch (const Json::exception& error) {
+      answers.missing.emplace_back(sites[i].name, not_understood(error));
     }
   }
   return answers;
 }
 
 Answers ask_each(const Target& target, const SiteTask& task) {
-  return in_each(chosen_sites(target), [&](Client& client) {
-    client.hurry(from_seconds(target.patience_s));
+  const std::vector<security::SiteContext> sites = chosen_sites(target);
+  return in_each(sites, [&](Client& client) {
+    if (sites.size() > 1) client.hurry(from_seconds(target.patience_s));
     return task(client);
   });
 }

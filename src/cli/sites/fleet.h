@@ -9,10 +9,15 @@
 
 namespace perch::cli {
 
+Failure not_understood(const Json::exception& error);
+
 struct Answers {
   // Both in the order of the fleet file.
   std::vector<std::pair<std::string, Json>> given;
   std::vector<std::pair<std::string, Failure>> missing;
+
+  // A site whose answer `read` does not understand becomes a missing one.
+  void read_each(const std::function<void(const std::string& site, Json& answer)>& read);
 
   // The sites' lists under `key` as one, each row with its `site`. Takes them out of the answers.
   Json join(const char* key);
@@ -32,7 +37,7 @@ using SiteTask = std::function<Json(Client&)>;
 // Each site on a thread of its own, with all the patience that it would get alone.
 Answers in_each(const std::vector<security::SiteContext>& sites, const SiteTask& task);
 
-// The same, but a site whose leader has not been heard within the target's patience is given up.
+// The same, but of several sites, one whose leader is not heard within the target's patience is given up.
 Answers ask_each(const Target& target, const SiteTask& task);
 Answers get_each(const Target& target, const std::string& path, const Query& query = {});
 

@@ -47,12 +47,18 @@ void refuse_token(LeaderState& leader, Request& request, const Error& why, const
   turn_away(leader, request, unauthenticated(why.message), reply);
 }
 
+bool may_ask(const Tokens& tokens, const Request& request, Access needed,
+             const std::vector<std::string>& names) {
+  if (request.caller.access == Access::provisioning && needed == Access::operations &&
+      request.method == "GET")
+    return true;
+  return tokens.allows(request.caller, needed, names.empty() ? "" : names[0]);
+}
+
 // Answers the request if it is not allowed. A customer learns nothing of whether another exists.
 bool is_allowed(const Call& call, Access needed, const Reply& reply) {
   const Principal& caller = call.request.caller;
-  if (caller.access == Access::provisioning && needed == Access::operations && call.request.method == "GET")
-    return true;
-  if (call.leader.tokens.allows(caller, needed, call.names.empty() ? "" : call.names[0])) return true;
+  if (may_ask(call.leader.tokens, call.request, needed, call.names)) return true;
   turn_away(call.leader, call.request,
             forbidden(caller.access == Access::customer
                           ? fmt::format("token {} may only read its own customer", caller.name)
@@ -184,7 +190,7 @@ bool FrontDesk::has_newer_reports(const Visit& visit) {
   const auto& [route, names] = visit.match;
   if (route == nullptr || route->reports == Reports::none) return true;
   // A refusal does not wait, as its delay would tell whether the customer exists.
-  if (!leader_.tokens.allows(visit.request.caller, route->access, names.empty() ? "" : names[0])) return true;
+  if (!may_ask(leader_.tokens, visit.request, route->access, names)) return true;
   if (route->reports == Reports::of_site) return barrier_.poll_site(visit.arrived_at);
   const Customer* customer = leader_.cell.find(names[0]);
   return customer == nullptr || barrier_.poll_members(*customer, visit.arrived_at);

@@ -61,16 +61,20 @@ bool names_node(const Event& event, const std::string& node) {
   return event.from == node || event.to == node || has_word(event.message) || has_word(event.cause);
 }
 
+// Numbers are given out again after etcd has lost writes, or a leader of the last release has crashed.
+uint64_t cursor_of(const LeaderState& leader, const Selection& selection) {
+  const Events& events = leader.cell.events;
+  const bool is_earlier_leaders = selection.after > events.last() ||
+                                  (selection.generation != 0 && selection.generation != leader.generation);
+  return is_earlier_leaders ? std::min(selection.after, events.last_restored()) : selection.after;
+}
+
 // A client that gives `after` follows the events as they come, and is not shown the sessions' past again when
 // a new leader learns it.
 std::vector<Row> select(const LeaderState& leader, const Selection& selection) {
   const Events& events = leader.cell.events;
   const bool follows = selection.after != 0;
-  // A new leader gives out again the numbers of the events that its predecessor had not stored.
-  const bool is_earlier_leaders = selection.after > events.last() ||
-                                  (selection.generation != 0 && selection.generation != leader.generation);
-  const uint64_t after =
-      is_earlier_leaders ? std::min(selection.after, events.last_restored()) : selection.after;
+  const uint64_t after = cursor_of(leader, selection);
   const Time since = leader.cell.now() - static_cast<int64_t>(selection.within_s) * 1s;
   const auto is_wanted = [&](const Event& event) {
     return event.sequence > after && event.at >= since &&
@@ -120,13 +124,25 @@ Json event_view(const Row& row, Time now, int64_t unix_ms) {
 Answer list_events(const Call& call) {
   const auto selection = selection_in(call);
   if (!selection) return selection.error();
-  const uint64_t last = call.cell().events.last();
+  uint64_t last = call.cell().events.last();
   const bool has_all = selection->after == last &&
                        (selection->generation == 0 || selection->generation == call.leader.generation);
   const bool has_gone = call.request.abandoned && *call.request.abandoned;
   if (has_all && !has_gone && call.waited < static_cast<int>(selection->wait_s) * 1s) return std::nullopt;
 
   std::vector<Row> rows = select(call.leader, *selection);
+  // A follower goes on from `last`, so it gets the next page and not the latest.
+  size_t later = 0;
+  if (selection->after != 0 && selection->skip == 0 && selection->limit != 0 &&
+      rows.size() > selection->limit) {
+    const auto page_end = rows.begin() + static_cast<ptrdiff_t>(selection->limit - 1);
+    std::ranges::nth_element(rows, page_end, {}, [](const Row& row) { return row.event->sequence; });
+    last = page_end->event->sequence;
+    later = rows.size() - selection->limit;
+    rows.resize(selection->limit);
+  }
+  const bool has_gap =
+      selection->after != 0 && cursor_of(call.leader, *selection) < call.cell().events.last_forgotten();
   const size_t end = std::min(rows.size(), selection->skip + selection->limit);
   std::ranges::partial_sort(
       rows, rows.begin() + static_cast<ptrdiff_t>(end), std::greater{}, [&](const Row& row) {
@@ -140,6 +156,8 @@ Answer list_events(const Call& call) {
   return ok({{"generation", call.leader.generation},
              {"last", last},
              {"earlier", rows.size() - end},
+             {"later", later},
+             {"has_gap", has_gap},
              {"events", std::move(events)}});
 }
 

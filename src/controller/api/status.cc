@@ -80,6 +80,8 @@ const Process* unheard_member(const Customer& customer, const Cell& cell) {
 std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
   if (state == "waiting") return trouble_of_waiting(customer, cell);
+  if (state == "unknown")
+    return Trouble{Kind::out_of_reach, {customer.running()->gate.node, customer.serving()->node}};
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
   if (state == "serving") {
@@ -169,12 +171,14 @@ void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
   Count served{cell.ids.size() - others.size(), cell.ids.size() - others.size()};
   size_t with_shadow = served.ready;
   size_t in_effect = served.ready;
+  size_t unknown = 0;
   uint64_t routes = 0;
   for (const auto& [id, customer] : cell.customers) routes += well.contains(customer) ? customer.routes : 0;
   std::map<Trouble, std::vector<std::string>> troubles;
   for (const auto& [name, id] : others) {
     const Customer& customer = cell.customers.at(id);
-    const std::string_view state = state_of(customer, cell.fleet);
+    const std::string_view state = state_of(customer, cell);
+    unknown += state == "unknown" ? 1 : 0;
     served.add(state == "serving" || state == "recovering");
     with_shadow += is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
     in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
@@ -188,7 +192,8 @@ void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
   status["customers"]["protected"] = with_shadow;
   status["customers"]["in_effect"] = in_effect;
   status["routes"] = routes;
-  if (served.ready < served.desired) status["verdict"] = "down";
+  if (served.ready < served.desired)
+    status["verdict"] = served.ready + unknown < served.desired ? "down" : "unknown";
 }
 
 void add_borders(const Cell& cell, Json& status) {
@@ -196,7 +201,7 @@ void add_borders(const Cell& cell, Json& status) {
   Count served;
   for (const auto& [name, id] : cell.border_ids) {
     const Customer& border = cell.customers.at(id);
-    const std::string_view state = state_of(border, cell.fleet);
+    const std::string_view state = state_of(border, cell);
     served.add(state == "serving" || state == "recovering");
     if (const auto trouble = trouble_of(border, state, cell))
       status["problems"].push_back(problem_view(*trouble, {}, name));

@@ -48,6 +48,15 @@ const Process* standby_of(const Customer& customer) {
   return members && members->standby ? &*members->standby : nullptr;
 }
 
+// A copy that was given up half way, on a host that cannot say that it has dropped it.
+bool is_abandoned(const Link& link, const Customer& customer, const Fleet& fleet) {
+  const auto state = link.replica->state();
+  const auto is_its_move = [&](const auto& entry) { return entry.second.to == link.process; };
+  return (state == proto::ReplicaReport::STATE_EMPTY || state == proto::ReplicaReport::STATE_COPYING) &&
+         !fleet.up(link.process) && !customer.in_any_term(link.process) &&
+         std::ranges::none_of(customer.moves, is_its_move);
+}
+
 struct CustomerFacts {
   CustomerId id{};
   std::shared_ptr<const CustomerRecord> stored;
@@ -88,9 +97,11 @@ std::set<std::string> awaited_nodes(const Customer& customer) {
   return nodes;
 }
 
-std::string_view state_of(const Customer& customer, const Fleet& fleet) {
+std::string_view state_of(const Customer& customer, const Cell& cell) {
+  const Fleet& fleet = cell.fleet;
   if (!customer.latest()) return "unplaced";
   if (is_served(customer, fleet)) return customer.recovering() ? "recovering" : "serving";
+  if (is_out_of_sight(customer, fleet, cell.now())) return "unknown";
   if (!customer.waiting_for.empty()) return "waiting";
   if (customer.record.started == Epoch{}) return "starting";
   // The members' reports of a handover do not arrive together. That excuses none who are all silent.
@@ -104,7 +115,7 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
   const Company company = seated(customer);
   Whereabouts whereabouts{
       .name = customer.name(),
-      .state = state_of(customer, cell.fleet),
+      .state = state_of(customer, cell),
       .is_protected = is_protected(customer, cell.fleet, cell.now()),
       .is_protected_as_site_allows = is_protected_as_site_allows(customer, cell.fleet, cell.now()),
       .shadow_in_step = has_fresh_shadow(customer, cell.fleet, cell.now()),
@@ -114,7 +125,8 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
       .shadow = name_of(company.shadow),
       .standby = name_of(standby_of(customer))};
   for (const auto& [name, link] : customer.links) {
-    if (link.replica && name != whereabouts.owner) whereabouts.holders.push_back(name);
+    if (link.replica && name != whereabouts.owner && !is_abandoned(link, customer, cell.fleet))
+      whereabouts.holders.push_back(name);
   }
   return whereabouts;
 }

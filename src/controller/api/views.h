@@ -7,8 +7,8 @@
 
 namespace perch::controller {
 
-// "unplaced", "starting", "serving", "recovering", "down" or "waiting".
-std::string_view state_of(const Customer& customer, const Fleet& fleet);
+// "unplaced", "starting", "serving", "recovering", "down", "waiting" or "unknown".
+std::string_view state_of(const Customer& customer, const Cell& cell);
 
 // The nodes of which one must speak, or be fenced, before the customer can be served.
 std::set<std::string> awaited_nodes(const Customer& customer);

@@ -158,7 +158,7 @@ std::string blame_switch(Ipv4Address address) {
   return fmt::format("switch {} still sends its packets to this node", address);
 }
 
-DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell) {
+DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell& cell, bool was_left_empty) {
   DrainProgress outcome{.total = node.customers.size(),
                         .remaining = node.customers.size(),
                         .moved_aside = forecast.moved_aside};
@@ -173,7 +173,7 @@ DrainProgress outcome_for(const Node& node, const Forecast& forecast, const Cell
   }
   for (const auto& [id, its_switch] : misdirected_to(node, cell))
     outcome.blocked.push_back({cell.customers.at(id).name(), blame_switch(its_switch)});
-  if (outcome.blocked.empty() && has_stopped_reporting(node, cell))
+  if (outcome.blocked.empty() && !was_left_empty && has_stopped_reporting(node, cell))
     outcome.blocked.push_back({"", kDoesNotReport});
   if (!outcome.blocked.empty()) outcome.state = State::blocked;
   return outcome;
@@ -191,6 +191,7 @@ Drains::Drains(Cell& cell, Errands& errands, const Stored& stored) : cell_(cell)
   for (const auto& [node, record] : stored.drains) {
     Drain& drain = drains_[node] = {record.had_shadow, SessionWatch(record.sessions),
                                     record.had_shadow.size(), record.had_standby};
+    drain.emptied = record.emptied;
     drain.had_shadow = record.had_standby;  // of those that are through; see record_of()
     for (const auto& [id, had_shadow] : record.had_shadow)
       had_shadow ? void(drain.had_shadow.insert(id)) : void(drain.had_shadow.erase(id));
@@ -298,6 +299,13 @@ bool Drains::is_through(const Node& node, CustomerId id, bool was_protected) con
          (!customer->move(Seat::shadow) && (!was_protected || node.mark() == DrainMark::allow_unprotected));
 }
 
+// A node that has been given nothing since it was empty need not say so again, as it cannot once it is off.
+bool Drains::was_left_empty(const Node& node) const {
+  const auto drain = drains_.find(node.name());
+  return drain != drains_.end() && drain->second.emptied == node.process().incarnation &&
+         !node.record.is_outdated && node.customers.empty() && node.strays.empty();
+}
+
 void Drains::tick() {
   // A process that is stopping, and was only out of hearing, asks again.
   for (auto& [name, node] : cell_.fleet.nodes()) {
@@ -338,9 +346,11 @@ void Drains::tick() {
     note_waits(drain, node);
     const bool emptied = drain.customers.empty() && progress_of_moves(node).state == State::done;
     drain.sessions.tick(cell_, emptied);
+    const Incarnation emptied_before = drain.emptied;
+    drain.emptied = emptied || was_left_empty(node) ? node.process().incarnation : Incarnation{};
     // Not for each customer that is through: a new leader sees that for itself.
-    if (drain.total != total_before || drain.sessions.before().size() != watched_before ||
-        (had_customers && drain.customers.empty()))
+    if (drain.emptied != emptied_before || drain.total != total_before ||
+        drain.sessions.before().size() != watched_before || (had_customers && drain.customers.empty()))
       cell_.ledger.put(keys::drain(node.name()), record_of(drain, node));
     const bool done = emptied && !drain.sessions.is_waiting(cell_);
     if (done && !drain.announced)
@@ -360,7 +370,7 @@ void Drains::review_hints(bool is_patching) {
 // A customer that is through is taken back for want of a standby by an I/O node's drain, and for want of a
 // shadow by a host's.
 DrainRecord Drains::record_of(const Drain& drain, const Node& node) {
-  DrainRecord record{drain.customers, drain.sessions.before(), drain.had_standby};
+  DrainRecord record{drain.customers, drain.sessions.before(), drain.had_standby, drain.emptied};
   if (node.record.role != Role::host) return record;
   std::erase_if(record.had_standby, [&](CustomerId id) { return !drain.customers.contains(id); });
   for (const CustomerId id : drain.had_shadow) {
@@ -483,7 +493,7 @@ DrainProgress Drains::progress_of_moves(const Node& node) const {
   const bool gone = cell_.fleet.gone(node.process());
   if (!remaining.empty()) {
     if (progress.blocked.size() == remaining.size()) progress.state = State::blocked;
-  } else if (gone || (node.up && node.strays.empty())) {
+  } else if (gone || (node.up && node.strays.empty()) || was_left_empty(node)) {
     progress.state = State::done;
   } else if (has_stopped_reporting(node, cell_)) {
     progress.state = State::blocked;
@@ -517,7 +527,7 @@ DryRun Drains::rehearse(const std::vector<Node*>& nodes, DrainMark mark) {
   const Forecast forecast = rehearse_drains(cell_);
   std::vector<DrainProgress> outcomes;
   for (const Node* node : nodes) {
-    outcomes.push_back(outcome_for(*node, forecast, cell_));
+    outcomes.push_back(outcome_for(*node, forecast, cell_, was_left_empty(*node)));
     add_former_customers(outcomes.back(), *node);
   }
   for (const auto& [node, real] : real_marks) node->record.drain = real;

@@ -60,6 +60,7 @@ class Drains {
     std::set<CustomerId> bereft{};             // of a standby, by the loss of a node, until they have another
     std::map<CustomerId, Time> waits_since{};  // for anything but a move off the node; in listening time
     DrainMark judged_by = DrainMark::none;     // at the last tick; not stored, so a new leader judges afresh
+    Incarnation emptied{};                     // as in DrainRecord
   };
 
   [[nodiscard]] static DrainRecord record_of(const Drain& drain, const Node& node);
@@ -72,6 +73,7 @@ class Drains {
   [[nodiscard]] DrainProgress progress_of_moves(const Node& node) const;
   [[nodiscard]] bool has_stranded_standby(const Node& node, const Customer& customer) const;
   [[nodiscard]] std::set<CustomerId> bereft_of_standby(const Node& node) const;
+  [[nodiscard]] bool was_left_empty(const Node& node) const;
   [[nodiscard]] bool is_through(const Node& node, CustomerId id, bool was_protected) const;
 
   Cell& cell_;

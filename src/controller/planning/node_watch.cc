@@ -46,8 +46,14 @@ bool NodeWatch::review(const Node& node, Condition& seen) {
                             .is_full = node.full,
                             .is_overfilled = node.usage.memory - node.usage.leaving > capacity(node)};
   if (condition == seen) return false;
-  if (condition.state != seen.state)
-    cell_.log({.kind = "node", .message = fmt::format("{} is {}", node.name(), condition.state)});
+  if (condition.state != seen.state) {
+    const std::string text = fmt::format("{} is {}", node.name(), condition.state);
+    cell_.log({.kind = "node", .message = text});
+    // One that was emptied to be switched off, or was off before we led, is no cause of what happens now.
+    const bool was_in_service = seen.state == "up" && !node.draining() && !node.is_solo();
+    if (condition.state != "up" && (was_in_service || !node.customers.empty()))
+      cell_.incidents.note_node_fault(cell_.now(), node.name(), text);
+  }
   seen = condition;
   for (const CustomerId id : node.customers) cell_.unsettle(cell_.customers.at(id));
   unsettle_reserves_on(node, cell_);

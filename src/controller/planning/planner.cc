@@ -1,5 +1,6 @@
 #include "controller/planning/planner.h"
 
+#include "controller/planning/harm.h"
 #include "controller/planning/moves.h"
 #include "controller/planning/new_links.h"
 #include "controller/planning/placement.h"
@@ -44,11 +45,6 @@ std::optional<Duration> last_pause(const Customer& customer) {
   const proto::GateReport* report = customer.gate_report(customer.running()->gate);
   if (!report || Epoch{report->epoch()} != customer.active || customer.move(Seat::gate)) return std::nullopt;
   return report->pause_us() * 1us;
-}
-
-std::string describe_fault(const Fleet& fleet, const Process& gate, const Process& owner) {
-  if (fleet.gone(gate) || fleet.gone(owner)) return (fleet.gone(gate) ? gate : owner).node + " is gone";
-  return fmt::format("{} and {} do not hear each other", gate.node, owner.node);
 }
 
 void finish_moves(Cell& cell, Customer& customer) {
@@ -103,6 +99,7 @@ void note_health(Cell& cell, Customer& customer) {
     customer.stuck_since = cell.now();
   }
 
+  note_harm(cell, customer, served);
   if (served && !customer.recovering() && customer.down_since) {
     cell.outages.observe(cell.now() - *customer.down_since);
     cell.log({.kind = "recovered",
@@ -111,14 +108,6 @@ void note_health(Cell& cell, Customer& customer) {
               .cause = std::exchange(customer.down_cause, {}),
               .duration = cell.now() - *customer.down_since});
     customer.down_since.reset();
-  } else if (!served && customer.serving()) {
-    // Being out of our hearing is not being down, and a handover is no fault.
-    const Process& gate = customer.running()->gate;
-    const Process& owner = *customer.serving();
-    if (cell.fleet.gone(gate) || cell.fleet.gone(owner) || cell.fleet.cut(gate, owner)) {
-      if (!customer.down_since) customer.down_cause = describe_fault(cell.fleet, gate, owner);
-      customer.down_since = cell.now() - longest_outage(customer, cell.now());
-    }
   }
 }
 
@@ -159,6 +148,7 @@ bool outlives_choice_of_gate(const Customer& customer, const Members& next, cons
 void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   members.standby = choose_standby(customer, members, cell.fleet);
   customer.next_standby.reset();
+  note_lost_spares(cell, customer, &members);
   if (customer.moves.empty()) customer.relieves.clear();
   TermRecord& record = customer.record;
   if (outlives_choice_of_gate(customer, members, cell.fleet)) record.chosen_gate.clear();

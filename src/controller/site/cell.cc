@@ -113,6 +113,7 @@ void Cell::log(Event event) {
   ledger.then([line = log_line(event)](Outcome outcome) {
     if (outcome == Outcome::committed) spdlog::info("{}", line);
   });
+  incidents.note(now(), event);
   events.add(now(), std::move(event));
 }
 

@@ -8,7 +8,7 @@
 // that API clients are answered, and events logged, only behind the ledger.
 
 #include "controller/site/bypasses.h"
-#include "controller/site/events.h"
+#include "controller/site/incidents.h"
 #include "controller/site/switches.h"
 #include "controller/store/ledger.h"
 
@@ -61,6 +61,7 @@ struct Cell {
   Switches switches;
   Bypasses bypasses;
   Events events;
+  Incidents incidents;
   Totals totals;
   Histogram outages;
   uint64_t plans = 0;            // of one customer each

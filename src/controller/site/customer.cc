@@ -168,6 +168,14 @@ bool is_served(const Customer& customer, const Fleet& fleet) {
          !fleet.gone(gate) && !fleet.cut(gate, *owner);
 }
 
+bool is_out_of_sight(const Customer& customer, const Fleet& fleet, Time now) {
+  const auto is_only_unheard = [&](const Process& member) {
+    return !fleet.up(member) && !fleet.gone(member) && !fleet.may_be_off(member, now);
+  };
+  return customer.serving() && is_only_unheard(*customer.serving()) &&
+         is_only_unheard(customer.running()->gate);
+}
+
 bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now) {
   constexpr Duration kBlameWait = 200ms;
   bool missing = false;

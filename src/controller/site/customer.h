@@ -98,6 +98,10 @@ bool lacks_leader(const Customer& customer, const Process& host, const Fleet& fl
 // As far as anyone has told us, frames pass through its gate and an owner answers.
 bool is_served(const Customer& customer, const Fleet& fleet);
 
+// We hear neither its gate nor its owner, and nothing says that one of them has stopped: others hear them, or
+// we hear nobody. So whether it is served is not known.
+bool is_out_of_sight(const Customer& customer, const Fleet& fleet, Time now);
+
 // A host that has crashed is back in a moment to say whose fault it was, which decides where the customer may
 // go next. This holds for a short while after `fault_at`, until all its hosts are heard.
 bool awaits_blame(const Customer& customer, const Fleet& fleet, Time fault_at, Time now);

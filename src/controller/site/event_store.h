@@ -1,30 +1,66 @@
 #pragma once
 
-// Keeps the leader's events in etcd, so that they outlive it.
+// Keeps the leader's events and incidents in etcd, so that they outlive it.
 //
-// They are written in numbered segments, of which only the last is ever rewritten. Those of BGP and BFD
-// sessions are not among them: peers choose how many there are, and the sandboxes tell each new leader again.
-// See journal/session-history.md.
+// They are written in numbered segments, each of which holds the site's own events, or those of sessions, or
+// one incident. Peers choose how often their sessions change, so those events ride in transactions that are
+// made anyway, and have their own room. See journal/recorded-incidents.md.
 
 #include "controller/site/cell.h"
 #include "controller/site/options.h"
 
 namespace perch::controller {
 
+struct EventSegment {
+  int64_t unix_ms = 0;
+  Time written_at{};  // the same moment, by the clock that dates all else here
+  std::vector<Event> events;
+  uint64_t last = 0;  // of all numbers given out; zero from a release that stored nothing below
+
+  // Of the sessions' events that have left the store.
+  uint64_t last_dropped = 0;
+  Time dropped_until{};
+
+  std::vector<SessionEvent> of_sessions;
+  std::optional<Incident> incident;
+};
+
 class EventStore {
  public:
   EventStore(Cell& cell, const Options& options, const Stored& stored);
 
-  // Writes nothing if there has been no event since the last call.
+  // Call before each transaction. Writes nothing if nothing has happened.
   void flush();
 
  private:
+  struct SiteSegment {
+    uint64_t number = 0;
+    uint64_t first = 0;  // event; zero in those of earlier leaders, which are never rewritten
+  };
+  struct Slot {
+    uint64_t number = 0;
+    EventSegment segment;
+  };
+
+  void load(uint64_t number, EventSegment segment, Events::Past& past, std::vector<Event>& unrecorded);
+  void load_sessions(Events::Past& past);
+  void store_site_events(uint64_t first_changed);
+  void store_session_events();
+  void store_incidents();
+  void write(uint64_t number, EventSegment& segment);
+  uint64_t take_number();
+  void release(uint64_t number);
+
   Cell& cell_;
   const Options& options_;
-  uint64_t oldest_segment_ = 0;
-  uint64_t open_segment_ = 0;
-  uint64_t sealed_through_ = 0;  // these two are events' sequence numbers
-  uint64_t written_through_ = 0;
+  uint64_t next_number_ = 0;
+  std::set<uint64_t> free_numbers_;
+  std::deque<SiteSegment> of_site_;
+  std::deque<Slot> of_sessions_;
+  std::map<uint64_t, Slot> of_incidents_;  // by the incident's id
+  uint64_t last_dropped_ = 0;
+  Time dropped_until_;
+  Time store_incidents_at_{};
 };
 
 }  // namespace perch::controller

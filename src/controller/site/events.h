@@ -26,11 +26,12 @@ struct Event {
 // Sessions of one customer that changed alike; see bgp::SessionHistory::digest().
 struct SessionEvent {
   Event event;
+  CustomerId customer{};
   uint64_t id = 0;
-  std::string_view by;
+  std::string by;
   std::string peer;  // the first
   uint32_t peers = 0;
-  bool is_news = false;  // no leader had been told of it
+  bool is_news = false;  // no leader has listed it before
 };
 
 // For the leader's log.
@@ -47,11 +48,27 @@ class Events {
   // For a move whose end the owner reported before the gate did.
   void add_pause(const std::string& customer, Duration pause);
 
-  // Puts the events of earlier leaders before this one's.
-  void restore(std::deque<Event> earlier);
+  // What earlier leaders have stored. Both lists are in the order of their numbers.
+  struct Past {
+    std::deque<Event> events;
+    std::vector<SessionEvent> of_sessions;
+    uint64_t last = 0;
+    uint64_t last_forgotten = 0;
+    Time has_sessions_since{};
+  };
 
-  void add_of_sessions(Time now, const Customer& customer, const proto::SessionEvents& reported);
-  void forget_sessions_of(CustomerId customer) { of_sessions_.erase(customer); }
+  // Puts those before this leader's.
+  void restore(Past past);
+
+  // Returns those that are not known yet. They are listed from the next number_reported() on.
+  std::vector<SessionEvent> take_report(Time now, const Customer& customer,
+                                        const proto::SessionEvents& reported);
+  void forget_sessions_of(CustomerId customer);
+
+  // For the store, which calls them together, so that no number is shown that etcd does not have. The first
+  // returns the news, and the second the lowest number in recent() that is new or changed.
+  std::vector<SessionEvent> number_reported();
+  std::optional<uint64_t> take_first_changed() { return std::exchange(first_changed_, std::nullopt); }
 
   [[nodiscard]] const std::deque<Event>& recent() const { return recent_; }
   [[nodiscard]] const std::map<CustomerId, std::vector<SessionEvent>>& of_sessions() const {
@@ -59,12 +76,21 @@ class Events {
   }
   [[nodiscard]] uint64_t last() const { return last_; }
   [[nodiscard]] uint64_t last_restored() const { return last_restored_; }
+  [[nodiscard]] uint64_t last_forgotten() const { return last_forgotten_; }
 
  private:
+  void keep(SessionEvent event);
+  void note_forgotten(const SessionEvent& event);
+  void note_change(const Event& event);
+
   std::deque<Event> recent_;
   std::map<CustomerId, std::vector<SessionEvent>> of_sessions_;
-  uint64_t last_ = 0;  // both kinds are numbered together
+  std::map<CustomerId, std::vector<SessionEvent>> reported_;  // not numbered yet
+  uint64_t last_ = 0;                                         // both kinds are numbered together
   uint64_t last_restored_ = 0;
+  uint64_t last_forgotten_ = 0;
+  std::optional<uint64_t> first_changed_;
+  Time has_sessions_since_{};  // a later change that we do not have has never been listed
 };
 
 }  // namespace perch::controller

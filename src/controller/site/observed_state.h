@@ -42,6 +42,12 @@ struct Traffic {
   [[nodiscard]] int64_t at(Role role) const { return role == Role::io ? at_gate : at_owner; }
 };
 
+struct Failover {
+  Process from;
+  Process to;
+  Epoch epoch{};
+};
+
 // The part of a customer that follows from what its nodes report.
 struct ObservedState {
   std::map<std::string, Link> links;
@@ -54,6 +60,8 @@ struct ObservedState {
   Time healthy_at = Time::min();    // no later than that fault; see outages.h
   Time told_at = Time::min();       // the same for all its peers but `untold`, if it is later
   std::vector<uint32_t> untold;
+  Time served_at = Time::min();          // as `healthy_at`, but it may have been recovering
+  std::vector<Incarnation> lost_spares;  // its shadow and its standby, if an incident has their loss
 
   Time active_since = Time::min();
   Traffic traffic;
@@ -63,6 +71,7 @@ struct ObservedState {
   Time lacks_reflector_since = kNever;  // by its owners' reports
   Time promoted_at = Time::min();
   Epoch promotion_told{};  // in an event
+  std::optional<Failover> untold_failover;
   std::string down_cause;
   Time captured_until = Time::min();
 };

@@ -63,6 +63,7 @@ void advance_healthy_at(Customer& customer, const Fleet& fleet) {
   customer.healthy_at = std::max(customer.healthy_at, healthy_by_gate(customer, fleet));
   const Time served_at = served_by_owner(customer, fleet);
   if (served_at == Time::min()) return;
+  customer.served_at = std::max(customer.served_at, served_at);
   const proto::ReplicaReport& report = *customer.owner_report();
   if (!report.recovering()) {
     customer.healthy_at = std::max(customer.healthy_at, served_at);
@@ -75,6 +76,11 @@ void advance_healthy_at(Customer& customer, const Fleet& fleet) {
 
 Duration longest_outage(const Customer& customer, Time time) {
   return time - std::clamp(customer.healthy_at, time - kLongestOutage, time);
+}
+
+std::optional<Time> last_served_at(const Cell& cell, const Customer& customer) {
+  const Time known = std::max({customer.healthy_at, customer.told_at, customer.served_at});
+  return known > cell.now() - kLongestOutage ? std::optional(std::min(known, cell.now())) : std::nullopt;
 }
 
 std::optional<Duration> outage_of_told_peers(const Customer& customer, Time time) {

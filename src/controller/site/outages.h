@@ -23,6 +23,9 @@ Duration longest_outage(const Customer& customer, Time time);
 // The same for the peers that are not `Customer::untold`, if that is less.
 std::optional<Duration> outage_of_told_peers(const Customer& customer, Time time);
 
+// When it last had a working gate and sandbox, even one that was recovering; if that is known.
+std::optional<Time> last_served_at(const Cell& cell, const Customer& customer);
+
 // Passes every `healthy_at` on to the next leader, through etcd. That leader needs it only for customers
 // whose gate and owner can no longer report.
 class OutageLog {

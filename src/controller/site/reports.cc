@@ -3,6 +3,7 @@
 #include "config/size.h"
 #include "controller/site/counter_relay.h"
 #include "controller/site/dispatch.h"
+#include "controller/site/takeovers.h"
 #include "controller/site/usage.h"
 #include "ownership/promotion_proof.h"
 
@@ -113,7 +114,8 @@ class Intake {
     if (epoch == customer->active && report.has_fault_ms_ago())
       customer->healthy_at =
           std::max(customer->healthy_at, node_.reported_after - report.fault_ms_ago() * 1ms);
-    tell_of_promotion(*customer, report);
+    tell_of_failover(cell_, *customer);
+    tell_of_promotion(cell_, *customer, report);
   }
 
   void take(const proto::Figures& figures) {
@@ -132,8 +134,9 @@ class Intake {
 
   void take(const proto::SessionEvents& events) {
     const Customer* customer = cell_.find(CustomerId{events.customer()});
-    if (customer != nullptr && !customer->deleted && is_entitled(*customer))
-      cell_.events.add_of_sessions(cell_.now(), *customer, events);
+    if (customer == nullptr || customer->deleted || !is_entitled(*customer)) return;
+    for (const SessionEvent& each : cell_.events.take_report(cell_.now(), *customer, events))
+      cell_.incidents.note_if_lost_sessions(each);
   }
 
  private:
@@ -201,20 +204,9 @@ class Intake {
     ++cell_.totals.gate_failovers;
     cell_.save(customer);
     const Members& parent = *term->find_parent(epoch);
-    const Node* old_gate = cell_.fleet.running(parent.gate);
-    const bool lost_path = old_gate && old_gate->up && !old_gate->paths.has_passed_for(customer.config());
-    const bool is_lossy =
-        old_gate && old_gate->up && std::ranges::any_of(old_gate->paths.reported, [](const auto& entry) {
-          return entry.second.grade() >= proto::GRADE_FLAPPING;
-        });
-    const char* cause = is_lossy                        ? " loses packets to a switch"
-                        : lost_path                     ? " cannot reach a switch"
-                        : cell_.fleet.gone(parent.gate) ? " is gone"
-                                                        : " fell silent";
-    cell_.log(
-        {"failed_over", customer.name(), Seat::gate,
-         fmt::format("{} takes over from {} at epoch {}", parent.standby->node, parent.gate.node, raw(epoch)),
-         parent.gate.node, parent.standby->node, parent.gate.node + cause});
+    tell_of_failover(cell_, customer, /*may_wait=*/false);
+    customer.untold_failover = {parent.gate, *parent.standby, epoch};
+    cell_.to_plan.insert(customer.id);
   }
 
   void note_epoch(Customer& customer, Epoch epoch) {
@@ -231,20 +223,6 @@ class Intake {
     for (auto& [name, link] : customer.links) link.progress_at = cell_.now();
     if (epoch == members->epoch) return;
     customer.promoted_at = cell_.now();
-  }
-
-  // The gate has promoted, so it alone knows how long that took.
-  void tell_of_promotion(Customer& customer, const Gate& report) {
-    const Epoch epoch{report.epoch()};
-    const Members* members = customer.record.term ? customer.record.term->find(epoch) : nullptr;
-    if (!members || !members->shadow || epoch == members->epoch || epoch <= customer.promotion_told) return;
-    customer.promotion_told = epoch;
-    const std::string& from = members->owner.node;
-    const std::string& to = members->shadow->node;
-    cell_.log({"promoted", customer.name(), Seat::owner,
-               fmt::format("{} takes over from {} at epoch {}", to, from, raw(epoch)), from, to,
-               from + (cell_.fleet.gone(members->owner) ? " is gone" : " fell silent"),
-               report.failover_us() * 1us});
   }
 
   Cell& cell_;

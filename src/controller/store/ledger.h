@@ -52,6 +52,10 @@ class Ledger {
   [[nodiscard]] const std::optional<std::string>& broken() const { return broken_; }
   [[nodiscard]] bool is_resigning() const { return resigning_; }
   [[nodiscard]] bool idle() const { return !open_ && queue_.empty() && !in_flight_; }
+  // The next poll() makes a transaction of what has been written by then.
+  [[nodiscard]] bool is_due(Time now) const {
+    return !in_flight_ && !broken_ && queue_.empty() && (open_ || now >= sent_at_ + kHeartbeat);
+  }
   [[nodiscard]] bool congested() const;
   [[nodiscard]] const Histogram& commit_times() const { return commit_times_; }
   [[nodiscard]] Time confirmed_at() const { return confirmed_at_; }  // we are known to have led since

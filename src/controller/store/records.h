@@ -121,6 +121,9 @@ struct DrainRecord {
   std::map<CustomerId, bool> had_shadow;  // of those that are still to be seen through
   std::map<CustomerId, SessionCounts> sessions;
   std::set<CustomerId> had_standby;  // one that was ready; of those that are through a host's drain, a shadow
+  Incarnation emptied{};             // the node's process, if it is known to hold nothing
+
+  [[nodiscard]] Format since(const void* field) const { return field == &emptied ? kTenantFormat : Format{}; }
 };
 
 // What a customer has given up, but its gates may not know yet. Nobody else may have it until they do.

@@ -1,0 +1,64 @@
+#include "controller/planning/harm.h"
+
+#include "controller/site/outages.h"
+#include "controller/site/takeovers.h"
+#include "ownership/timing.h"
+
+namespace perch::controller {
+namespace {
+
+// Of a customer that is not known to be served. Being out of our hearing is not being down, unless nobody
+// else hears the member either; and a handover is no fault.
+std::optional<std::string> cause_of_outage(const Customer& customer, const Fleet& fleet, Time now) {
+  const Process& gate = customer.running()->gate;
+  const Process& owner = *customer.serving();
+  if (fleet.gone(gate) || fleet.gone(owner)) return (fleet.gone(gate) ? gate : owner).node + " is gone";
+  if (fleet.cut(gate, owner)) return fmt::format("{} and {} do not hear each other", gate.node, owner.node);
+  if (fleet.up(gate) || fleet.up(owner) || fleet.gathering(now) || is_out_of_sight(customer, fleet, now))
+    return std::nullopt;
+  return fmt::format("{} and {} are silent", gate.node, owner.node);
+}
+
+}  // namespace
+
+void note_harm(Cell& cell, Customer& customer, bool is_served) {
+  tell_of_failover(cell, customer);
+  if (!customer.serving()) return;
+  const Time now = cell.now();
+  if (const auto cause = is_served ? std::nullopt : cause_of_outage(customer, cell.fleet, now)) {
+    if (!customer.down_since) customer.down_cause = *cause;
+    customer.down_since = now - longest_outage(customer, now);
+    cell.incidents.note_outage(now, customer.name(), last_served_at(cell, customer), *cause);
+  }
+  note_lost_spares(cell, customer, nullptr);
+  if (is_served) cell.incidents.end_outage(now, customer.name());
+}
+
+// A short silence is no loss, unless the member is replaced for it.
+void note_lost_spares(Cell& cell, Customer& customer, const Members* next) {
+  if (!customer.serving()) return;
+  const Fleet& fleet = cell.fleet;
+  const Members& running = *customer.running();
+  std::vector<Incarnation> lost;
+  for (const Process* spare : {customer.standing_shadow(), running.standby ? &*running.standby : nullptr}) {
+    if (spare == nullptr) continue;
+    const bool is_noted = std::ranges::count(customer.lost_spares, spare->incarnation) != 0;
+    const bool is_replaced = next != nullptr && !next->has_member(spare->incarnation);
+    const auto has_lost_it = [&](const Process& member) {
+      const Duration limit = is_noted || is_replaced ? ownership::kCutAfter : ownership::kHostLost;
+      return fleet.up(member) && fleet.silence_between(member, *spare) >= limit;
+    };
+    const bool is_gone = fleet.gone(*spare);
+    if (!is_gone && !has_lost_it(running.gate) && !has_lost_it(*customer.serving())) continue;
+    lost.push_back(spare->incarnation);
+    if (is_noted) continue;
+    const Process& other = has_lost_it(running.gate) ? running.gate : *customer.serving();
+    const std::string cause = is_gone
+                                  ? spare->node + " is gone"
+                                  : fmt::format("{} and {} do not hear each other", other.node, spare->node);
+    cell.incidents.note_lost_protection(cell.now(), loss_of(customer, *spare, cause));
+  }
+  customer.lost_spares = std::move(lost);
+}
+
+}  // namespace perch::controller

@@ -1,0 +1,161 @@
+// Incidents are recorded as they happen, and a follower of the events misses none unawares.
+
+#include <gtest/gtest.h>
+
+#include "controller/site/events.h"
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+// Without their ages, which do change.
+Json incidents_of(TestSite& site) {
+  Json all = site.get("/v1/incidents")["incidents"];
+  for (Json& each : all) each.erase("age_s");
+  return all;
+}
+
+void make_events(TestSite& site, int count) {
+  site.etcd.latency = 10us;
+  for (; count > 0; count -= 2) {
+    site.call("POST", "/v1/patch/mine", {{"note", "tonight"}});
+    site.call("DELETE", "/v1/patch/mine");
+  }
+}
+
+TEST(Incident, NamesEveryCustomerThatLostItsShadowOrItsStandby) {
+  for (const char* seat : {"shadow", "standby"}) {
+    for (const bool is_silent : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", seat, is_silent));
+      TestSite site({.io_nodes = 3});
+      site.provision("acme", 1);
+      const std::string node = site.customer("acme-0")[seat];
+      is_silent ? site.power_off(node) : site.machine(node).kill();
+      site.run_for(30s);
+      const Json told = incidents_of(site);
+      ASSERT_EQ(told.size(), 1);
+      EXPECT_EQ(told[0]["customers"][0]["effect"], "lost_protection");
+      EXPECT_EQ(told[0]["causes"], Json({node + (is_silent ? " is silent" : " is gone")}));
+    }
+  }
+}
+
+TEST(Incident, ThatNothingRepairsIsNotFoundAgainByEachLeader) {
+  for (const char* seat : {"owner", "shadow", "standby"}) {
+    SCOPED_TRACE(seat);
+    TestSite site({.hosts = 2});
+    site.provision("acme", 1);
+    site.power_off(site.customer("acme-0")[seat]);
+    site.run_for(30s);
+    const Json told = incidents_of(site);
+    EXPECT_EQ(told.size(), 1);
+    site.replace_leader();
+    site.run_for(30s);
+    EXPECT_EQ(incidents_of(site), told);
+    EXPECT_LE(site.get("/v1/events?kind=promoted")["events"].size(), 1);
+  }
+}
+
+TEST(Incident, CallsAnOutageThatFollowsAFailoverAnOutage) {
+  TestSite site;
+  site.provision("acme", 1);
+  const Json seats = site.customer("acme-0");
+  site.machine(seats["gate"]).kill();
+  site.run_for(3s);
+  EXPECT_EQ(incidents_of(site).at(0)["customers"][0]["effect"], "failed_over");
+  site.machine(seats["standby"]).kill();
+  site.run_for(10s);
+  for (const std::string& node : site.names("io")) site.start(node);
+  ASSERT_TRUE(site.settles());
+  const Json row = incidents_of(site).at(0)["customers"][0];
+  EXPECT_EQ(row["effect"], "was_down");
+  EXPECT_NEAR(row.value("outage_s", 0.0), 10.5, 1);
+}
+
+TEST(Incident, KeepsItsDateAndItsCausesWhenALongOutageEndsUnderAnotherLeader) {
+  TestSite site;
+  site.provision("acme", 1);
+  for (const std::string& node : site.names("io")) site.machine(node).kill();
+  site.run_for(30s);
+  const Json during = incidents_of(site).at(0);
+  site.replace_leader();
+  site.run_for(30s);
+  EXPECT_EQ(incidents_of(site).at(0)["customers"][0]["effect"], "is_down");
+  for (const std::string& node : site.names("io")) site.start(node);
+  ASSERT_TRUE(site.settles());
+  const Json after = incidents_of(site);
+  ASSERT_EQ(after.size(), 1) << after;
+  for (const char* key : {"unix_ms", "causes"}) EXPECT_EQ(after[0][key], during[key]);
+  EXPECT_EQ(after[0]["customers"][0]["effect"], "was_down");
+  EXPECT_GT(after[0]["customers"][0]["outage_s"], 60);
+}
+
+TEST(Incident, DoesNotBlameADrainedNodeThatIsSwitchedOffMeanwhile) {
+  TestSite site;
+  site.provision("acme", 4);
+  site.post("drain", {"host-0"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-0"}));
+  site.power_off("host-0");
+  site.machine("host-1").kill();
+  site.run_for(10s);
+  EXPECT_EQ(incidents_of(site).at(0)["causes"], Json({"host-1 is gone"}));
+}
+
+TEST(Incident, OutlivesItsEventsAndTheLastTenAreKept) {
+  TestSite site;
+  site.provision("acme", 1);
+  for (int faults = 0; faults < 12; ++faults) {
+    const std::string owner = site.customer("acme-0")["owner"];
+    site.machine(owner).kill();
+    site.run_for(1s);
+    site.start(owner);
+    site.run_for(20s);
+  }
+  const Json told = incidents_of(site);
+  EXPECT_EQ(told.size(), 10);
+  const Json first = site.get("/v1/events");
+  make_events(site, Events::kKept + 1000);
+  for (int leaders = 0; leaders < 2; ++leaders, site.replace_leader()) {
+    EXPECT_EQ(incidents_of(site), told);
+    EXPECT_TRUE(site.get("/v1/events?after=" + first["last"].dump()).value("has_gap", false));
+  }
+}
+
+TEST(Incident, IsRecoveredFromTheEventsOfALeaderThatStoredNone) {
+  struct SegmentOfLastRelease {
+    int64_t unix_ms = 0;
+    Time written_at{};
+    std::vector<Event> events;
+  };
+  TestSite site;
+  site.provision("acme", 1);
+  site.machine(site.customer("acme-0")["owner"]).kill();
+  site.run_for(30s);
+  const Json causes = incidents_of(site).at(0)["causes"];
+  for (const Entry& entry : site.etcd.list(std::string(keys::kEvents)).entries)
+    site.etcd.apply({.puts = {{entry.key, encode(decode<SegmentOfLastRelease>(entry.value).value())}}});
+  for (int leaders = 0; leaders < 2; ++leaders) {
+    site.replace_leader();
+    const Json told = incidents_of(site);
+    ASSERT_EQ(told.size(), 1);
+    EXPECT_EQ(told[0]["causes"], causes);
+    EXPECT_EQ(told[0]["customers"][0]["effect"], "failed_over");
+  }
+}
+
+TEST(Follower, ThatIsPagesBehindGetsEveryEventOnceAndInOrder) {
+  TestSite site;
+  site.run_for(5s);
+  Json page = site.get("/v1/events");
+  const uint64_t first = page["last"];
+  make_events(site, 2500);
+  uint64_t last = first;
+  while (!(page = site.get("/v1/events?after=" + page["last"].dump()))["events"].empty()) {
+    EXPECT_FALSE(page.value("has_gap", false));
+    for (const Json& event : page["events"]) ASSERT_EQ(event["sequence"], ++last);
+  }
+  EXPECT_EQ(last - first, 2500);
+}
+
+}  // namespace
+}  // namespace perch::controller::test
