@@ -13,4 +13,4 @@ Bug BD12. Fixed. Effect: routing.
 
 **Test.** `tests/border/restart_test.cc`: `AFailureOfBfdKeepsAnotherSitesRoutes`. On real processes, `tests/interop/test_bfd_between_sites_ends_the_offer.py`.
 
-**Cost.** With BFD, a dead site's routes stay as a last resort until its offer runs out, as they do without. That is [slower than before](bug-dead-site-draws-traffic-despite-bfd.md) where the backup has another prefix.
+**Cost.** With BFD, a dead site's routes stay as a last resort [for 3 s more](bug-dead-site-draws-traffic-despite-bfd.md).

@@ -1,15 +1,21 @@
-# A live route can go missing if border A of one site and a border of the other are lost together
+# A live route could go missing as borders of two sites returned from one fault
 
-Bug DL1. Open. Effect: routing.
+Bug DL1. Fixed. Effect: routing.
 
 **Found by** drawn faults in two joined sites, in virtual time: 9 seeds of 600. No seed left a dead route.
 
-**How it shows.** An office has died for good, and then borders of both sites are cut off or replaced for some seconds. As they return, an office lacks a live route of the other site.
+**How it showed.** An office had died for good, and then borders of both sites were cut off or replaced for some seconds. As they returned, an office lacked a live route of the other site.
 
-**Cause.** Not fully traced. One border's stale copy is dropped as the other has the route, and then that one loses it too, as when a restarted A must end its table for the dead office's sake.
+**Cause.** There were three.
 
-**What was tried.** A border now stands in for its sibling's peer only once their own session is 10 s old. These seeds still fail.
+| seed | cause | fix |
+| --- | --- | --- |
+| 70 | A sandbox still awaited End-of-RIB after its own replacement, and lost the session. Routes that it had been sent since got its recovery's deadline. | A loss starts afresh unless older stale routes are left. |
+| 84 | A border told its sibling to drop a lost peer's routes, though a client that it had lost in the same cut was not back. | While a client is away, it says so only 20 s after it last heard any peer that it has lost. |
+| 93 | For the dead office's sake, a replacement of A had to end its table as soon as a session opened, before any client was back. | It opens those sessions 5 s later, if the peers still keep its routes then. |
 
-**Until it is fixed.** Nothing can be done.
+**Fix.** See the table. Of 800 seeds, [two still fail](bug-absent-office-and-lost-border-a.md), for another reason.
 
-**Test.** `tests/border/drawn_losses_test.cc`, seeds 70, 84 and 93.
+**Test.** `tests/border/drawn_losses_test.cc`, with those seeds.
+
+**Cost.** After two faults close together, a lost peer's stale routes can outvote withdrawals for up to 20 s longer, within their deadline.

@@ -18,7 +18,9 @@ Time quiet_deadline(const RestartHelper& helper, const Session& session) {
 }  // namespace
 
 void RestartHelper::note_loss(const Channel& channel, bool has_older_routes) {
-  if (!has_older_routes) stale_since = channel.last_heard();
+  if (has_older_routes) return;
+  stale_since = channel.last_heard();
+  stale = {};  // an earlier loss's deadline is not for routes that have been sent since
 }
 
 void RestartHelper::on_down() {

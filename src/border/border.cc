@@ -221,6 +221,11 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
   if (fault != kNever) restart_ = Restart(now, fault, clients ? &*clients : nullptr, patience_of(id_));
   PeerContext context = context_at(now);
   apply_config(context);
+  // A client that was lost long before us can leave no time to wait for the others once a session is open.
+  // Until then the peer's own timer bounds what it keeps.
+  const Time clients_back = now + kClientsReturnWithin;
+  const bool connects_late = restart_.active() && restart_.next_deadline() < clients_back &&
+                             clients_back < fault + kReplacementsOffer;
   for_each_peer([&](Peer& peer) {
     if (has_lost_state) {
       history_.add(now, IpAddress::from(peer.address()), bgp::ChangeKind::state_lost, bgp::Initiator::perch,
@@ -231,6 +236,7 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
     peer.note_fault(restart_.fault());
     if (faults.of_untold.contains(peer.address())) peer.note_fault(faults.of_untold.at(peer.address()));
     peer.presume_joined(now);
+    if (connects_late) peer.stay_idle_until(clients_back);
   });
   for (const bgp::KnownClient& client : std::move(clients).value_or(std::vector<bgp::KnownClient>())) {
     if (!restart_.active() || client.imports.empty() || peers_.contains(client.address)) continue;

@@ -26,7 +26,9 @@ void Border::flush_outvoted_reflectors() {
 
 void Border::consult_sibling(Time now) {
   // Until then our clients may not be back, and so have only the sibling's routes.
-  if (sibling_.is_settled(now) && held_.empty())
+  const bool has_just_lost_a_peer =
+      !stale_since_.empty() && now < *stale_since_.rbegin() + kLongestHold + kClientsReturnWithin;
+  if (sibling_.is_settled(now) && held_.empty() && !(has_just_lost_a_peer && awaited_clients_ != 0))
     sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
   for (const Ipv4Address address : sibling_.take_covered()) {
     if (!outside_.contains(address)) continue;

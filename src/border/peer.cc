@@ -15,8 +15,6 @@ constexpr uint16_t kBufferKb = 128;
 constexpr uint64_t kBeats = 32;
 constexpr Duration kBetweenBeats = 70ms;
 
-// By then a client that lives has connected again, and the sibling has lost one that is dead.
-constexpr Duration kAskSiblingAfter = 5s;
 constexpr Duration kBetweenQuestions = 2s;
 
 }  // namespace
@@ -308,7 +306,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
     if (!has_older_routes || stale_outside_since_ == kNever) stale_outside_since_ = channel.last_heard();
     if (patience_of(context.id) < kPatienceInside)
       keep_inside_at_ = stale_outside_since() + patience_of(context.id);
-    ask_at_ = context.now + kAskSiblingAfter;
+    ask_at_ = context.now + kClientsReturnWithin;
   } else {
     note_fault(std::min(channel.last_heard(), context.oldest_stale));
     helper_.stale.keep(context.now, routes(rib), channel,

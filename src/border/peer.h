@@ -63,6 +63,7 @@ class Peer {
   void note_dead_routes(Time now, TableKey table, Time died_at);
   // Another site's border, which had a session with our last owner, if at all, until just now.
   void presume_joined(Time now);
+  void stay_idle_until(Time until) { session_.release(until); }
   // Ends the wait that on_established() began.
   void release(Rib& rib);
   // Whether it is time to ask the sibling about this client.

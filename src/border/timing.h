@@ -39,6 +39,9 @@ inline constexpr std::chrono::seconds kOfferToClients = 120s;
 inline constexpr Duration kEndOfRibAfter = kRetention - kReplacementsOffer;
 inline constexpr Duration kDeliveryTime = 5s;
 
+// By then a client that lives has connected again, and the sibling has lost one that is dead.
+inline constexpr Duration kClientsReturnWithin = 5s;
+
 // Another vendor's router may leave out End-of-RIB for RT constraint (RFC 4684, 6), and one that restarts
 // names no target before it has our End-of-RIB. So that waits for no longer than this pause.
 inline constexpr Duration kMembershipsWithin = 5s;

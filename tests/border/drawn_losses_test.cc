@@ -86,7 +86,7 @@ class DrawnLosses : public Sites, public testing::WithParamInterface<uint64_t> {
 };
 
 TEST_P(DrawnLosses, LeaveNoDeadRouteAndCostNoLiveOne) {
-  const KnownBug bug("DL1", "a live route is missing", std::set<uint64_t>{70, 84, 93}.contains(GetParam()));
+  const KnownBug bug("DL3", "a live route is missing", std::set<uint64_t>{182, 773}.contains(GetParam()));
   died_at = now;
   west_annex->crash();
   for (int outage = 0; outage < 2; ++outage) {
@@ -97,6 +97,7 @@ TEST_P(DrawnLosses, LeaveNoDeadRouteAndCostNoLiveOne) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnLosses, testing::Range<uint64_t>(1, 101));
+INSTANTIATE_TEST_SUITE_P(RareSeeds, DrawnLosses, testing::Values(182, 773));
 
 }  // namespace
 }  // namespace perch::test
