@@ -175,6 +175,7 @@ class Border {
 
   // border_losses.cc
   void flush_outvoted_reflectors();
+  [[nodiscard]] bool may_have_just_returned(Time now) const;
   void consult_sibling(Time now);
   void answer_about_client(Time now, Ipv4Address address);
   [[nodiscard]] bool is_covered(Ipv4Address lost, Time since) const;

@@ -24,11 +24,17 @@ void Border::flush_outvoted_reflectors() {
   }
 }
 
+// From a cut that the session to the sibling has outlasted.
+bool Border::may_have_just_returned(Time now) const {
+  return awaited_clients_ != 0 && std::ranges::any_of(outside_, [&](Ipv4Address each) {
+           const bgp::Session& session = peers_.at(each).peer.session();
+           return session.established() != nullptr && now < session.changed_at() + kClientsReturnWithin;
+         });
+}
+
 void Border::consult_sibling(Time now) {
   // Until then our clients may not be back, and so have only the sibling's routes.
-  const bool has_just_lost_a_peer =
-      !stale_since_.empty() && now < *stale_since_.rbegin() + kLongestHold + kClientsReturnWithin;
-  if (sibling_.is_settled(now) && held_.empty() && !(has_just_lost_a_peer && awaited_clients_ != 0))
+  if (sibling_.is_settled(now) && held_.empty() && !may_have_just_returned(now))
     sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
   for (const Ipv4Address address : sibling_.take_covered()) {
     if (!outside_.contains(address)) continue;
