@@ -20,6 +20,10 @@ constexpr int kKeepaliveSeconds = 1;
 // Keeps the queue in our process, where senders can see and bound it.
 constexpr int kUnsentBytes = 256 << 10;
 
+// For the 1,362 bytes that every underlay carries. A stream is given up before Linux would find a narrow link
+// that sends no ICMP.
+constexpr int kSafeMss = 1322;
+
 Descriptor open_socket() {
   return Descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
@@ -91,6 +95,7 @@ Result<Descriptor, int> connect_tcp(Ipv4Address from, Endpoint to) {
   Descriptor socket = open_socket();
   if (!socket) return errno;
   tune(socket);
+  set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kSafeMss);
   return start_connecting(std::move(socket), from, to);
 }
 

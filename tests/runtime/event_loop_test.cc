@@ -3,6 +3,7 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include "../credentials.h"
@@ -172,6 +173,21 @@ TEST_F(Loop, DropsAPeerThatAnnouncesTooLongAMessage) {
 
   run_until([&] { return !closures.empty(); });
   EXPECT_THAT(messages, ElementsAre("ok"));
+}
+
+TEST_F(Loop, BothEndsOfAStreamSendOnlyWhatEveryUnderlayCarries) {
+  const Endpoint node{test::own_address(1), 1180};
+  const Descriptor listener = *listen_tcp(node);
+  const Descriptor caller = *connect_tcp(test::own_address(1), node);
+  pollfd calling{listener.get(), POLLIN, 0};
+  ASSERT_EQ(::poll(&calling, 1, 30'000), 1);
+  const Descriptor called = accept_tcp(listener);
+  for (const Descriptor* end : {&caller, &called}) {
+    int mss = 0;
+    socklen_t size = sizeof mss;
+    ASSERT_EQ(getsockopt(end->get(), IPPROTO_TCP, TCP_MAXSEG, &mss, &size), 0);
+    EXPECT_LE(mss + 40, 1362);
+  }
 }
 
 // The rounds of a node that is short of CPU are long, and its callers do not wait for ever.
