@@ -94,6 +94,7 @@ class Host final : public node::Member {
   void start_query(Time now, const proto::Query& query);
   [[nodiscard]] const sandbox::Sandbox* sandbox_of(CustomerId id) const;
 
+  void mind_pause(Time now);
   void attend_to_due(Time now);
   void attend(Time now, CustomerId id, Replica& replica);
 
@@ -119,10 +120,21 @@ class Host final : public node::Member {
   uint32_t recovery_share_ = 0;
   uint32_t leaderless_share_ = 0;
   RpkiData rpki_{settings().rpki, surroundings_.rpki};
+  Time awake_at_{};
   Time busy_since_ = kNever;  // the end of the last turn, if it left work undone
 };
 
+// Through a shorter pause no session's hold time can have run out.
+void Host::mind_pause(Time now) {
+  constexpr Duration kShortestHoldTime = 3s;
+  const Time since = std::exchange(awake_at_, now);
+  if (now - since < kShortestHoldTime) return;
+  for (const CustomerId id : replicas_.ids()) replicas_.find(id)->note_pause(since);
+  agenda_.wake(replicas_.ids());
+}
+
 void Host::on_bundle(Time now, const node::Bundle& bundle) {
+  mind_pause(now);
   if (bundle.from_host) return fabric().reject(node::Rejection::wrong_role);
   path_.on_bundle(now, bundle);
 }
@@ -269,6 +281,7 @@ const sandbox::Sandbox* Host::sandbox_of(CustomerId id) const {
 }
 
 Time Host::work(Time now, bool liveness_changed) {
+  mind_pause(now);
   surroundings_.is_leaderless = is_leaderless(now);
   recovery_.set_rate(surroundings_.is_leaderless ? leaderless_share_ : recovery_share_);
   if (rpki_.refresh() || liveness_changed) agenda_.wake(replicas_.ids());

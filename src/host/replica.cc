@@ -68,6 +68,8 @@ bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head&
 bool Replica::take_long_way(Time now, node::Link& gate, Epoch epoch, const wire::Frame& frame,
                             wire::FrameSink& sink) {
   if (runs_for(gate, epoch)) [[likely]] {
+    if (deaf_since_)
+      mind_gate(now);  // or a frame from before the silence would pass for a peer's latest word
     holding_.sandbox()->on_frame(now, frame, sink, outbox_.output());
     return true;
   }

@@ -122,6 +122,11 @@ class Replica final : public ownership::ReplicaControl {
 
   [[nodiscard]] bool is_recovering() const { return sandbox() != nullptr && sandbox()->summary().recovering; }
 
+  // This host has not run since then.
+  void note_pause(Time since) {
+    if (is_running()) deaf_since_ = deaf_since_.value_or(since);
+  }
+
  private:
   // What the leader is told of at once. Figures wait for the next report.
   struct News {
