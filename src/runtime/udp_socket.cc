@@ -237,9 +237,11 @@ size_t UdpSocket::send_from(const Descriptor& socket, std::span<const Datagram> 
 }
 
 void UdpSocket::send_unfragmented(const Datagram& datagram) {
-  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
-  send_datagram(fd(), datagram);
-  set_option(socket_, IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery_);
+  const bool has_flow = !flow_ports_.empty() && datagram.flow_port != 0;
+  const Descriptor& socket = has_flow ? flow_ports_[datagram.flow_port - 1].socket : socket_;
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  send_datagram(socket.get(), datagram);
+  set_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, mtu_discovery_);
 }
 
 size_t UdpSocket::send_batch(const Descriptor& socket, std::span<const Datagram> datagrams) {

@@ -116,7 +116,8 @@ class Path final : public runtime::Network, wire::FrameSink {
   std::set<Vni> dead_routers;
   size_t probes = 0;  // not counting padded ones
   size_t underlay_mtu = 9216;
-  std::map<Vni, size_t> router_mtus;  // of those that ignore longer frames
+  std::optional<uint8_t> narrow_port;  // if that MTU is of one link only
+  std::map<Vni, size_t> router_mtus;   // of those that ignore longer frames
 
  private:
   void send(runtime::Socket /*socket*/, std::span<const Datagram> datagrams) override {
@@ -125,7 +126,9 @@ class Path final : public runtime::Network, wire::FrameSink {
   }
 
   void send_unfragmented(runtime::Socket /*socket*/, const Datagram& datagram) override {
-    if (datagram.bytes.size() + 28 <= underlay_mtu) deliver(datagram);
+    if (datagram.bytes.size() + 28 <= underlay_mtu ||
+        narrow_port.value_or(datagram.flow_port) != datagram.flow_port)
+      deliver(datagram);
   }
 
   void deliver(const Datagram& datagram) {
@@ -450,6 +453,19 @@ TEST(PathMtu, IsFoundToTheByteAndFollowedBothWaysDespiteLoss) {
       EXPECT_EQ(path.mtu(), underlay < 9050 ? underlay - 50 : wire::kMaxFrameBytes);
       EXPECT_TRUE(path.is_reached());
     }
+  }
+}
+
+TEST(PathMtu, IsThatOfTheNarrowLinkWhicheverSourcePortTakesIt) {
+  for (uint8_t port = 0; port < kSourcePorts; ++port) {
+    Path path(2);
+    path.underlay_mtu = 1500;
+    path.narrow_port = port;
+    path.run_for(40s);
+    for (int look = 0; look < 40; ++look, path.run_for(1s)) ASSERT_EQ(path.mtu(), 1450) << +port;
+    path.underlay_mtu = 9216;
+    path.run_for(5s);
+    EXPECT_EQ(path.mtu(), wire::kMaxFrameBytes);
   }
 }
 

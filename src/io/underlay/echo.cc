@@ -59,8 +59,10 @@ void EchoSender::send(const ProbeTarget& gateway, MacAddress from, MacAddress to
   if (mtu == 0) {
     unsent_.push_back({gateway.its_switch, std::move(datagram), flow_port});
   } else {
-    network_.send_unfragmented(runtime::Socket::outside,
-                               {gateway.its_switch, datagram, wire::kNetworkControl});
+    network_.send_unfragmented(runtime::Socket::outside, {.peer = gateway.its_switch,
+                                                          .bytes = datagram,
+                                                          .traffic_class = wire::kNetworkControl,
+                                                          .flow_port = flow_port});
   }
 }
 

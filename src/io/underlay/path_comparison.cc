@@ -14,6 +14,10 @@ constexpr int64_t kRoundsPerLoss = 8;  // a gate that loses less is left to the 
 constexpr int64_t kRoundsThatMend = 4;
 constexpr int kLatestProbes = 16;  // of one router
 
+// The standby goes round all its ports twice, and the gate tries its dead one again meanwhile.
+constexpr size_t kRoundsOfAllPorts = 2 * (kSourcePorts + 1);
+constexpr int kCreditOfDeadPort = 60;
+
 constexpr Duration kForgottenAfter = 2s;
 
 }  // namespace
@@ -85,7 +89,8 @@ void PathComparison::answer_gates(Time now) {
 void PathComparison::take_turn(Time now, const Reachability::Turn& turn, Contest& contest,
                                std::set<Ipv4Address>& outdone) {
   const SwitchPath& path = *paths_.find(turn.its_switch);
-  if (!contest.is_on && !path.is_overdue()) return;
+  const bool is_in_trouble = path.is_overdue() || path.ports().dead() != 0;
+  if (!contest.is_on && !is_in_trouble) return;
   bool is_behind = false;
   for (auto& [incarnation, standby] : contest.standbys) {
     const bool had_won = standby.has_won;
@@ -103,7 +108,7 @@ void PathComparison::take_turn(Time now, const Reachability::Turn& turn, Contest
   }
   const bool is_down = path.findings().state == PathState::down;
   const bool has_news = std::exchange(contest.has_told_of_loss, is_down) != is_down;
-  contest.is_on = path.is_overdue() || is_behind;
+  contest.is_on = is_in_trouble || is_behind;
   if (contest.is_on || has_news) ask(turn, contest, is_behind || has_news);
 }
 
@@ -144,12 +149,20 @@ void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
     evidence = std::max(
         evidence, node::evidence_of_worse_link({sent, std::min(sum.gate_lost, sent)}, {sent, standby_lost}));
   }
-  standby.is_ahead = evidence > 0;
-  standby.has_won = evidence >= kConclusive && !has_mended &&
-                    paths_.find(its_switch)->is_loss_widespread(now, kLatestProbes);
+  // Little is lost with one dead link of many, but the switch goes on sending some sessions by it.
+  const SwitchPath& own = *paths_.find(its_switch);
+  const auto sound_rounds = static_cast<size_t>(
+      std::ranges::find_if(standby.rounds, [](const Round& each) { return each.standby_lost > 0; }) -
+      standby.rounds.begin());
+  const bool has_all_links = own.ports().dead() != 0 && sound_rounds >= kRoundsOfAllPorts;
+  const bool may_have_all_links = own.ports().dead() != 0 && sound_rounds == standby.rounds.size();
+  standby.is_ahead = evidence > 0 || has_all_links || may_have_all_links;
+  standby.has_won =
+      has_all_links || (evidence >= kConclusive && !has_mended && own.is_loss_widespread(now, kLatestProbes));
   // Customers that have not left by then cannot, and there is no more hurry.
   if (!standby.is_ahead || standby.rounds.size() == kMostRounds) return;
-  const int credit = std::min(static_cast<int>(std::ceil(evidence * kCreditPerEvidence)), kMostCredit);
+  const int credit = std::clamp(static_cast<int>(std::ceil(evidence * kCreditPerEvidence)),
+                                may_have_all_links ? kCreditOfDeadPort : 0, kMostCredit);
   paths_.update(its_switch, [&](SwitchPath& path) { path.hurry(now, credit); });
 }
 

@@ -88,11 +88,14 @@ void ProbeSender::flush() {
 }
 
 void ProbeSender::send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to,
-                              size_t mtu) {
+                              size_t mtu, uint8_t flow_port) {
   ++sent_;
   Buffer padded = make_probe(target, from, from, to);
   padded.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + mtu);
-  network_.send_unfragmented(runtime::Socket::outside, {target.its_switch, padded, wire::kNetworkControl});
+  network_.send_unfragmented(runtime::Socket::outside, {.peer = target.its_switch,
+                                                        .bytes = padded,
+                                                        .traffic_class = wire::kNetworkControl,
+                                                        .flow_port = flow_port});
 }
 
 std::optional<IpAddress> sender_of(const wire::EthernetFrame& frame) {

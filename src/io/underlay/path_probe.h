@@ -74,7 +74,8 @@ class ProbeSender {
   void flush();
 
   // At once, in a frame as long as that of an IP packet of `mtu` bytes.
-  void send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to, size_t mtu);
+  void send_padded(const ProbeTarget& target, MacAddress from, std::optional<MacAddress> to, size_t mtu,
+                   uint8_t flow_port);
 
   [[nodiscard]] uint64_t sent() const { return sent_; }
 

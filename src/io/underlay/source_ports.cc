@@ -9,9 +9,6 @@ namespace {
 // A port that is taken for dead by chance only has its flows change their way for a moment.
 constexpr uint8_t kLossesUntilDead = 4;
 
-// Visits every port, and neighbouring ones, which may share a link, far apart.
-constexpr uint8_t kStride = 7;
-
 }  // namespace
 
 uint8_t SourcePorts::next_for_trial() {
@@ -20,11 +17,11 @@ uint8_t SourcePorts::next_for_trial() {
     --trials_owed_[port];
     return static_cast<uint8_t>(port);
   }
-  return last_trial_ = (last_trial_ + kStride) % kSourcePorts;
+  return last_trial_ = port_after(last_trial_);
 }
 
 // Never the socket's own port. A path that only this one passes is down.
-uint8_t SourcePorts::next_for_retry() { return Datagram::flow_port_for(last_retry_ += kStride); }
+uint8_t SourcePorts::next_for_retry() { return Datagram::flow_port_for(last_retry_ += kPortStride); }
 
 void SourcePorts::note_trial(uint8_t port, bool was_lost) {
   if (!was_lost) {

@@ -14,6 +14,10 @@ namespace perch::io {
 
 inline constexpr size_t kSourcePorts = Datagram::kFlowPorts + 1;
 
+// Visits every port, and neighbouring ones, which may share a link, far apart.
+inline constexpr uint8_t kPortStride = 7;
+inline uint8_t port_after(uint8_t port) { return (port + kPortStride) % kSourcePorts; }
+
 // The port to send from in the place of each.
 using Detours = std::array<uint8_t, kSourcePorts>;
 

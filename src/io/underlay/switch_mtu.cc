@@ -70,6 +70,7 @@ void SwitchMtu::on_answer(Time now, const ProbedRouter& router, std::span<const 
   is_routine_ = next == Next::recheck;
   is_measured_ |= is_routine_ || searches_ > kMostSearches;
   if (is_routine_) searches_ = 0;
+  if (is_routine_ && phase_ == Phase::verify && !limit_) port_ = port_after(port_);
   due_at_ = now + std::array{conditions.step_gap, conditions.retry_gap, conditions.recheck_gap}.at(raw(next));
 }
 

@@ -8,6 +8,8 @@
 //
 //   verify --- the full size is lost ---> search --- bisected ---> confirm
 //      ^------------ a longer probe passes, or neither does -----------'
+//
+// Each source port may take another link. So the ports take turns, until one shows a limit.
 
 #include <set>
 
@@ -25,6 +27,7 @@ class SwitchMtu {
   [[nodiscard]] CustomerId sole_witness() const { return limit_ ? sole_witness_ : CustomerId{}; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
 
+  [[nodiscard]] uint8_t port() const { return port_; }
   [[nodiscard]] Time due_at() const { return due_at_; }
   [[nodiscard]] bool is_routine() const { return is_routine_; }  // so it can wait for a regular probe
 
@@ -75,6 +78,7 @@ class SwitchMtu {
   std::set<CustomerId> witnesses_;
   std::optional<Sent> sent_;
   size_t router_ = 0;
+  uint8_t port_ = 0;
   bool changes_router_ = false;
   bool ignores_padding_ = false;
   bool is_measured_ = false;

@@ -373,8 +373,9 @@ const ProbeTarget* SwitchPath::poll(Time now, node::SocketWatch& socket) {
 
 ProbedRouter* SwitchPath::send_padded(Time now) {
   return mtu_.send(now, routers_, [this](const ProbedRouter& to, uint8_t address, size_t mtu) {
-    if (to.is_echoed) return echoes_.send(to.target, mac_, to.mac(), address, /*flow_port=*/0, mtu);
-    out_.send_padded(to.target, numbered_probe_mac(mac_, address), to.probe_destination(), mtu);
+    const uint8_t port = ports_.detours()[mtu_.port()];
+    if (to.is_echoed) return echoes_.send(to.target, mac_, to.mac(), address, port, mtu);
+    out_.send_padded(to.target, numbered_probe_mac(mac_, address), to.probe_destination(), mtu, port);
   });
 }
 

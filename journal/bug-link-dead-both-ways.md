@@ -1,0 +1,15 @@
+# One member of a gate's bond that was dead both ways reset a protected customer's sessions
+
+Bug LK1. Fixed. Effect: routing.
+
+**Found by** an independent test of links and joined sites, LK1.
+
+**How it showed.** With 8 or 16 members, sessions with BFD at 3 x 1 s or a hold time of 9 s were reset. The gate left after 6 s or more, or never.
+
+**Cause.** [Detours](bug-one-dead-link-of-many.md) protect only what the gate sends. One dead link of many is too little loss for a standby to outdo the gate.
+
+**Fix.** A dead source port starts the comparison with the standbys. One that loses nothing in two turns of all its ports has won. So a dead link that all nodes share moves nobody.
+
+**Test.** `tests/sim/dead_link_test.cc` and `tests/interop/test_link_dead_both_ways.py`, in which the gate left after 1.3 and 2.0 s.
+
+**Cost.** A link that is dead only from the gate now moves its customers too. [Faster BFD still fails first](bug-dead-link-outruns-bfd.md).

@@ -1,0 +1,64 @@
+// One of the links among which the underlay shares source ports is dead. A gate can steer only what it sends.
+
+#include "seated_site_fixture.h"
+
+namespace perch::sim {
+namespace {
+
+class DeadLink : public SeatedSiteTest {
+ protected:
+  DeadLink() : SeatedSiteTest(one_customer({.name = "c", .routes = {20, 20}}), {.io_nodes = 2}) {}
+
+  void SetUp() override {
+    start_customers();
+    timeline.run_for(5s);
+  }
+
+  // At every I/O node, unless one is named.
+  void kill_port(uint8_t port, std::optional<Ipv4Address> at = {}) {
+    underlay.set_filter([port, at](Ipv4Address from, const Datagram& datagram) {
+      return datagram.flow_port == port && at.value_or(from) == from;
+    });
+  }
+
+  std::string gate() { return call("GET", "customers/c-0").at("gate"); }
+
+  Random random{1};
+};
+
+TEST_F(DeadLink, OfTheGateAloneMovesTheCustomerWithinThreeSeconds) {
+  for (const uint8_t port : {1, 6, 11, 16}) {
+    const std::string first = gate();
+    kill_port(port, machine(first).address());
+    timeline.run_for(3s);
+    EXPECT_NE(gate(), first) << +port;
+    underlay.set_filter({});
+    timeline.run_for(60s);
+  }
+}
+
+TEST_F(DeadLink, ThatAllNodesShareMovesNobody) {
+  const std::string first = gate();
+  kill_port(6);
+  for (int look = 0; look < 300; ++look, timeline.run_for(200ms)) ASSERT_EQ(gate(), first) << look;
+}
+
+TEST_F(DeadLink, ADrainSendsNobodyToANodeThatHasFoundItsOwnPathLossy) {
+  const std::string first = gate();
+  const Ipv4Address lossy = holder_of("standby").address();
+  underlay.set_filter([=, this](Ipv4Address from, const Datagram& datagram) {
+    return from == switch_address(lab::SwitchRole::customers) && datagram.peer.address == lossy &&
+           random.chance(0.3);
+  });
+  timeline.run_for(4s);
+  insist("drain", {{"nodes", {first}}});
+  timeline.run_for(20s);
+  EXPECT_EQ(gate(), first);
+  underlay.set_filter({});
+  timeline.run_for(40s);
+  EXPECT_NE(gate(), first);
+  EXPECT_EQ(finish().total().packets_lost, 0U);
+}
+
+}  // namespace
+}  // namespace perch::sim
