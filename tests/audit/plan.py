@@ -23,7 +23,6 @@ ROUTER_AS = {"bird": BIRD_AS, "frr": FRR_AS}
 ROUTER_ADDRESS = {"bird": "10.0.1.2", "frr": "10.0.2.2"}
 SANDBOX_ADDRESS = {"bird": "10.0.1.1", "frr": "10.0.2.1"}
 FAR_PE = "100.64.0.9"
-FAR_ROUTES_FOR_B = "100.64.0.3"  # a second address of the BIRD reflector, as both borders must have every PE's routes
 REFLECTORS = ["reflector-bird", "reflector-frr"]
 
 # What BIRD announces to try the policies in recorder/documents.py.

@@ -16,12 +16,16 @@ from .checker.verdict import Verdict
 from .doctor import Doctor
 
 pytestmark = pytest.mark.alone
-FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had lost [^\n]*kill_forwarders"
+FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had closed a new session and lost [^\n]*kill_forwarders"
+
+
+def play(*arguments):
+    return subprocess.run([sys.executable, "-B", "-m", "audit", "--no-lab", *arguments], capture_output=True, text=True,
+                          env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])})
 
 
 def audit(*arguments):
-    done = subprocess.run([sys.executable, "-B", "-m", "audit", "--no-lab", "--direct", *arguments], capture_output=True, text=True,
-                          env=os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])})
+    done = play(*arguments)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
@@ -31,7 +35,7 @@ def test_a_controller_goes_on_after_its_clock_is_set_back():
 
 @pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}")
 def test_a_flood_at_slow_gates_costs_no_other_customer_a_packet():
-    audit("--minutes", "0.05", "--tour", "overload", "--seed", "31021")
+    audit("--direct", "--minutes", "0.05", "--tour", "overload", "--seed", "31021")
 
 
 @functools.cache
@@ -53,17 +57,19 @@ def missed(folder, doctorings):
 
 
 @pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
-def test_every_check_fails_on_a_doctored_record(tmp_path):
+@pytest.mark.parametrize("backbone", [[], ["--direct"]], ids=["borders", "direct"])
+def test_every_check_fails_on_a_doctored_record(tmp_path, backbone):
     folder = guests_folder = tmp_path / "all"
-    audit("--minutes", "0.6", "--keep", folder)
+    done = play(*backbone, "--minutes", "0.6", "--keep", folder)
     real, doctorings = record_in(folder), [name for name in vars(Doctor) if "__" in name.strip("_")]
     try:
         Doctor(real)._life()
     except StopIteration:  # by chance the faults have touched every life of the guest, which replays cannot
-        audit("--minutes", "0.3", "--only", "replay", "--keep", guests_folder := tmp_path / "guest")
+        audit(*backbone, "--minutes", "0.3", "--only", "replay", "--keep", guests_folder := tmp_path / "guest")
     of_the_guest = [name for name in doctorings if "_life" in getattr(Doctor, name).__code__.co_names]
     assert not missed(folder, [name for name in doctorings if name not in of_the_guest])
     assert not missed(guests_folder, of_the_guest)
 
     real.diary["ready"].pop()
     assert substance.missing_machines(real)
+    assert done.returncode == 0, done.stdout + done.stderr

@@ -122,7 +122,8 @@ def withdrawals(story, excuses):
     for look in story.record.of_edge("reflector", story.customer):
         if f"{story.identity['rd']} 10.1.0.0/24" not in look["routes"] and not (
                 excuses.has_lost(look["name"], look["at"]) or story.course.may_border_withdraw(look["name"], look["at"])):
-            yield look["at"], f"{look['name']} had lost {story.name}'s routes"
+            hung_up = story.course.has_hung_up_on_a_new_session(look["name"], look["at"])
+            yield look["at"], f"{look['name']} had {'closed a new session and ' * hung_up}lost {story.name}'s routes"
 
 
 def check_withdrawals(story, excuses):

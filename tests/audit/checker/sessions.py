@@ -109,6 +109,11 @@ class Sessions:
 
         return self._excuses.are_routers_away(at) and all(map(speaks_to, plan.BORDER_NAMES if self._has_borders else plan.REFLECTORS))
 
+    def has_hung_up_on_a_new_session(self, peer, at):
+        """Within a second of its start, and with no NOTIFICATION."""
+        return any(each.ended and each.ended[0] < each.established + 1 and 0 < at - each.ended[0] < HOLD_S + RELEARNING_S
+                   and "NOTIFICATION" not in each.ended[1] and each.ended[1].endswith("the peer") for each in self._sessions[peer])
+
     def may_reset(self, peer, at):
         """A fault may end a session that it found, by taking its state or by starving it. It may end no later one."""
         if not (session := self._session(peer, at)):

@@ -17,7 +17,7 @@ def site(layout, stored):
 
 
 def behind_borders(direct):
-    peers = [{"address": address, "border": border} for address, border in zip([*REFLECTORS, plan.FAR_ROUTES_FOR_B], "abb")]
+    peers = [{"address": address, "border": border} for address, border in zip(REFLECTORS, "ab")]
     return direct | {"reflectors": [], "borders": {"addresses": [each.address for each in plan.BORDERS], "peers": peers}}
 
 

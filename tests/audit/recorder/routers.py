@@ -147,11 +147,3 @@ def far_routes(customers):
     routes = "\n".join(f"route 1:{each.index} 10.3.0.0/24 via {plan.FAR_PE} mpls {each.far_label} "
                        f"{{ bgp_ext_community.add((rt, {plan.AUDIT_AS}, {each.target})); }};" for each in customers)
     return f"protocol static {{ vpn4 {{ table perch4; }}; {routes} }}\n"
-
-
-def far_routes_for_b(provider_as):
-    return f"""protocol bgp far_routes_for_b from perch {{
-        local {plan.FAR_ROUTES_FOR_B} as {provider_as}; neighbor {plan.BORDER_B.address} as {provider_as};
-        vpn4 mpls {{ import none; export where source = RTS_STATIC; }};
-        vpn6 mpls {{ import none; export none; }};
-        }}"""

@@ -73,9 +73,6 @@ class World:
             machine, kind = self._add_to_core(name, address), name.split("-")[1]
             config = insist(lambda: self._part.api.perch("reflector-config", kind, "--reflector", address).stdout, 60, name)
             if kind == "bird":
-                if self._part.kit.with_borders:
-                    machine.ip(f"address add {plan.FAR_ROUTES_FOR_B} dev lo")
-                    config += routers.far_routes_for_b(self._site["asn"])
                 self._add_daemon(routers.Bird, machine, config + routers.far_routes(customers))
             else:
                 self._add_daemon(routers.Frr, machine, config)
