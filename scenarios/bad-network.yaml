@@ -1,7 +1,7 @@
 # Links that lose packets or work one way only, during drains; then a rack is cut off, and another loses power.
 name: bad-network
 seed: 1
-fleet: {controllers: 3, io_nodes: 3, hosts: 6, racks: 3}
+fleet: {controllers: 3, io_nodes: 3, hosts: 6, racks: 3, backbone: borders}
 customers:
   - {group: branch, count: 60, routes: {min: 50, max: 20000, skew: 0.7}, sessions: 5, ipv6: 0.2}
   - {group: large, count: 2, routes: 200000, sessions: 4, start_on: [host-0]}

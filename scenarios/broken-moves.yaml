@@ -1,7 +1,7 @@
 # Each party to a move of a large table fails in turn: the target in mid-copy, the source, the shadow, the gate and the leader.
 name: broken-moves
 seed: 1
-fleet: {controllers: 3, io_nodes: 2, hosts: 5}
+fleet: {controllers: 3, io_nodes: 2, hosts: 5, backbone: borders}
 customers:
   - {group: full, count: 3, routes: 600000, sessions: 4, start_on: [host-0]}
   - {group: branch, count: 20, routes: {min: 50, max: 5000, skew: 1}, sessions: 4}

@@ -1,7 +1,7 @@
 # Customers are added and removed in two sites while controllers come back on empty and old disks, and a host is lost for good.
 name: coming-and-going
 seed: 1
-fleet: {sites: 2, controllers: 3, io_nodes: 2, hosts: 3}
+fleet: {sites: 2, controllers: 3, io_nodes: 2, hosts: 3, backbone: borders}
 customers:
   - {group: shop, count: 20, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 5, md5: 0.3}
   - {group: chain, count: 5, routes: 1000, sessions: 4, span_sites: 2, ipv6: 0.3}

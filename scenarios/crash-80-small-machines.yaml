@@ -2,7 +2,7 @@
 # at about 10 s, and tell `perch-lab report --faults` when.
 name: crash-80-small-machines
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 8, hosts: 8}
+fleet: {sites: 1, controllers: 3, io_nodes: 8, hosts: 8, backbone: borders}
 customers:
   - {group: branch, count: 69, routes: {min: 50, max: 50000, skew: 0.6}, sessions: 30, from_backbone: 0, start_on: [host-0]}
   - {group: full, count: 11, routes: 900000, sessions: 30, from_backbone: 0, start_on: [host-0]}

@@ -1,7 +1,7 @@
 # drain-150-small-machines.yaml, with one of the targets killed in the middle of the drain.
 name: drain-150-small-machines-crash
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 8, hosts: 8}
+fleet: {sites: 1, controllers: 3, io_nodes: 8, hosts: 8, backbone: borders}
 customers:
   - {group: branch, count: 140, routes: {min: 50, max: 50000, skew: 0.7}, sessions: 30, start_on: [host-0, host-1]}
   - {group: full, count: 10, routes: 900000, sessions: 30, from_backbone: 0.5, start_on: [host-0, host-1]}

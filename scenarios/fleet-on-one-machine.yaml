@@ -3,7 +3,7 @@
 # take more than the machine; how often a customer is probed; and how many sites start or are patched together.
 name: fleet-on-one-machine
 seed: 1
-fleet: {sites: 12, controllers: 3, io_nodes: 2, hosts: 34, host_memory_mb: 3072}
+fleet: {sites: 12, controllers: 3, io_nodes: 2, hosts: 34, host_memory_mb: 3072, backbone: borders}
 customers:
   - {group: branch, count: 2275, routes: {min: 30, max: 200, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 30, max: 100, skew: 0.8}, sessions: 30, span_sites: 4}

@@ -3,7 +3,7 @@
 # Step 3 cuts a site off while it is being patched.
 name: fleet-small-machines
 seed: 1
-fleet: {sites: 12, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072}
+fleet: {sites: 12, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072, backbone: borders}
 customers:
   - {group: branch, count: 2275, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30, span_sites: 4}

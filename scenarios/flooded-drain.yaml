@@ -1,7 +1,7 @@
 # Four customers flood, each in its own way, while the host and the gate that they share with quiet ones are drained.
 name: flooded-drain
 seed: 1
-fleet: {controllers: 3, io_nodes: 2, hosts: 4}
+fleet: {controllers: 3, io_nodes: 2, hosts: 4, backbone: borders}
 customers:
   - {group: loud, count: 4, routes: 30000, sessions: 6, start_on: [host-0]}
   - {group: quiet, count: 30, routes: {min: 50, max: 5000, skew: 1}, sessions: 4, hold_s: 3, bfd: 0.5, weight: 2, start_on: [host-0, host-1]}

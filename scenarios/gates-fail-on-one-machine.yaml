@@ -2,7 +2,7 @@
 # A machine without power refuses no connection, so each loss of power is a cut, and a kill behind it.
 name: gates-fail-on-one-machine
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 7}
+fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 7, backbone: borders}
 customers:
   - {group: branch, count: 200, routes: {min: 50, max: 5000, skew: 0.9}, sessions: 6, ipv6: 0.1, bfd: 0.5}
   - {group: large, count: 2, routes: 200000, sessions: 5}

@@ -1,7 +1,7 @@
 # One customer with 500 sessions, all sent the whole table. It moves in the middle of a flap, changes its gate, and loses its host.
 name: hub
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 2, hosts: 4, cores_per_node: 1}
+fleet: {sites: 1, controllers: 3, io_nodes: 2, hosts: 4, cores_per_node: 1, backbone: borders}
 customers:
   - {group: hub, count: 1, routes: 10000, sessions: 500, full_feeds: 498, weight: 10, md5: 0.2, bfd: 0.2, ipv6: 0.1, start_on: [host-0]}
   - {group: spoke, count: 20, routes: {min: 50, max: 500, skew: 1.2}, sessions: {min: 3, max: 40, skew: 1}}

@@ -2,7 +2,7 @@
 # A machine without power refuses no connection, so each loss of power is a cut, and a kill behind it.
 name: machines-fail-on-one-machine
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 8, racks: 5}
+fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 8, racks: 5, backbone: borders}
 customers:
   - {group: branch, count: 300, routes: {min: 50, max: 50000, skew: 0.7}, sessions: 10, ipv6: 0.1, md5: 0.3}
   - {group: full, count: 2, routes: 900000, sessions: 10}

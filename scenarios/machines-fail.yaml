@@ -1,7 +1,7 @@
 # For 20 one-core machines, whose faults are made from outside: see docs/guarantees.md.
 name: machines-fail
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 8, racks: 5}
+fleet: {sites: 1, controllers: 3, io_nodes: 5, hosts: 8, racks: 5, backbone: borders}
 customers:
   - {group: branch, count: 300, routes: {min: 50, max: 50000, skew: 0.7}, sessions: 10, ipv6: 0.1, md5: 0.3}
   - {group: full, count: 2, routes: 900000, sessions: 10}

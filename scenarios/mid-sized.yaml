@@ -1,7 +1,7 @@
 # Many tables of middling size. A drain is cancelled in mid-copy, begun again, and loses its leader at a handover.
 name: mid-sized
 seed: 1
-fleet: {controllers: 3, io_nodes: 2, hosts: 5}
+fleet: {controllers: 3, io_nodes: 2, hosts: 5, backbone: borders}
 customers:
   - {group: mid, count: 40, routes: {min: 20000, max: 100000, skew: 0.5}, sessions: 5, policy_terms: 10, start_on: [host-0, host-1]}
 load: {pps: 30000, customer_skew: 0.8, prefix_skew: 1.0, churn_per_s: 2000, config_changes_per_s: 5}

@@ -1,7 +1,7 @@
 # IPv6 tables under long policies, with full-sized packets in plain VXLAN. I/O nodes drain, pause and die.
 name: mostly-ipv6
 seed: 1
-fleet: {controllers: 1, io_nodes: 3, hosts: 3, cores_per_node: 2}
+fleet: {controllers: 1, io_nodes: 3, hosts: 3, cores_per_node: 2, backbone: borders}
 customers:
   - {group: large, count: 2, routes: 150000, sessions: 6, ipv6: 0.95, policy_terms: 200, from_backbone: 0.5}
   - {group: pure, count: 20, routes: {min: 1, max: 3000, skew: 0.4}, sessions: 5, ipv6: 1.0, md5: 0.5}

@@ -2,7 +2,7 @@
 # The large tables are uneven, and with every seed fill four hosts to 97%. Drawn at random, they may not fit at all.
 name: nearly-full
 seed: 1
-fleet: {controllers: 3, io_nodes: 2, hosts: 5, host_memory_mb: 200}
+fleet: {controllers: 3, io_nodes: 2, hosts: 5, host_memory_mb: 200, backbone: borders}
 customers:
   - {group: large-a, count: 1, routes: 200000, sessions: 4, from_backbone: 0.8}
   - {group: large-b, count: 1, routes: 208000, sessions: 4, from_backbone: 0.8}

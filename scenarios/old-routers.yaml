@@ -1,7 +1,7 @@
 # Routers that read slowly, sign with MD5 and know no graceful restart. Their sandboxes move, fail over and lose every copy; so do the reflectors.
 name: old-routers
 seed: 1
-fleet: {controllers: 3, io_nodes: 2, hosts: 5}
+fleet: {controllers: 3, io_nodes: 2, hosts: 5, backbone: borders}
 customers:
   - {group: slow, count: 6, routes: 40000, sessions: 8, full_feeds: 6, slow_readers: 0.5, md5: 1.0, graceful_restart: 0, start_on: [host-0]}
   - {group: mixed, count: 20, routes: {min: 50, max: 5000, skew: 0.6}, sessions: 6, slow_readers: 0.3, md5: 0.5, graceful_restart: 0.5}

@@ -1,7 +1,7 @@
 # A quarter of site-small-machines.yaml, for 25 machines.
 name: quarter-site-small-machines
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 6, hosts: 9, host_memory_mb: 3072}
+fleet: {sites: 1, controllers: 3, io_nodes: 6, hosts: 9, host_memory_mb: 3072, backbone: borders}
 customers:
   - {group: branch, count: 569, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 25, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30}

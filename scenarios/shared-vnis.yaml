@@ -1,6 +1,6 @@
 # Customers share VNIs by one tag or two, and have rates. Their hosts and gates are drained, and then killed.
 name: shared-vnis
-fleet: {controllers: 1, io_nodes: 2, hosts: 3}
+fleet: {controllers: 1, io_nodes: 2, hosts: 3, backbone: borders}
 customers:
   - {group: vlan, count: 4, tags: 1, rate_kbps: 100000, ipv6: 0.2}
   - {group: qinq, count: 4, tags: 2, rate_kbps: 100000, bfd: 0.5}

@@ -1,7 +1,7 @@
 # A 3 s hold time and BFD on every session, while every process of the site is patched; then a host dies and a gate stalls.
 name: short-fuse
 seed: 1
-fleet: {controllers: 3, io_nodes: 3, hosts: 4, racks: 3}
+fleet: {controllers: 3, io_nodes: 3, hosts: 4, racks: 3, backbone: borders}
 customers:
   - {group: edgy, count: 60, routes: {min: 50, max: 10000, skew: 0.7}, sessions: 8, bfd: 1.0, graceful_restart: 0}
   - {group: full, count: 1, routes: 500000, sessions: 6, bfd: 1.0, md5: 1.0}

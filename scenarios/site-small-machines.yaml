@@ -1,7 +1,7 @@
 # One site of fleet-small-machines.yaml, for 84 machines.
 name: site-small-machines
 seed: 1
-fleet: {sites: 1, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072}
+fleet: {sites: 1, controllers: 3, io_nodes: 27, hosts: 34, host_memory_mb: 3072, backbone: borders}
 customers:
   - {group: branch, count: 2275, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30}

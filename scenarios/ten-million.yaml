@@ -1,7 +1,7 @@
 # A host and an I/O node are drained under 10 million packets/s of standard VXLAN. It needs root and 32 cores.
 name: ten-million
 seed: 1
-fleet: {controllers: 3, io_nodes: 4, hosts: 4, port: xdp, io_cores: 3}
+fleet: {controllers: 3, io_nodes: 4, hosts: 4, port: xdp, io_cores: 3, backbone: borders}
 customers:
   - {group: branch, count: 200, routes: {min: 50, max: 5000, skew: 1.0}, sessions: 6, ipv6: 0.1}
   - {group: full, routes: 900000, sessions: 4, from_backbone: 0.9}

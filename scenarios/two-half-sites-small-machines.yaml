@@ -1,7 +1,7 @@
 # Two sites of half the size, as loaded as those of four-sites-small-machines.yaml, for 85 machines. One is cut off while both are patched.
 name: two-half-sites-small-machines
 seed: 1
-fleet: {sites: 2, controllers: 3, io_nodes: 13, hosts: 17, host_memory_mb: 3072}
+fleet: {sites: 2, controllers: 3, io_nodes: 13, hosts: 17, host_memory_mb: 3072, backbone: borders}
 customers:
   - {group: branch, count: 1088, routes: {min: 50, max: 20000, skew: 0.8}, sessions: 30, ipv6: 0.1}
   - {group: chain, count: 100, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 30, span_sites: 2}

@@ -2,7 +2,7 @@
 # Across machines it takes 21: nine for each site's fleet, one for each site's peers, and the operator's.
 name: two-sites-cut-off
 seed: 1
-fleet: {sites: 2, controllers: 3, io_nodes: 2, hosts: 4}
+fleet: {sites: 2, controllers: 3, io_nodes: 2, hosts: 4, backbone: borders}
 customers:
   - {group: branch, count: 30, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 6, ipv6: 0.1}
   - {group: chain, count: 10, routes: {min: 50, max: 5000, skew: 0.8}, sessions: 6, ipv6: 0.1, span_sites: 2}

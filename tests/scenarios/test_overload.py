@@ -15,7 +15,7 @@ pytestmark = [pytest.mark.alone, pytest.mark.twinned]  # they are judged in real
 @pytest.mark.parametrize("name", ["overload-is-not-healthy", "flood-at-slow-gates"])
 @pytest.mark.parametrize("forwarding", ["gate", "host"])  # gates that forward by their tables may bear these loads
 def test_every_promise_holds(tmp_path, name, forwarding):
-    assert play(tmp_path, ROOT / f"scenarios/{name}.yaml", "--forwarding", forwarding)["violations"] == []
+    assert play(tmp_path, ROOT / f"scenarios/{name}.yaml", "--backbone", "direct", "--forwarding", forwarding)["violations"] == []
 
 
 def time_of(log_line):

@@ -84,7 +84,7 @@ def test_a_drain_and_config_go_on_under_a_slow_leader(tmp_path):
 
 
 def test_a_host_is_drained_in_a_site_that_is_nearly_full(tmp_path):
-    assert play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--seed", 552901)["violations"] == []
+    assert play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--backbone", "direct", "--seed", 552901)["violations"] == []
 
 
 @pytest.mark.parametrize("forwarding", ["gate", "host"])
@@ -130,7 +130,7 @@ def test_hosts_that_stall_together_set_off_no_failovers(tmp_path):
 
 @pytest.mark.twinned
 def test_hosts_that_stall_together_for_seconds_reset_no_session(tmp_path):
-    assert play(tmp_path, ROOT / "scenarios/hosts-stall-together.yaml")["violations"] == []
+    assert play(tmp_path, ROOT / "scenarios/hosts-stall-together.yaml", "--backbone", "direct")["violations"] == []
 
 
 def test_a_standby_that_reaches_no_controller_holds_up_no_drain(tmp_path):

@@ -67,6 +67,7 @@ int main(int argc, char** argv) {
       ->needs(scenario)
       ->check(CLI::Range(0.0, 1e6));
   CLI11_PARSE(app, argc, argv);
+  if (file.empty() && chosen_variant().backbone.empty()) chosen_variant().backbone = "borders";
   if (!file.empty()) {
     chosen = std::filesystem::path(file).stem();
     by_name[chosen] = std::bind_front(play_file, file, hardware, perch::from_seconds(interrupt_s));

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
+both_backbones = pytest.mark.parametrize("backbone", ["direct", "borders"])
 
 
 def simulate(*arguments):
@@ -13,20 +14,23 @@ def simulate(*arguments):
 
 
 @pytest.mark.parametrize("first", [1, 201, 401])
-def test_sites_keep_their_promises_under_random_faults(first):
-    done = simulate("--first", str(first), "--seeds", "200")
+@both_backbones
+def test_sites_keep_their_promises_under_random_faults(first, backbone):
+    done = simulate("--backbone", backbone, "--first", str(first), "--seeds", "200")
     assert done.stdout.endswith("200 passed, 0 failed\n"), done.stdout + done.stderr
 
 
 @pytest.mark.parametrize("ordeal", ["restart", "blackout", "routers_away", "two_blackouts"])
-def test_the_ordeals_that_few_seeds_draw(ordeal):
-    done = simulate("--ordeal", ordeal, "--seeds", "25")
+@both_backbones
+def test_the_ordeals_that_few_seeds_draw(ordeal, backbone):
+    done = simulate("--backbone", backbone, "--ordeal", ordeal, "--seeds", "25")
     assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
 
 
 @pytest.mark.parametrize("ordeal", ["lost_node", "lossy_link", "lost_controllers", "tight_drains", "bfd_drains", "slow_switch_drains"])
-def test_faults_that_never_end_and_drains_under_hardship(ordeal):
-    done = simulate("--ordeal", ordeal, "--seeds", "10")
+@both_backbones
+def test_faults_that_never_end_and_drains_under_hardship(ordeal, backbone):
+    done = simulate("--backbone", backbone, "--ordeal", ordeal, "--seeds", "10")
     assert done.stdout.startswith(f"{ordeal}: 10, ") and done.returncode == 0, done.stdout + done.stderr
 
 
@@ -37,25 +41,26 @@ def test_sites_with_borders_keep_the_same_promises(arguments):
     assert done.stdout.endswith(f"{arguments.split()[-1]} passed, 0 failed\n"), done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("backbone", ["direct", "borders"])
+@both_backbones
 def test_changes_that_a_slow_sandbox_has_yet_to_read_are_not_held_against_it(backbone):
     done = simulate("--replay", "1", "--scenario", "tests/scenarios/files/slow-sandbox.yaml", "--backbone", backbone)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("backbone", ["direct", "borders"])
+@both_backbones
 def test_a_new_customer_is_sent_no_unexplained_update_beside_a_slow_host(backbone):
     done = simulate("--replay", "1", "--scenario", "tests/scenarios/files/arrivals.yaml", "--backbone", backbone)
     assert done.returncode == 0, done.stdout + done.stderr
 
 
 @pytest.mark.parametrize("ordeal", ["paused_gate", "long_stall", "chaos"])
-def test_kernels_that_forward_while_their_process_does_not_run(ordeal):
-    done = simulate("--ordeal", ordeal, "--forwarding", "gate", "--plain", "--seeds", "25")
+@both_backbones
+def test_kernels_that_forward_while_their_process_does_not_run(ordeal, backbone):
+    done = simulate("--backbone", backbone, "--ordeal", ordeal, "--forwarding", "gate", "--plain", "--seeds", "25")
     assert done.stdout.startswith(f"{ordeal}: 25, ") and done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.parametrize("backbone", ["direct", "borders"])
+@both_backbones
 def test_sites_half_way_through_an_upgrade_keep_the_same_promises(backbone):
     done = simulate("--two-builds", "--backbone", backbone, "--seeds", "50")
     assert done.stdout.endswith("50 passed, 0 failed\n"), done.stdout + done.stderr
@@ -66,8 +71,9 @@ def test_a_seed_with_borders_gives_the_same_run_in_every_process():
     assert "digest=" in first and first == second
 
 
-def test_sites_whose_hosts_forward():
-    done = simulate("--forwarding", "host", "--seeds", "100")
+@both_backbones
+def test_sites_whose_hosts_forward(backbone):
+    done = simulate("--backbone", backbone, "--forwarding", "host", "--seeds", "100")
     assert done.stdout.endswith("100 passed, 0 failed\n"), done.stdout + done.stderr
 
 

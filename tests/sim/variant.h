@@ -14,7 +14,8 @@ struct Variant {
   [[nodiscard]] lab::Scenario applied_to(lab::Scenario scenario) const {
     if (!forwarding.empty()) scenario.fleet.forwarding = forwarding;
     if (is_plain) scenario.load.framing = lab::LoadFraming::plain;
-    if (backbone == "borders") scenario.fleet.backbone = lab::Backbone::borders;
+    if (!backbone.empty())
+      scenario.fleet.backbone = backbone == "borders" ? lab::Backbone::borders : lab::Backbone::direct;
     return scenario;
   }
 };

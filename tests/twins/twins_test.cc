@@ -30,6 +30,7 @@ class Twin : public testing::Test {
                                     std::optional<uint64_t> seed = {}, const std::string& forwarding = "") {
     Result<lab::Scenario> scenario = lab::load_scenario(file);
     if (scenario && !forwarding.empty()) scenario->fleet.forwarding = forwarding;
+    if (scenario && file.starts_with("scenarios/")) scenario->fleet.backbone = lab::Backbone::direct;
     if (scenario && seed) scenario->seed = *seed;
     const Result<lab::Report> report =
         scenario ? play(*scenario, hardware, /*interrupt_after=*/90s) : scenario.error();
