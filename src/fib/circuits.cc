@@ -64,7 +64,9 @@ void set_local_filter(VrfRecord& vrf, const config::Customer& customer) {
 }  // namespace
 
 Circuits::Circuits(Fib& fib, CustomerId customer)
-    : fib_(fib), account_(fib.arena_), vrf_(account_.add(VrfRecord{.customer = raw(customer)})) {}
+    : fib_(fib),
+      account_(fib.arena_),
+      vrf_(account_.add(VrfRecord{.customer = raw(customer), .shares = fib.add_traffic()})) {}
 
 Circuits::~Circuits() {
   remove_circuits([](Vni) { return true; });
@@ -74,6 +76,8 @@ Circuits::~Circuits() {
                     &vrf.public_prefixes[0], &vrf.public_prefixes[1]})
     TrieWriter(account_, *root).replace(0);
   for (const Ref acl : acls_) account_.retire_list<AclRule>(acl);
+  fib_.arena_.wait_for_lanes();  // which charge the shares even without a table
+  fib_.remove_traffic(vrf.shares);
   account_.retire(vrf_, sizeof(VrfRecord));
 }
 

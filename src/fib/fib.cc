@@ -1,5 +1,7 @@
 #include "fib/fib.h"
 
+#include <atomic>
+
 #include <unistd.h>
 
 #include "base/check.h"
@@ -55,6 +57,20 @@ void Fib::renew(Grantor grantor, Time until) {
   const Nanos before = slot;
   publish(slot, until.time_since_epoch().count());
   if (slot < before) arena_.wait_for_lanes();
+}
+
+void Fib::extend(Grantor grantor, Time until) {
+  if (grantor == Grantor{}) return;
+  const std::atomic_ref slot(arena_.at<Nanos>(kLeasesAt + raw(grantor) * sizeof(Nanos)));
+  const Nanos wanted = until.time_since_epoch().count();
+  for (Nanos before = slot; before < wanted && !slot.compare_exchange_weak(before, wanted);) continue;
+}
+
+uint64_t Fib::shed_packets() const {
+  uint64_t shed = 0;
+  for (uint32_t lane = 0; lane < arena_.lanes(); ++lane)
+    shed += once(arena_.at<Lane>(kLanesAt + lane * sizeof(Lane)).shed);
+  return shed;
 }
 
 void Fib::set_switch_mtus(const wire::SwitchMtus& mtus) {

@@ -51,6 +51,8 @@ class Fib {
   void remove_grantor(Grantor grantor);
   // If that is earlier than before, it returns once no lane can be going by the old time.
   void renew(Grantor grantor, Time until);
+  // The same, unless that is earlier. It is for any thread, as long as the grantor is not being removed.
+  void extend(Grantor grantor, Time until);
 
   void set_switch_mtus(const wire::SwitchMtus& mtus);
 
@@ -59,6 +61,8 @@ class Fib {
 
   // Of all that Vrf::take_counts() has given.
   [[nodiscard]] const Counts& totals() const { return totals_; }
+  // See fair_share.h.
+  [[nodiscard]] uint64_t shed_packets() const;
 
   [[nodiscard]] Memory memory() const { return arena_; }
   [[nodiscard]] size_t used_bytes() const { return arena_.used(); }

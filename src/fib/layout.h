@@ -3,9 +3,9 @@
 // The records of a gate's forwarding tables. They lie in one block of memory and name each other by offset,
 // so the I/O node and its kernel programs can map the same block.
 //
-// This file, trie.h, packet.h, filters.h, policer.h, fast_path.h and rewrite.h are also compiled for BPF, so
-// they include no library. They reach the block through a `Memory`, which has `template <class T> T& at(Ref)
-// const`.
+// This file, trie.h, packet.h, filters.h, policer.h, fast_path.h, fair_share.h and rewrite.h are also
+// compiled for BPF, so they include no library. They reach the block through a `Memory`, which has `template
+// <class T> T& at(Ref) const`.
 //
 // There is one writer. It changes a word in place, or else builds a new record and then stores its Ref.
 // Readers load such a word with once(). README.md says when memory is reused.
@@ -57,6 +57,11 @@ inline constexpr Ref kLanesAt = kLeasesAt + kMaxGrantors * sizeof(Nanos);
 // One for each thread or CPU that forwards. Lane zero is the writer's own thread.
 struct alignas(64) Lane {
   u64 sequence;  // odd while a packet is being decided
+
+  // See fair_share.h.
+  u64 packets;
+  u64 shed;
+  Nanos packet_cost;  // zero while the lane keeps up
 };
 PERCH_FIB_INLINE u64 lane_bit(u32 lane) { return u64{1} << (lane & 63); }
 
@@ -122,6 +127,15 @@ struct Traffic {
   u64 sent_bytes;
 };
 inline constexpr u32 kLaneStride = 2048;
+
+// What a customer has had of one lane; see fair_share.h. They lie as Traffic does. Frames for the sandbox
+// count apart, so that a customer's flood of data costs it no session.
+struct Shares {
+  Bucket transit;
+  Bucket punts;
+  Bucket core_punts;
+};
+static_assert(sizeof(Shares) <= sizeof(Traffic));
 
 enum class Urpf : u8 { off, loose, strict };
 
@@ -308,6 +322,8 @@ struct alignas(64) VrfRecord {
   // What has been counted since the writer last read the counters, so that it need not read them all.
   u64 counting_lanes;  // see lane_bit()
   u32 has_dropped;
+
+  Ref shares;  // of lane zero
 
   // Written by all lanes.
   alignas(64) Bucket data;

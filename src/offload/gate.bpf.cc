@@ -4,6 +4,7 @@
 
 #include <linux/pkt_cls.h>
 
+#include "fib/fair_share.h"
 #include "fib/rewrite.h"
 #include "offload/kernel_tables.h"
 
@@ -41,6 +42,12 @@ PERCH_GLOBAL_FUNCTION int perch_admit_xdp(xdp_md* context, DecisionWords* words)
 }
 PERCH_GLOBAL_FUNCTION int perch_admit_tc(__sk_buff* context, DecisionWords* words) {
   return admit(context, words);
+}
+
+PERCH_GLOBAL_FUNCTION int perch_exceeds_share(DecisionWords* words, int verdict) {
+  if (words == nullptr) return 0;
+  const Tables memory;
+  return memory && fib::exceeds_share(memory, packet_in(words), static_cast<Verdict>(verdict));
 }
 
 namespace {
@@ -206,6 +213,7 @@ PERCH_INLINED Verdict forward(Hook hook) {
 
   const uint64_t entered = fib::enter_lane(memory, p.lane);
   Verdict verdict = hook.admit(p);
+  if (perch_exceeds_share(words_of(p), static_cast<int>(verdict)) != 0) verdict = Verdict::drop;
   if (verdict == Verdict::undecided) verdict = static_cast<Verdict>(perch_forward(words_of(p)));
   if (verdict == Verdict::send && !rewrite(hook, *own, decision)) verdict = Verdict::drop;
   fib::leave_lane(memory, p.lane, entered);

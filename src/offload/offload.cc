@@ -49,6 +49,8 @@ Result<Offload> Offload::attach(Hook hook, bool is_chosen, const Device& device,
   auto next_hops = NextHopWatch::start(offload.program_->uplink(), *offload.keeper_);
   if (!next_hops) return next_hops.error();
   offload.next_hops_ = *std::move(next_hops);
+  auto* lanes = reinterpret_cast<fib::Lane*>(&offload.program_->tables()[fib::kLanesAt]);
+  offload.queues_ = std::make_unique<QueueWatch>(std::span(lanes, offload.program_->lanes()).subspan(1));
   return offload;
 }
 

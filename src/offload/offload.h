@@ -4,6 +4,7 @@
 
 #include "offload/gate_program.h"
 #include "offload/next_hop_watch.h"
+#include "offload/queue_watch.h"
 
 namespace perch::offload {
 
@@ -18,9 +19,10 @@ class Offload {
   // Why that hook is not in use at present, if it is not.
   [[nodiscard]] std::string fault() const { return keeper_ ? keeper_->fault() : ""; }
 
-  // Both are null for Hook::udp.
+  // These are null for Hook::udp.
   [[nodiscard]] const GateProgram* program() const { return program_.get(); }
   [[nodiscard]] NextHopWatch* next_hops() const { return next_hops_.get(); }
+  [[nodiscard]] const QueueWatch* queues() const { return queues_.get(); }
 
  private:
   static Result<Offload> attach(Hook hook, bool is_chosen, const Device& device,
@@ -31,6 +33,7 @@ class Offload {
   std::unique_ptr<GateProgram> program_;
   std::unique_ptr<HookKeeper> keeper_;
   std::unique_ptr<NextHopWatch> next_hops_;
+  std::unique_ptr<QueueWatch> queues_;
 };
 
 }  // namespace perch::offload

@@ -136,6 +136,7 @@ std::map<std::string_view, uint64_t> drops_by_reason(const fib::Fib& fib, const 
   std::map<std::string_view, uint64_t> by_reason;
   for (size_t i = 0; i < kDropNames.size(); ++i) by_reason[kDropNames[i]] += drops.counts()[i];
   for (size_t i = 0; i < fib::kDropSlots; ++i) by_reason[fib::kDropNames[i]] += fib.totals().drops[i];
+  by_reason[kDropNames[raw(Drop::overload)]] += fib.shed_packets();
   by_reason.erase("");
   return by_reason;
 }
