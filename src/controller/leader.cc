@@ -284,7 +284,7 @@ void Leader::tick(Time now) {
   drains.review_hints(patch.holder().has_value());
   errands.tick();
   refills.tick();
-  balance_.tick();
+  balance_.tick(options.wall_clock());
   eras.tick();
   fences.tick();
   patch.tick(tokens);

@@ -52,7 +52,6 @@ TEST(AfterAnElection, NoEventsNumberIsGivenOutAgain) {
 }
 
 TEST(AfterAnElection, ADryRunStillGoesByThePeak) {
-  const KnownBug bug("KN33", "the peak is forgotten");
   TestSite site({.io_nodes = 4, .hosts = 4, .racks = 4, .capacity_pps = {{"io", 500'000}}});
   site.provision("branch", 80);
   for (const uint32_t rate : {20'000, 100}) {

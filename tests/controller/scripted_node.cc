@@ -354,6 +354,9 @@ void ScriptedNode::report(bool complete) {
   if (all) labels_.forget_expired(now);
   if (complete) labels_.report(report);
   report.set_overloaded(stage_.overloaded.contains(self_.node));
+  if (stage_.measured_capacity_pps.contains(self_.node))
+    report.set_measured_capacity_pps(stage_.measured_capacity_pps.at(self_.node));
+  report.set_is_measured_under_load(stage_.measured_under_load.contains(self_.node));
   report.set_has_budget_to_spare(stage_.with_budget_to_spare.contains(self_.node));
   report.set_short_of_cpu(stage_.short_of_cpu.contains(self_.node));
   if (is_gate_) report.set_table_capacity_bytes(stage_.table_capacity_bytes);

@@ -48,6 +48,8 @@ struct Stage {
   bool gates_recall_terms = false;  // that etcd has lost, as real ones do
   std::set<std::string> unpowered;
   std::set<std::string> overloaded;
+  std::map<std::string, uint64_t> measured_capacity_pps;
+  std::set<std::string> measured_under_load;
   std::set<std::string> short_of_cpu;
   std::map<std::string, Time> strangers;          // nodes that the others have tried to meet since then
   std::set<std::string> claim_promotions;         // falsely

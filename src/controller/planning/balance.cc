@@ -51,10 +51,10 @@ bool evens_load(const Customer& customer, const Node& from, const Node& to, cons
   return narrows(load, load_of(from) + load - load_of(to));
 }
 
-void Balance::tick() {
+void Balance::tick(int64_t unix_s) {
   if (cell_.now() < review_at_) return;
   review_at_ = cell_.now() + kReviewInterval;
-  peak_.tick(cell_);
+  peak_.tick(cell_, unix_s);
   withdraw_requests();
   review(Seat::gate);
   if (hosts_are_copying()) {

@@ -17,7 +17,7 @@ class Balance {
  public:
   explicit Balance(Cell& cell) : cell_(cell) {}
 
-  void tick();
+  void tick(int64_t unix_s);
 
  private:
   // The load that a node has, or would have with a rack lost, and what it should come down to.

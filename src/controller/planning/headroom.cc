@@ -23,6 +23,21 @@ int64_t lack_of(const Shortage& shortage) { return shortage.needed - shortage.ca
 
 const char* name_of(Role role) { return role == Role::io ? "I/O node" : "host"; }
 
+bool is_any_rated(const Fleet& fleet) {
+  return std::ranges::any_of(fleet.nodes(), [](const auto& entry) { return entry.second.capacity_pps != 0; });
+}
+
+// A node with little to do is taken to be as fast as the fastest. Zero if nothing is known.
+int64_t measured_capacity(const Node& node, const Fleet& fleet) {
+  int64_t capacity = node.measured_capacity_pps;
+  if (!node.is_measured_under_load) {
+    for (const auto& [name, other] : fleet.nodes()) {
+      if (other.record.role == node.record.role) capacity = std::max(capacity, other.measured_capacity_pps);
+    }
+  }
+  return capacity == 0 ? 0 : std::max(capacity, kHarmlessLoad);
+}
+
 }  // namespace
 
 int64_t load_after_loss(const Node& node, const Node& lost, int64_t least) {
@@ -42,7 +57,51 @@ bool would_exceed_capacity(const Customer& customer, const Node& node, const Nod
   return load + customer.load(node.record.role) > node.capacity_pps;
 }
 
-void PeakWatch::tick(Cell& cell) {
+std::optional<Overload> overload_by(const Customer& customer, const Node& node, const Fleet& fleet) {
+  const Role role = node.record.role;
+  const int64_t packets = customer.traffic.at(role);
+  if (packets == 0 || (node.capacity_pps == 0 && role != Role::io)) return std::nullopt;
+  const int64_t base_load =
+      customer.load(role) - packets;  // which every customer is charged, and is no packets
+  const Overload overload{node.usage.load - node.usage.customers * base_load + packets,
+                          node.capacity_pps != 0 ? node.capacity_pps : measured_capacity(node, fleet)};
+  return overload.capacity != 0 && overload.needed > overload.capacity ? std::optional(overload)
+                                                                       : std::nullopt;
+}
+
+void PeakWatch::restore(Cell& cell, int64_t unix_s) {
+  for (const auto& [name, node] : cell.fleet.nodes()) {
+    const std::optional<PeakRecord>& peak = node.record.peak;
+    if (!peak) continue;
+    load_ = peak->site_load;
+    at_ = cell.now() - std::clamp<int64_t>(unix_s - peak->unix_s, 0, kPeakKeptFor / 1s) * 1s;
+    for (const PeakRecord::Rates& rates : peak->customers) {
+      if (Customer* customer = cell.find(rates.customer))
+        customer->peak_traffic = {rates.at_gate, rates.at_owner};
+    }
+  }
+}
+
+// Only a stated capacity is compared with the peak, so other sites are spared the writes.
+void PeakWatch::store(Cell& cell, int64_t unix_s) const {
+  std::map<std::string, std::optional<PeakRecord>> by_gate;
+  if (is_any_rated(cell.fleet)) {
+    for (const auto& [id, customer] : cell.customers) {
+      const Process* gate = customer.seated(Seat::gate);
+      if (gate == nullptr || customer.peak_traffic.at_gate == 0) continue;
+      auto& peak = by_gate.try_emplace(gate->node, PeakRecord{unix_s, load_}).first->second;
+      peak->customers.push_back({id, customer.peak_traffic.at_gate, customer.peak_traffic.at_owner});
+    }
+  }
+  for (auto& [name, node] : cell.fleet.nodes()) {
+    if (node.record.peak == by_gate[name]) continue;
+    node.record.peak = std::move(by_gate[name]);
+    cell.save(node);
+  }
+}
+
+void PeakWatch::tick(Cell& cell, int64_t unix_s) {
+  if (!std::exchange(is_restored_, true)) restore(cell, unix_s);
   int64_t load = 0;
   for (const auto& [name, node] : cell.fleet.nodes())
     load += node.record.role == Role::io ? node.usage.load : 0;
@@ -51,12 +110,11 @@ void PeakWatch::tick(Cell& cell) {
   load_ = load;
   at_ = cell.now();
   for (auto& [id, customer] : cell.customers) customer.peak_traffic = customer.traffic;
+  store(cell, unix_s);
 }
 
 Headroom::Headroom(const Fleet& fleet, Load load)
-    : fleet_(fleet), load_(load), is_any_rated_(std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
-        return entry.second.capacity_pps != 0;
-      })) {}
+    : fleet_(fleet), load_(load), is_any_rated_(is_any_rated(fleet)) {}
 
 void Headroom::add_all(const Cell& cell) {
   if (!is_any_rated_) return;

@@ -22,12 +22,28 @@ int64_t excess_after_worst_loss(const Node& node);
 // `primary`.
 bool would_exceed_capacity(const Customer& customer, const Node& node, const Node* primary);
 
-// Keeps each customer's `peak_traffic`.
+// In packets a second. It is nothing to any machine.
+inline constexpr int64_t kHarmlessLoad = 50'000;
+
+struct Overload {
+  int64_t needed = 0;
+  int64_t capacity = 0;
+};
+
+// If the customer, which is discharged, would at once be too much for the node as its owner or gate. A node
+// that states no capacity goes by what has been measured.
+std::optional<Overload> overload_by(const Customer& customer, const Node& node, const Fleet& fleet);
+
+// Keeps each customer's `peak_traffic`, for the next leader too.
 class PeakWatch {
  public:
-  void tick(Cell& cell);
+  void tick(Cell& cell, int64_t unix_s);
 
  private:
+  void restore(Cell& cell, int64_t unix_s);
+  void store(Cell& cell, int64_t unix_s) const;
+
+  bool is_restored_ = false;
   int64_t load_ = 0;
   Time at_{};
 };

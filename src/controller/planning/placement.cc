@@ -41,7 +41,6 @@ constexpr double kShadowSlack = 4;
 constexpr int64_t kTablesLikeABorder = 2;
 
 constexpr double kExcessiveShare = 1.15;
-constexpr int64_t kHarmlessLoad = 50'000;
 
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
 enum class Misfit : uint8_t {
@@ -57,6 +56,7 @@ enum class Misfit : uint8_t {
   paths,
   worse,
   overloaded,
+  packets,
   memory,
   none
 };
@@ -155,9 +155,20 @@ class Search {
     if (!vacancy_.may_lack_paths && node.paths.lost_switch_of(customer_.config())) return Misfit::paths;
     if (vacancy_.must_be_no_worse && why_worse(node)) return Misfit::worse;
     if (!vacancy_.may_be_overloaded && node.overloaded) return Misfit::overloaded;
+    if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
                                                                                         : Misfit::none;
+  }
+
+  [[nodiscard]] std::optional<Overload> overload(const Node& node) const {
+    return vacancy_.seat == Seat::shadow ? std::nullopt : overload_by(customer_, node, fleet_);
+  }
+
+  [[nodiscard]] std::string why_too_much(const Node& node) const {
+    const Overload found = overload(node).value();
+    return fmt::format("{} would get {} packets/s, and can carry {}{}", node.name(), found.needed,
+                       node.capacity_pps == 0 ? "about " : "", found.capacity);
   }
 
   [[nodiscard]] std::optional<std::string> why_worse(const Node& node) const {
@@ -309,6 +320,15 @@ class Search {
     }
   }
 
+  // In a site that is short as a whole, it still helps to even the load.
+  [[nodiscard]] bool relieves_holder(const Node& node) const {
+    const Process* holder = customer_.seated(vacancy_.seat);
+    const Node* from = holder ? fleet_.running(*holder) : nullptr;
+    const auto there = from && from->in_service() ? overload(*from) : std::nullopt;
+    const Overload here = overload(node).value();
+    return there && there->needed - there->capacity > here.needed - here.capacity;
+  }
+
   [[nodiscard]] bool is_serving_owner() const {
     return vacancy_.seat != Seat::gate && vacancy_.company.owner && customer_.serving() &&
            *vacancy_.company.owner == *customer_.serving();
@@ -458,6 +478,8 @@ class Search {
         return fail("no other {} will do: {}", kind, *why_worse(*node));
       case Misfit::overloaded:
         return fail("no other {} will do: {} is overloaded", kind, node->name());
+      case Misfit::packets:
+        return fail("no other {} will do: {}", kind, why_too_much(*node));
       case Misfit::format:
         return fail("no other {} will do: {}", kind, format_mismatch(*node, fleet_));
       case Misfit::switching:
@@ -542,10 +564,12 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "cannot reach a switch",
                                        "has worse paths",
                                        "is overloaded",
+                                       "cannot carry its packets",
                                        "has too little memory free"};
   const Search search(customer, vacancy, fleet);
   const Misfit misfit = search.misfit(node);
   if (misfit == Misfit::worse) return Error{*search.why_worse(node)};
+  if (misfit == Misfit::packets) return Error{search.why_too_much(node)};
   if (misfit == Misfit::none) return Ok{};
   if (misfit == Misfit::format) return Error{format_mismatch(node, fleet)};
   if (misfit == Misfit::paths) return Error{lost_path(customer, node)};

@@ -335,7 +335,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
                  .solo_for = CustomerId{hello.solo_for()},
                  .refill = node.record.refill,
                  .copies_diverged = node.record.copies_diverged,
-                 .newest_format = format_or(hello.newest_format(), Format{})};
+                 .newest_format = format_or(hello.newest_format(), Format{}),
+                 .peak = node.record.peak};
   // A machine has another number after each boot, so the old one says nothing of its nodes that are still
   // off.
   if (const uint64_t former = node.machine; former != 0 && former != hello.machine()) {
@@ -415,6 +416,9 @@ void Fleet::heard(Node& node, const proto::Report& report, Time now,
   node.rpki_problem = absl::CHexEscape(report.rpki().problem());
   node.has_rpki_data = report.rpki().has_data();
   node.overloaded = report.overloaded();
+  node.measured_capacity_pps =
+      static_cast<int64_t>(std::min<uint64_t>(report.measured_capacity_pps(), UINT32_MAX));
+  node.is_measured_under_load = report.is_measured_under_load();
   if (!report.counters().empty()) node.counters = {report.counters().begin(), report.counters().end()};
 }
 

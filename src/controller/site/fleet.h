@@ -113,8 +113,13 @@ struct Node {
   absl::flat_hash_map<uint32_t, uint32_t>
       switches;              // of the customers whose gate it is: how many have each address
   int64_t capacity_pps = 0;  // by its latest hello to this leader; zero if it is not known
-  uint32_t group = 0;        // see groups.h
-  Wave wave = Wave::none;    // a hint, like `favoured`
+
+  // By its latest report; see io/capacity_meter.h.
+  int64_t measured_capacity_pps = 0;
+  bool is_measured_under_load = false;
+
+  uint32_t group = 0;      // see groups.h
+  Wave wave = Wave::none;  // a hint, like `favoured`
 
   proto::HostMemory memory;              // by its latest hello to this leader
   std::optional<uint64_t> memory_share;  // see memory_shares.h

@@ -32,6 +32,15 @@ class Intake {
     node_.strays.clear();
   }
 
+  // A new leader would otherwise plan some customers while it took the others for idle.
+  void measure_all() {
+    for (const CustomerId id : std::vector(node_.customers.begin(), node_.customers.end())) {
+      Customer& customer = cell_.customers.at(id);
+      measure_traffic(customer, cell_.now());
+      recharge(customer, cell_.fleet);
+    }
+  }
+
   void take(const Replica& report) {
     Customer* customer = admit(report.customer(), report.state() == Replica::STATE_DROPPED);
     if (!customer) return;
@@ -309,6 +318,7 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   }
   for (const proto::Figures& figures : report.figures()) intake.take(figures);
   answer_dropped(cell, node, report);
+  if (report.complete()) intake.measure_all();
 }
 
 void reread_reports(Cell& cell, Customer& customer) {

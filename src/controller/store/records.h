@@ -92,6 +92,23 @@ enum class DrainMark : uint8_t {
   for_patch,  // keeps protection too, and is the only one that a patch may remove
 };
 
+// The packets a second of a gate's customers when the site was last at its busiest; see planning/headroom.h.
+struct PeakRecord {
+  struct Rates {
+    CustomerId customer{};
+    int64_t at_gate = 0;
+    int64_t at_owner = 0;
+
+    bool operator==(const Rates&) const = default;
+  };
+
+  int64_t unix_s = 0;
+  int64_t site_load = 0;
+  std::vector<Rates> customers;
+
+  bool operator==(const PeakRecord&) const = default;
+};
+
 struct NodeRecord {
   Process process;
   Role role = Role::host;
@@ -105,7 +122,9 @@ struct NodeRecord {
   uint64_t copies_diverged = 0;  // of this process, and already in the totals
   Format newest_format{};
   bool is_outdated = false;  // by a new era: the node may have restarted in the writes that were lost
+  std::optional<PeakRecord> peak;
 
+  [[nodiscard]] Format since(const void* field) const { return field == &peak ? kTenantFormat : Format{}; }
   bool operator==(const NodeRecord&) const = default;
 };
 

@@ -1,0 +1,95 @@
+// A planned move does not give a gate more packets than it can carry.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "test_site.h"
+
+namespace perch::controller::test {
+namespace {
+
+using testing::HasSubstr;
+
+// Two gates, with ten customers and 400,000 packets/s each.
+class BusyGates : public testing::Test {
+ protected:
+  explicit BusyGates(std::map<std::string, uint64_t> stated = {})
+      : site({.io_nodes = 2, .capacity_pps = std::move(stated)}) {
+    site.provision("acme", 20);
+    site.stage.measured_capacity_pps = {{"io-0", 600'000}, {"io-1", 600'000}};
+    site.stage.measured_under_load = {"io-0", "io-1"};
+    set_rates(40'000);
+    site.run_for(30s);
+  }
+
+  void set_rates(uint32_t each) {
+    for (const Json& customer : site.customers()) site.stage.packets_per_s[customer["name"]] = each;
+    site.run_for(5s);
+  }
+
+  Names customers_of(const std::string& gate) {
+    Names names;
+    for (const Json& customer : site.customers()) {
+      if (customer["gate"] == gate) names.push_back(customer["name"]);
+    }
+    return names;
+  }
+
+  TestSite site;
+};
+
+TEST_F(BusyGates, ADrainMovesWhatFitsSaysWhyItWaitsAndGoesOnOnceTheLoadFalls) {
+  constexpr auto kReason = "io-1 would get 640000 packets/s, and can carry about 600000";
+  EXPECT_THAT(site.call("POST", "/v1/drain?dry_run=true", {{"nodes", Names{"io-0"}}}).body.dump(),
+              HasSubstr(kReason));
+  site.post("drain", {"io-0"});
+  ASSERT_TRUE(site.drain_becomes("blocked", {"io-0"}));
+  site.run_for(10s);
+  EXPECT_EQ(customers_of("io-1").size(), 15u);
+  EXPECT_THAT(site.get("/v1/drains").dump(), HasSubstr(kReason));
+  set_rates(20'000);
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+TEST_F(BusyGates, ADrainWaitsUnderTheNextLeaderToo) {
+  site.post("drain", {"io-0"});
+  site.run_for(10s);
+  site.replace_leader();
+  site.run_for(10s);
+  EXPECT_EQ(customers_of("io-1").size(), 15u);
+}
+
+TEST_F(BusyGates, ARequestedMoveIsRefused) {
+  site.stage.measured_capacity_pps["io-1"] = 300'000;
+  site.run_for(2s);
+  const auto answer =
+      site.call("POST", "/v1/customers/" + customers_of("io-0").front() + "/move", {{"to", "io-1"}});
+  EXPECT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.body.dump(), HasSubstr("can carry about 300000"));
+}
+
+TEST_F(BusyGates, AGateWithLittleToDoCountsAsFastAsTheFastest) {
+  site.stage.measured_capacity_pps = {{"io-0", 900'000}, {"io-1", 60'000}};
+  site.stage.measured_under_load = {};
+  site.run_for(2s);
+  site.post("drain", {"io-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+TEST_F(BusyGates, AnOperatorCanInsist) {
+  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", Names{"io-0"}}, {"unprotected", true}}).status, 200);
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+class BusyGatesOfStatedCapacity : public BusyGates {
+ protected:
+  BusyGatesOfStatedCapacity() : BusyGates({{"io", 900'000}}) {}
+};
+
+TEST_F(BusyGatesOfStatedCapacity, GoByThatAndNotByTheMeasure) {
+  site.post("drain", {"io-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+}  // namespace
+}  // namespace perch::controller::test
