@@ -1,27 +1,27 @@
-# A gate whose process stalls for over 70 ms stops forwarding in the kernel too
+# A gate whose thread gets no CPU for 70 ms stops forwarding in the kernel too
 
-Bug G413. Limit. Effect: routing.
+Bug G413, KN88. Fixed. Effect: overload.
 
 **Found by** a review, which set [the lease](leases.md) beside the stalls of 63 to 142 ms that small virtual machines have by themselves.
 
-**How it showed.** One customer sent 600,000 packets/s through XDP, on four shared cores, while I/O nodes were stopped by a signal. One run:
+**How it showed.** A gate that is short of CPU [is excused](../docs/overload.md) for 3 s, but its lease ended after 70 ms. So nobody forwarded, and nobody took over.
+Frames waited in a socket that holds 50 ms of 600,000 packets a second, and the rest were lost.
 
-| stopped | packets lost | longest stall | |
-| --- | --- | --- | --- |
-| gate and standby, 40 ms | 0 | 6 ms | The kernel forwarded throughout. |
-| gate and standby, 90 ms | 0 | 56 ms | Frames waited in the socket. |
-| the gate, 140 ms, twice | 0 | 93 and 89 ms | The standby took over, and the old gate passed on what had waited. |
+**Cause.** Only the gate's own thread asked for renewals, and read them.
 
-**Cause.** Only the process renews the lease, and the lease must end before a standby may start. Three things bound the harm:
+**Fix.** The deputy's busy notices now ask too (`node/deputy_lease.h`). A grantor extends the lease from the notice's stamp, waits that out like any other, and
+answers with a sealed renewal. The deputy checks it and copies it to the tables. It stops with the process, and the kernel program renews nothing.
+In `spec/lease.pml` these are steps that the gate's process could take already. A process that is paused as a whole is silent, and is replaced after 77 ms as before.
 
-- A gate that is silent is replaced after 77 ms, however long it stalls. If the whole machine stalls, its kernel does too, and no lease would help.
-- Until then, frames wait in a socket of 64 MB, for at most 0.75 s. By arithmetic that is some 30,000 frames: 50 ms at 600,000 packets/s, and 9 ms at 3.3 million. The rest are lost.
-- A gate that is only short of CPU [is excused](../docs/overload.md) for up to 3 s, and is not replaced meanwhile unless the customer has BFD. That is the worst case.
+A failover must wait for the lease, and BFD cannot. So the deputy stops asking one lease before the fastest BFD at that gate would need one. What that leaves is [G413b](bug-deputy-stops-for-the-fastest-bfd.md).
 
-**Tried.** Nothing was built. A lease of 160 ms would make every failover take 176, which BFD at 3 x 100 ms does not survive with any slack.
-The watchdog thread could renew leases for a gate that is short of CPU, but it would have to read and authenticate the fabric beside the main thread.
-What was done is to shorten the way back: [the kernel takes a busy customer at once](bug-busy-customer-stays-in-user-space.md), and [reading the counters](ten-million.md) no longer stalls a gate.
+| not built | |
+| --- | --- |
+| a lease of 160 ms | Every failover would take 176 ms. |
+| failing over once the lease lapses | It moves the load of a busy site around, and adds to it. |
+| peeking at the thread's own socket | Each peek walks the whole queue. The answers have a socket of their own, at the same port. |
 
-**Test.** `tests/offload/offload_test.cc`: `EachHook.StopsByItselfWhenTheLeaseEnds`. `tests/io/table_path_test.cc`: `TablePath.LosesNothingToALapseOfTheLeaseWhileNoHostAnswers`.
+**Test.** `tests/sim/starved_gate_test.cc`, `tests/node/deputy_lease_test.cc`, and on real processes `tests/interop/test_starved_gate.py`.
 
-**What to do.** Give the I/O node's process a core that takes no interrupts of the card.
+**Cost.** One more kind of datagram, which is sent only to a gate that has asked. Earlier builds overlook the question, and leases from them lapse as before.
+A starved gate now forwards for up to 3 s by a table whose changes it has not read. No peer has been told of those.

@@ -198,6 +198,15 @@ size_t kernel_table_bytes(const NodeConfig& config) {
          << 20;
 }
 
+// Of the calling thread, since the last call.
+std::function<double()> meter_of_busy_share() {
+  return [cpu = runtime::thread_cpu_time(), at = runtime::monotonic_now()]() mutable {
+    const Duration cpu_before = std::exchange(cpu, runtime::thread_cpu_time());
+    const Time before = std::exchange(at, runtime::monotonic_now());
+    return to_seconds(cpu - cpu_before) / to_seconds(at - before);
+  };
+}
+
 Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   const auto offloaded = offload::Offload::start(
       {{config.address, config.vxlan_port}, loop.flow_ports(), kernel_table_bytes(config)}, config.fast_path);
@@ -215,7 +224,10 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   spdlog::info("event=fast_path hook={} cause=\"{}\"", settings.fast_path, settings.fast_path_reason);
 
   std::function<void()> on_control_round;
+  settings.take_busy_share = meter_of_busy_share();
   if (tables) {
+    settings.take_busy_share = std::bind_front(&offload::QueueWatch::busy_share, offloaded->queues());
+    settings.is_kernel_overloaded = std::bind_front(&offload::QueueWatch::is_overloaded, offloaded->queues());
     on_control_round = [&loop] { loop.let_control_gather(); };
     settings.linger = std::max(settings.linger, runtime::kControlLinger);
     settings.fast_path_fault = [&offloaded] { return offloaded->fault(); };

@@ -11,6 +11,7 @@
 
 #include "base/archive.h"
 #include "config/bfd_timers.h"
+#include "io/capacity_meter.h"
 #include "io/datapath/inbound.h"
 #include "io/datapath/outbound.h"
 #include "io/datapath/policer_debts.h"
@@ -55,6 +56,7 @@ class IoNode final : public node::Member {
         egress_(network, settings.bundle_bytes, reachability_.mtus(), drops_) {
     egress_.follow(reachability_.advice());
     reachability_.set_detour_listener(settings.set_source_ports);
+    fabric().let_deputy_renew(grantors_.deputy());
   }
 
  private:
@@ -88,6 +90,7 @@ class IoNode final : public node::Member {
 
   Customer& find_or_add(CustomerId id);
   void forget(CustomerId id);
+  void limit_deputy(Time now);
   void watch_gateways(Time now);
   void wake_watchers();
   void read_evpn_routes(Time now);
@@ -114,6 +117,7 @@ class IoNode final : public node::Member {
   EvpnRoutes evpn_routes_{settings(), network()};
   StationHints station_hints_{classifier_, dispatcher_, reachability_};
   Captures captures_;
+  CapacityMeter capacity_;
   SiteClock clock_;
   LabelLog labels_;
   Interruptions interruptions_;
@@ -121,6 +125,7 @@ class IoNode final : public node::Member {
   std::set<CustomerId> held_;       // those that are not dropped
   node::DroppedCustomers dropped_;  // the others
   std::set<CustomerId> with_bfd_;   // of those held: they cannot wait for a host that is busy
+  Duration shortest_bfd_silence_ = Duration::max();  // of those, or of one that was among them lately
   // All that is kept of a deleted customer. A restore may bring it back with a term that this node has left.
   struct LastTerm {
     Epoch epoch{};
@@ -377,6 +382,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.gate.set_bfd_silence(customer.bfd_silence);
     with_bfd_.erase(customer.id);
     if (customer.bfd_silence != Duration::max()) with_bfd_.insert(customer.id);
+    shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customer.bfd_silence);
     reachability_.gateways().configure(config->revision, config->site.core);
   } else if (customer.state == State::dropped) {
     // The leader takes this for the answer to an Assign that it sent without config, and sends that.
@@ -468,6 +474,7 @@ void IoNode::on_earlier_counts(const proto::EarlierCounts& order) {
 Time IoNode::work(Time now, bool liveness_changed) {
   if (inbound_.take_mostly_control() && on_control_round_) on_control_round_();
   grantors_.poll(now);
+  limit_deputy(now);
   const Time broadcast_at = outbound_.poll(now);
   outbound_.flush();
   reachability_.poll(now);
@@ -494,6 +501,13 @@ Time IoNode::work(Time now, bool liveness_changed) {
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
                    probe_at, broadcast_at, routes_at});
+}
+
+// If this thread stalls now, the failover that saves a BFD session must find the deputy's leases over.
+void IoNode::limit_deputy(Time now) {
+  const Duration patience = node::StarvationWatch::patience(std::min<Duration>(shortest_bfd_silence_, 1h));
+  grantors_.deputy()->ask_until(now - fabric().stretched(ownership::kHeartbeat) + patience -
+                                ownership::with_clock_margin(fabric().stretched(ownership::kLease)));
 }
 
 void IoNode::watch_gateways(Time now) {
@@ -692,6 +706,9 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (report.complete()) labels_.report(report);
   if (report.complete()) grantors_.on_new_leader();
   if (all) {
+    shortest_bfd_silence_ = Duration::max();
+    for (const CustomerId id : with_bfd_)
+      shortest_bfd_silence_ = std::min(shortest_bfd_silence_, customers_.at(id)->bfd_silence);
     inbound_.report(report);
     dropped_.report(report);
     customers.insert(held_.begin(), held_.end());
@@ -700,6 +717,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     for (const auto& [reason, count] : drops_by_reason(fib_, drops_))
       (*report.mutable_counters())[fmt::format("dropped_{}", reason)] = count;
   }
+  uint64_t packets_per_s = 0;
   for (const CustomerId id : customers) {
     Customer& customer = find_or_add(id);
     proto::GateReport& entry = *report.add_gates() = report_of(customer);
@@ -710,7 +728,13 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     collect_counts(customer);
     customer.counter_transfer.report_counts(now, entry);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
+    packets_per_s += entry.packets_per_s();
   }
+  if (all && !report.complete() && settings().take_busy_share)
+    capacity_.note(packets_per_s, settings().take_busy_share());
+  report.set_measured_capacity_pps(capacity_.capacity_pps());
+  report.set_is_measured_under_load(capacity_.is_loaded());
+  if (settings().is_kernel_overloaded && settings().is_kernel_overloaded()) report.set_overloaded(true);
 }
 
 }  // namespace

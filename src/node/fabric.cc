@@ -87,7 +87,7 @@ bool Fabric::has_room_for(Incarnation peer, Ipv4Address at) const {
 std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   Reader in(datagram.bytes);
   auto header = wire::read_fabric_header(in);
-  if (!header) return std::nullopt;
+  if (!header || header->kind == wire::BundleKind::renewal) return std::nullopt;  // that is for the deputy
   const auto role = seals_ ? authenticate(now, datagram, *header) : security::NodeRole::io;
   if (!role) return std::nullopt;
   if (!header->needs_link()) {
@@ -114,7 +114,8 @@ std::optional<Bundle> Fabric::receive(Time now, const Datagram& datagram) {
   }
   if (header->kind == wire::BundleKind::busy && !in.empty()) [[unlikely]]
     return Bundle{&link, /*expired=*/true, in.rest(), role == security::NodeRole::host};
-  header->kind == wire::BundleKind::busy ? on_busy(now, link) : count_arrival(now, link, *header);
+  header->kind == wire::BundleKind::busy ? on_busy(now, link, std::exchange(header->lease, {}).until)
+                                         : count_arrival(now, link, *header);
   if (!header->has_records() && !unwrap(link, *header, in)) return std::nullopt;
   note_heard(now, link, *header);
   const bool expired = header->echo == Time{} || now - header->echo > ownership::kExpiry;

@@ -30,6 +30,8 @@
 
 namespace perch::node {
 
+class DeputyLease;
+
 struct Bundle {
   Link* from = nullptr;
   bool expired = false;
@@ -41,7 +43,7 @@ struct Bundle {
 struct NoticeReader {
   Incarnation incarnation{};
   Endpoint endpoint;
-  std::optional<security::Gmac::Key> key;
+  std::optional<Seals::NoticeKeys> key;
 
   bool operator==(const NoticeReader&) const = default;
 };
@@ -135,6 +137,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
 
   // For the deputy's thread, which asks now and then.
   void name_customers_that_hang(CustomerId (*stuck_on)());
+  void let_deputy_renew(std::shared_ptr<DeputyLease> lease);
 
   void declare_gone(Incarnation peer);
   void note_false_alarm(Incarnation peer) override;
@@ -201,7 +204,8 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   void prepare_busy_notices(Time now);
   void send_busy_notices(Time now);
   bool is_unread(Link& to, CustomerId customer, Bytes signal);
-  void on_busy(Time now, Link& link);
+  void on_busy(Time now, Link& link, Time asked_at);
+  void renew_for_deputy(Time now, Link& gate, Time asked_at);
   void on_caught_up(Link& link);
   [[nodiscard]] Duration doubt_after(const Link& link) const;
 
@@ -247,6 +251,7 @@ class Fabric final : public ownership::Peers, public ownership::LinkLeases {
   bool has_stall_news_ = false;
   uint64_t changes_taken_ = 0;
   CustomerId (*stuck_on_)() = nullptr;
+  std::shared_ptr<DeputyLease> deputy_lease_;
   std::vector<NoticeReader> notice_readers_;
   std::shared_ptr<const runtime::BusyNotices> notices_;
   Time notice_at_ = kNever;  // in this round

@@ -8,12 +8,15 @@
 // A notice does not prove that its sender hears us. So notices count only for a while after its echo last
 // advanced. A customer with BFD may wait less long; see starvation_watch.h.
 //
+// A gate's deputy also asks for leases; see deputy_lease.h.
+//
 // A host's deputy also names the customer for whom one call does not end, which excuses nothing. Such a
 // notice has a record; see io/handover/crash_watch.h.
 
 #include <atomic>
 
 #include "base/random.h"
+#include "node/deputy_lease.h"
 #include "node/fabric.h"
 #include "wire/ip.h"
 
@@ -27,28 +30,57 @@ static_assert(ownership::kDoubtAfter + 2 * runtime::BusyNotices::kInterval <
                   ownership::kFailOverAfterFalseAlarm,
               "one lost notice must start no failover");
 
+// Linux joins datagrams whose headers are alike, and gives them to one socket. So an answer to the deputy
+// differs from a heartbeat by an ECN bit.
+constexpr uint8_t kClassOfRenewal = wire::kNetworkControl | 2;
+
 class Notices final : public runtime::BusyNotices {
  public:
   Notices(Incarnation self, uint16_t port, std::vector<NoticeReader> readers,
-          std::shared_ptr<std::atomic<uint64_t>> sent, CustomerId (*stuck_on)())
-      : self_(self), port_(port), readers_(std::move(readers)), sent_(std::move(sent)), stuck_on_(stuck_on) {}
+          std::shared_ptr<std::atomic<uint64_t>> sent, CustomerId (*stuck_on)(),
+          std::shared_ptr<DeputyLease> lease)
+      : self_(self),
+        port_(port),
+        readers_(std::move(readers)),
+        sent_(std::move(sent)),
+        stuck_on_(stuck_on),
+        lease_(std::move(lease)) {}
 
-  void write(absl::FunctionRef<void(const Datagram&)> send) const override { write(send, CustomerId{}); }
+  void write(Time now, absl::FunctionRef<void(const Datagram&)> send) const override {
+    write(send, CustomerId{}, lease_ && lease_->asks_at(now) ? now : Time{});
+  }
+
+  // A replay does no harm, as a renewal names its end by this process's clock.
+  void read(Time now, const Datagram& answer) const override {
+    Reader in(answer.bytes);
+    const auto header = wire::read_fabric_header(in);
+    if (!lease_ || !header || header->kind != wire::BundleKind::renewal || header->to != self_ || !in.empty())
+      return;
+    const auto from = std::ranges::find(readers_, header->from, &NoticeReader::incarnation);
+    if (from == readers_.end() || from->endpoint != answer.peer) return;
+    if (from->key &&
+        !Seals::is_sealed(from->key->in, answer.peer.port, port_, header->sequence, answer.bytes))
+      return;
+    lease_->renew(header->from,
+                  {header->lease.generation, std::min(header->lease.until, now + ownership::kLongestLease)});
+  }
 
   void write_if_stuck(absl::FunctionRef<void(const Datagram&)> send) const override {
     const CustomerId customer = stuck_on_ != nullptr ? stuck_on_() : CustomerId{};
-    if (customer != CustomerId{}) write(send, customer);
+    if (customer != CustomerId{}) write(send, customer, Time{});
   }
 
  private:
-  void write(absl::FunctionRef<void(const Datagram&)> send, CustomerId stuck_on) const {
+  void write(absl::FunctionRef<void(const Datagram&)> send, CustomerId stuck_on, Time asks_at) const {
     const uint64_t number = ++*sent_;
     for (const auto& [incarnation, endpoint, key] : readers_) {
       std::array<uint8_t, wire::FabricHeader::kBytes + wire::RecordHeader::kBytes> room{};
       Writer out(room);
-      wire::write(out, {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation});
+      wire::write(
+          out,
+          {.kind = wire::BundleKind::busy, .from = self_, .to = incarnation, .lease = {.until = asks_at}});
       if (stuck_on != CustomerId{}) (void)wire::write(out, {wire::RecordKind::stuck, stuck_on}, 0);
-      if (key) Seals::seal_notice(*key, port_, endpoint.port, number, out.written());
+      if (key) Seals::seal_notice(key->out, port_, endpoint.port, number, out.written());
       send({endpoint, out.written(), wire::kNetworkControl});
     }
   }
@@ -58,6 +90,7 @@ class Notices final : public runtime::BusyNotices {
   std::vector<NoticeReader> readers_;
   std::shared_ptr<std::atomic<uint64_t>> sent_;
   CustomerId (*stuck_on_)();
+  std::shared_ptr<DeputyLease> lease_;
 };
 
 }  // namespace
@@ -73,7 +106,8 @@ void Fabric::prepare_busy_notices(Time now) {
   }
   if (readers == notice_readers_) return;
   notice_readers_ = readers;
-  notices_ = std::make_shared<Notices>(self_, endpoint_.port, std::move(readers), notices_sent_, stuck_on_);
+  notices_ = std::make_shared<Notices>(self_, endpoint_.port, std::move(readers), notices_sent_, stuck_on_,
+                                       deputy_lease_);
   network_.set_busy_notices(notices_);
 }
 
@@ -81,7 +115,9 @@ void Fabric::prepare_busy_notices(Time now) {
 void Fabric::send_busy_notices(Time now) {
   notice_at_ = now + runtime::BusyNotices::kInterval;
   if (notices_)
-    notices_->write([this](const Datagram& notice) { network_.send(runtime::Socket::fabric, {&notice, 1}); });
+    notices_->write(now, [this](const Datagram& notice) {
+      network_.send(runtime::Socket::fabric, {&notice, 1});
+    });
 }
 
 // Each customer repeats its signals by its own timer. While either end is behind, the repeats would only add
@@ -103,8 +139,30 @@ void Fabric::name_customers_that_hang(CustomerId (*stuck_on)()) {
   prepare_busy_notices(network_.now());
 }
 
-void Fabric::on_busy(Time now, Link& link) {
+void Fabric::let_deputy_renew(std::shared_ptr<DeputyLease> lease) {
+  deputy_lease_ = std::move(lease);
+  notice_readers_.clear();
+}
+
+void Fabric::renew_for_deputy(Time now, Link& gate, Time asked_at) {
+  const Endpoint to = gate.peer_.endpoint;
+  const auto key = seals_ ? seals_->key_toward(now, to.address, gate.incarnation()) : std::nullopt;
+  if (seals_ && !key) return;
+  gate.lease_.extend(now, asked_at, stretched(ownership::kLease));
+  std::array<uint8_t, wire::FabricHeader::kBytes> room{};
+  Writer out(room);
+  wire::write(out, {.kind = wire::BundleKind::renewal,
+                    .from = self_,
+                    .to = gate.incarnation(),
+                    .lease = gate.lease_.sent()});
+  if (key) Seals::seal_notice(key->out, endpoint_.port, to.port, ++*notices_sent_, room);
+  const Datagram answer{to, room, kClassOfRenewal};
+  network_.send(runtime::Socket::fabric, {&answer, 1});
+}
+
+void Fabric::on_busy(Time now, Link& link, Time asked_at) {
   if (now - std::max(link.echo_advanced_at_, link.last_heard_at_) > kLongestExcuse) return;
+  if (asked_at != Time{}) renew_for_deputy(now, link, asked_at);
   link.heard_at_ = std::max(link.heard_at_, doubts_busy_peers_ ? now - doubt_after() : now);
   link.is_busy_ = true;
   if (link.watched_ && link.stamped_at_ && idle_for(now, link) >= stretched(ownership::kFailOverAfter)) {

@@ -33,6 +33,11 @@ security::Gmac::Nonce nonce_for(Endpoint from, Endpoint to, uint64_t sequence) {
   return {uint32_t{from.port} << 16 | to.port, sequence};
 }
 
+bool has_tag(security::Gmac& key, security::Gmac::Nonce nonce, Bytes datagram) {
+  return key.verify(nonce, datagram.subspan(FabricHeader::kSequenceAt),
+                    datagram.subspan(FabricHeader::kTagAt, FabricHeader::kTagBytes));
+}
+
 }  // namespace
 
 Seals::Seals(Incarnation self, Endpoint local, std::shared_ptr<const security::Introducer> introducer)
@@ -44,9 +49,10 @@ Seals::Seals(Incarnation self, Endpoint local, std::shared_ptr<const security::I
 
 Seals::Keys::Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs)
     : peer(std::move(known)),
-      out_key(key_for(peer->secret, {local, ours}, {peer->identity.address, theirs})),
-      out(out_key),
-      in(key_for(peer->secret, {peer->identity.address, theirs}, {local, ours})) {}
+      both{key_for(peer->secret, {local, ours}, {peer->identity.address, theirs}),
+           key_for(peer->secret, {peer->identity.address, theirs}, {local, ours})},
+      out(both.out),
+      in(both.in) {}
 
 bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
   Peer& peer = peers_[to.address];
@@ -67,7 +73,7 @@ bool Seals::seal(Time now, Endpoint to, MutableBytes datagram) {
   return true;
 }
 
-std::optional<security::Gmac::Key> Seals::key_toward(Time now, Ipv4Address at, Incarnation theirs) {
+std::optional<Seals::NoticeKeys> Seals::key_toward(Time now, Ipv4Address at, Incarnation theirs) {
   const auto found = peers_.find(at);
   if (found == peers_.end() || !found->second.is_trusted()) return std::nullopt;
   Peer& peer = found->second;
@@ -77,7 +83,7 @@ std::optional<security::Gmac::Key> Seals::key_toward(Time now, Ipv4Address at, I
   // The round that sends the first bundle may be the last for a while.
   if (session == nullptr)
     session = &add_session(peer, theirs, std::make_unique<Keys>(peer.known, local_.address, self_, theirs));
-  return session->keys->out_key;
+  return session->keys->both;
 }
 
 void Seals::seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port, uint64_t number,
@@ -88,6 +94,12 @@ void Seals::seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint
   std::ranges::copy(
       security::Gmac(key).tag(nonce_for({.port = from_port}, {.port = to_port}, sequence), covered),
       &datagram[FabricHeader::kTagAt]);
+}
+
+bool Seals::is_sealed(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port, uint64_t sequence,
+                      Bytes datagram) {
+  security::Gmac gmac(key);
+  return has_tag(gmac, nonce_for({.port = from_port}, {.port = to_port}, sequence), datagram);
 }
 
 Result<security::NodeRole, Rejection> Seals::open(Time now, Endpoint from, const FabricHeader& header,
@@ -103,10 +115,7 @@ Result<security::NodeRole, Rejection> Seals::open(Time now, Endpoint from, const
                       ? std::make_unique<Keys>(peer.known, local_.address, header.to, header.from)
                       : nullptr;
   Keys& keys = session == nullptr ? *new_keys : *session->keys;
-  if (!keys.in.verify(nonce_for(from, local_, header.sequence), datagram.subspan(FabricHeader::kSequenceAt),
-                      datagram.subspan(FabricHeader::kTagAt, FabricHeader::kTagBytes))) {
-    return Rejection::bad_seal;
-  }
+  if (!has_tag(keys.in, nonce_for(from, local_, header.sequence), datagram)) return Rejection::bad_seal;
   // What is meant for an earlier process only gets the answer that it is gone, which stays true.
   if (header.to != self_) return keys.peer->identity.role;
 

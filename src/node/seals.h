@@ -34,10 +34,20 @@ class Seals {
   // Fills in the sequence number and tag. False if the node at `to` has yet to be met.
   [[nodiscard]] bool seal(Time now, Endpoint to, MutableBytes datagram);
 
-  // Busy notices are sealed by another thread, which is given the key. They are numbered apart.
-  [[nodiscard]] std::optional<security::Gmac::Key> key_toward(Time now, Ipv4Address at, Incarnation theirs);
+  // Another thread seals busy notices and opens their answers, and is given the keys. Both are numbered
+  // apart.
+  struct NoticeKeys {
+    security::Gmac::Key out;
+    security::Gmac::Key in;
+
+    bool operator==(const NoticeKeys&) const = default;
+  };
+  [[nodiscard]] std::optional<NoticeKeys> key_toward(Time now, Ipv4Address at, Incarnation theirs);
   static void seal_notice(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port,
                           uint64_t number, MutableBytes datagram);
+  // It may be a replay.
+  [[nodiscard]] static bool is_sealed(const security::Gmac::Key& key, uint16_t from_port, uint16_t to_port,
+                                      uint64_t sequence, Bytes datagram);
 
   // The role of the node at `from`, if the datagram is its own and new.
   Result<security::NodeRole, Rejection> open(Time now, Endpoint from, const wire::FabricHeader& header,
@@ -62,7 +72,7 @@ class Seals {
     Keys(Known known, Ipv4Address local, Incarnation ours, Incarnation theirs);
 
     Known peer;
-    security::Gmac::Key out_key;
+    NoticeKeys both;
     security::Gmac out;
     security::Gmac in;
   };

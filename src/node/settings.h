@@ -55,6 +55,8 @@ struct Settings {
   std::string fast_path;
   std::string fast_path_reason;
   std::function<std::string()> fast_path_fault;  // why it is not in use at present, if it is not
+  std::function<bool()> is_kernel_overloaded;
+  std::function<double()> take_busy_share;  // of the recent time of the busiest thread or core that forwards
   // Tells it which source port to send from in the place of each, by the numbers of Datagram::flow_port.
   std::function<void(Endpoint its_switch, std::span<const uint8_t> ports)> set_source_ports;
 };

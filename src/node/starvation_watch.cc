@@ -25,8 +25,7 @@ Time StarvationWatch::poll(Time now, Duration bfd_silence, std::span<const Watch
 
   const bool has_stalled = fabric_.has_stalled(late->incarnation());
   if (!has_stalled && fabric_.liveness(late->incarnation()) != Liveness::doubted) return kNever;
-  const Duration patience = std::max(bfd_silence, ownership::kShortestBfdSilence) / 3 * 2;
-  const Duration left = patience - fabric_.idle_for(now, *late);
+  const Duration left = patience(bfd_silence) - fabric_.idle_for(now, *late);
   if (left > Duration{}) return now + left;
   if (has_stalled) given_up_ = late->incarnation();
   return kNever;

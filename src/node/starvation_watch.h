@@ -15,6 +15,11 @@ class StarvationWatch final : public ownership::Peers {
  public:
   explicit StarvationWatch(Fabric& fabric) : fabric_(fabric) {}
 
+  // How long a member may stall.
+  static constexpr Duration patience(Duration bfd_silence) {
+    return std::max(bfd_silence, ownership::kShortestBfdSilence) / 3 * 2;
+  }
+
   // `members` are the peers that this node watches for the customer. All but the `bystanders` can replace
   // each other. Returns when to call it again. A node that does not doubt busy peers must also call it after
   // Fabric::take_stall().

@@ -1,5 +1,6 @@
 #include "runtime/deputy.h"
 
+#include <poll.h>
 #include <sys/timerfd.h>
 
 #include "runtime/system.h"
@@ -12,8 +13,9 @@ timespec to_timespec(Duration span) { return {span / 1s, (span % 1s).count()}; }
 
 }  // namespace
 
-Deputy::Deputy(int socket, Duration linger)
+Deputy::Deputy(int socket, Duration linger, Port* answers)
     : socket_(socket),
+      answers_(answers),
       lateness_(linger),
       timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)),
       state_(open_thread_state()) {
@@ -54,6 +56,11 @@ void Deputy::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "deputy");
   if (!ask_for_real_time()) ask_for_short_turns();
   while (!stop.stop_requested()) {
+    std::array<pollfd, 2> events{
+        {{timer_.get(), POLLIN}, {answers_ != nullptr ? answers_->fd() : -1, POLLIN}}};
+    poll(events.data(), events.size(), -1);
+    if ((events[1].revents & (POLLIN | POLLERR)) != 0) read_answers();
+    if (events[0].revents == 0) continue;
     uint64_t expiries = 0;
     if (::read(timer_.get(), &expiries, sizeof expiries) <= 0) {
       if (errno == EINTR) continue;
@@ -66,6 +73,17 @@ void Deputy::run(const std::stop_token& stop) {
   }
 }
 
+// Anybody can send to that port, and this thread runs before all others. So it rests after each batch.
+void Deputy::read_answers() {
+  constexpr int kRestsForEachBatch = 9;
+  const Duration began = thread_cpu_time();
+  const auto notices = this->notices();
+  for (const Datagram& answer : answers_->receive()) {
+    if (notices) notices->read(monotonic_now(), answer);
+  }
+  std::this_thread::sleep_for(std::min(kRestsForEachBatch * (thread_cpu_time() - began), Lateness::kStep));
+}
+
 bool Deputy::is_stuck() const { return lateness_.is_stuck(monotonic_now(), read_clock(cpu_clock_)); }
 
 bool Deputy::is_overdue() const { return lateness_.is_overdue(monotonic_now(), read_clock(cpu_clock_)); }
@@ -76,7 +94,7 @@ void Deputy::speak(bool is_stuck) {
   const auto send = [this](const Datagram& notice) { send_datagram(socket_, notice); };
   if (is_stuck) return notices->write_if_stuck(send);
   lateness_.count_notice();
-  notices->write(send);
+  notices->write(monotonic_now(), send);
   if (is_overdue()) notices->write_if_stuck(send);
 }
 

@@ -13,13 +13,15 @@
 #include "runtime/descriptor.h"
 #include "runtime/lateness.h"
 #include "runtime/node.h"
+#include "runtime/port.h"
 
 namespace perch::runtime {
 
 class Deputy {
  public:
-  // For the calling thread. Notices leave by `socket`.
-  Deputy(int socket, Duration linger);
+  // For the calling thread. Notices leave by `socket`. Any answers come by `answers`, which nobody else
+  // reads.
+  Deputy(int socket, Duration linger, Port* answers = nullptr);
   ~Deputy();
 
   void set_notices(std::shared_ptr<const BusyNotices> notices);
@@ -37,8 +39,10 @@ class Deputy {
   [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] std::shared_ptr<const BusyNotices> notices();
   void speak(bool is_stuck);
+  void read_answers();
 
   int socket_;
+  Port* answers_;
   Lateness lateness_;
   Descriptor timer_;
   Descriptor state_;  // the node's thread's, in /proc

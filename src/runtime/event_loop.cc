@@ -52,7 +52,8 @@ Load EventLoop::load() const {
 }
 
 void EventLoop::set_busy_notices(std::shared_ptr<const BusyNotices> notices) {
-  if (notices && !deputy_) deputy_.emplace(intake_.port(Socket::fabric).fd(), linger_);
+  if (notices && !deputy_)
+    deputy_.emplace(intake_.port(Socket::fabric).fd(), linger_, intake_.deputys_port());
   if (deputy_) deputy_->set_notices(std::move(notices));
 }
 

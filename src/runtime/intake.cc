@@ -29,6 +29,15 @@ Result<std::unique_ptr<UdpSocket>> open_port(Endpoint local) {
   return socket;
 }
 
+Result<std::unique_ptr<UdpSocket>> open_deputys_port(UdpSocket& fabric) {
+  constexpr size_t kBufferBytes = 256 << 10;  // an answer that has waited is of no use
+  auto socket = fabric.open_sibling();
+  if (!socket) return socket.error();
+  if (!fabric.sort_with(fabric_sorter())) return system_failure("cannot sort UDP datagrams");
+  (*socket)->resize_receive_buffer(kBufferBytes);
+  return socket;
+}
+
 }  // namespace
 
 Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
@@ -51,9 +60,13 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
     if (added && !first->sort_with(no_sorter())) return system_failure("cannot sort UDP datagrams");
   }
   if (!added) return added.error();
+  auto deputys_port = outside ? open_deputys_port(*sockets[kFabric]) : std::unique_ptr<UdpSocket>();
+  if (!deputys_port) return deputys_port.error();
   Ports ports;
   std::ranges::move(sockets, ports.begin());
-  return Intake(std::move(ports), monotonic_now);
+  Intake intake(std::move(ports), monotonic_now);
+  intake.deputys_port_ = *std::move(deputys_port);
+  return intake;
 }
 
 Intake::Intake(Ports ports, std::function<Time()> clock) : clock_(std::move(clock)) {

@@ -32,6 +32,9 @@ class Intake {
   // For sending.
   [[nodiscard]] Port& port(Socket socket) const;
 
+  // Null unless the node faces outside; see deputy.h.
+  [[nodiscard]] Port* deputys_port() const { return deputys_port_.get(); }
+
   void for_each_source(auto visit) const {
     for (size_t i = 0; i < kSources; ++i) {
       if (sources_[i].port) visit(i, socket_of(i), *sources_[i].port);
@@ -94,6 +97,7 @@ class Intake {
 
   std::function<Time()> clock_;
   std::array<Source, kSources> sources_;
+  std::unique_ptr<Port> deputys_port_;
   size_t datagrams_read_ = 0;
   uint64_t rounds_ = 0;
   Time overloaded_since_ = kNever;

@@ -67,7 +67,10 @@ class BusyNotices {
   static constexpr Duration kInterval = 40ms;
 
   virtual ~BusyNotices() = default;
-  virtual void write(absl::FunctionRef<void(const Datagram&)> send) const = 0;
+  virtual void write(Time now, absl::FunctionRef<void(const Datagram&)> send) const = 0;
+
+  // For a datagram that says it is a peer's answer to a notice.
+  virtual void read(Time /*now*/, const Datagram& /*answer*/) const {}
 
   // In place of write(), while the node's thread has the core and does not get through its round.
   virtual void write_if_stuck(absl::FunctionRef<void(const Datagram&)> /*send*/) const {}

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/reader.h"
+#include "wire/fabric.h"
 #include "wire/tagged_frame.h"
 
 namespace perch::runtime {
@@ -297,6 +298,17 @@ bool has_diverted_mark(Bytes datagram, std::span<const Diversion> diversions) {
 BpfProgram no_sorter() {
   BpfProgram program;
   program.add(BPF_RET, raw(Queue::data));
+  return program;
+}
+
+BpfProgram fabric_sorter() {
+  BpfProgram program;
+  const Label answer = program.new_label();
+  program.add(BPF_LD | BPF_B | BPF_ABS, wire::FabricHeader::kKindAt);
+  program.jump_if(BPF_JEQ, raw(wire::BundleKind::renewal), answer);
+  program.add(BPF_RET, 0);
+  program.place(answer);
+  program.add(BPF_RET, 1);
   return program;
 }
 

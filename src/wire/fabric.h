@@ -28,6 +28,7 @@ enum class BundleKind : uint8_t {
   mtu_ack,    // the size of a probe that has come, or zero; then the sender's SwitchMtus
   part,       // see wire/bundle_parts.h
   busy,       // no stamp or echo; see node/fabric_busy.cc
+  renewal,    // only a lease, in answer to a busy notice that has asked for one; see node/deputy_lease.h
 };
 
 // Of the leases that a datagram's sender has granted to its receiver; see ownership/link_lease.h.
@@ -43,6 +44,7 @@ struct FabricHeader {
   static constexpr size_t kTagAt = 1;
   static constexpr size_t kTagBytes = 16;
   static constexpr size_t kSequenceAt = kTagAt + kTagBytes;  // the tag covers all from here on
+  static constexpr size_t kKindAt = kSequenceAt + sizeof(uint64_t);
 
   BundleKind kind{};
   Incarnation from{};
@@ -50,7 +52,7 @@ struct FabricHeader {
   Time stamp;  // by the sender's clock
   Time echo;   // the latest stamp that the sender has had from the receiver
   uint64_t sequence = 0;
-  LeaseRenewal lease;
+  LeaseRenewal lease;  // a busy notice asks for one with generation zero, and the time by its sender's clock
 
   [[nodiscard]] bool has_records() const { return kind < BundleKind::gone; }
   [[nodiscard]] bool needs_link() const { return has_records() || kind >= BundleKind::mtu_probe; }
@@ -145,7 +147,7 @@ inline std::optional<FabricHeader> read_fabric_header(Reader& in) {
   const FabricHeader header{
       BundleKind{in.u8()}, Incarnation{in.u64()}, Incarnation{in.u64()}, time(), time(), sequence,
       {in.u32(), time()}};
-  if (!in.ok() || header.kind > BundleKind::busy) return std::nullopt;
+  if (!in.ok() || header.kind > BundleKind::renewal) return std::nullopt;
   return header;
 }
 

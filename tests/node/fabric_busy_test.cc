@@ -13,7 +13,8 @@ class BusyPeer : public FabricTest {
 
   Buffer notice() {
     Buffer bytes;
-    host.network.notices->write([&](const Datagram& datagram) { bytes = copy_of(datagram.bytes); });
+    host.network.notices->write(host.network.time,
+                                [&](const Datagram& datagram) { bytes = copy_of(datagram.bytes); });
     return bytes;
   }
 
@@ -50,7 +51,7 @@ TEST_F(BusyPeer, IsUpForAHost) {
   for (Duration done{}; done < 2s; done += 1ms) {
     host.network.time += 1ms;
     if (done % runtime::BusyNotices::kInterval == 15ms) {
-      gate.network.notices->write([&](const Datagram& datagram) {
+      gate.network.notices->write(gate.network.time, [&](const Datagram& datagram) {
         host.fabric.receive(host.network.time, {gate.self.endpoint, datagram.bytes});
       });
     }
@@ -185,7 +186,7 @@ TEST_F(BusyPeer, TellsANodeFromItsFirstRoundHoweverOftenThatHasRestarted) {
     const Watch its_gate = host.fabric.watch({"node", Incarnation{incarnation}, gate.self.endpoint});
     host.poll();
     bool is_told = false;
-    host.network.notices->write([&](const Datagram& datagram) {
+    host.network.notices->write(host.network.time, [&](const Datagram& datagram) {
       Reader in(datagram.bytes);
       is_told |= wire::read_fabric_header(in).value().to == its_gate->incarnation();
     });

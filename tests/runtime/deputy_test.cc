@@ -13,7 +13,7 @@ namespace {
 class DeputyTest : public testing::Test {
  protected:
   struct Counter final : BusyNotices {
-    void write(absl::FunctionRef<void(const Datagram&)> /*send*/) const override { ++count; }
+    void write(Time /*now*/, absl::FunctionRef<void(const Datagram&)> /*send*/) const override { ++count; }
     mutable std::atomic<int> count = 0;
   };
 

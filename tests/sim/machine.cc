@@ -5,6 +5,7 @@
 
 #include "kernel.h"
 #include "other_release.h"
+#include "wire/fabric.h"
 
 namespace perch::sim {
 namespace {
@@ -15,6 +16,12 @@ constexpr size_t kSocketDatagrams = 500;
 
 runtime::Socket socket_at(uint16_t port) {
   return port == kFabricPort ? runtime::Socket::fabric : runtime::Socket::outside;
+}
+
+// As runtime::fabric_sorter().
+bool is_for_deputy(Bytes datagram) {
+  constexpr size_t kKindAt = wire::FabricHeader::kKindAt;
+  return datagram.size() > kKindAt && datagram[kKindAt] == raw(wire::BundleKind::renewal);
 }
 
 }  // namespace
@@ -49,7 +56,9 @@ Machine::~Machine() {
 void Machine::run_on(Core& core, const Profile& profile) {
   loop_ = std::make_unique<TimedLoop>(timeline_, core, profile, [this] {
     if (notices_)
-      notices_->write([this](const Datagram& notice) { underlay_.send({address_, kFabricPort}, notice); });
+      notices_->write(timeline_.now(), [this](const Datagram& notice) {
+        underlay_.send({address_, kFabricPort}, notice);
+      });
     return notices_ != nullptr;
   });
 }
@@ -128,7 +137,7 @@ void Machine::starve() {
 void Machine::send_notices(uint32_t starvation) {
   if (starvation != starvation_ || !paused_ || !notices_) return;
   const auto send = [this](const Datagram& notice) { underlay_.send({address_, kFabricPort}, notice); };
-  notices_->write(send);
+  notices_->write(clock(), send);
   // Nobody is named unless the test holds a host::Suspect, and then only at the second look.
   notices_->write_if_stuck([](const Datagram& /*notice*/) {});
   notices_->write_if_stuck(send);
@@ -168,6 +177,8 @@ void Machine::close(runtime::StreamId stream) {
 
 void Machine::receive(Endpoint from, uint16_t port, Buffer datagram) {
   if (port == kOutsidePort && forward_in_kernel(from, datagram)) return;
+  if (port == kFabricPort && notices_ && is_for_deputy(datagram))
+    return notices_->read(clock(), {from, datagram});
   if (node_ && loop_) return loop_->receive(socket_at(port), from, std::move(datagram));
   if (!node_ || letters_.size() >= kSocketDatagrams) return;
   letters_.push_back({socket_at(port), from, std::move(datagram)});

@@ -36,23 +36,26 @@ wire::LeaseRenewal Grantors::leaders_renewal() const {
 void Grantors::renew(Incarnation node, const wire::LeaseRenewal& renewal) {
   for (auto slot = slots_.lower_bound({node, renewal.generation, Time::min()});
        slot != slots_.end() && slot->first <= ownership::Grantor{node, renewal.generation, kNever}; ++slot) {
-    fib_.renew(slot->second.number, std::min(renewal.until, slot->first.not_after));
+    fib_.extend(slot->second.number, std::min(renewal.until, slot->first.not_after));
   }
 }
 
 fib::Grantor Grantors::acquire(const ownership::Grantor& grantor) {
-  Slot& slot = slots_[grantor];
-  if (slot.users++ == 0) {
-    slot.number = fib_.add_grantor();
+  auto slot = slots_.find(grantor);
+  if (slot == slots_.end()) {
+    const auto lock = deputy_->lock();
+    slot = slots_.emplace(grantor, Slot{fib_.add_grantor()}).first;
     renew(grantor.node,
           grantor.node == Incarnation{} ? leaders_renewal() : links_.renewal_from(grantor.node));
   }
-  return slot.number;
+  ++slot->second.users;
+  return slot->second.number;
 }
 
 void Grantors::release(const ownership::Grantor& grantor) {
   const auto slot = slots_.find(grantor);
   if (--slot->second.users != 0) return;
+  const auto lock = deputy_->lock();
   fib_.remove_grantor(slot->second.number);
   slots_.erase(slot);
 }

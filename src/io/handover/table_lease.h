@@ -8,6 +8,7 @@
 #include <map>
 
 #include "fib/vrf.h"
+#include "node/deputy_lease.h"
 #include "node/link.h"
 #include "ownership/gate_fsm.h"
 #include "proto/control.pb.h"
@@ -19,7 +20,14 @@ class Grantors {
  public:
   // `flush` sends the packets that this thread has forwarded and still holds in a batch.
   Grantors(fib::Fib& fib, const ownership::LinkLeases& links, std::function<void()> flush)
-      : fib_(fib), links_(links), flush_(std::move(flush)) {}
+      : fib_(fib),
+        links_(links),
+        flush_(std::move(flush)),
+        deputy_(std::make_shared<node::DeputyLease>(std::bind_front(&Grantors::renew, this))) {}
+  Grantors(const Grantors&) = delete;
+  ~Grantors() { deputy_->close(); }
+
+  [[nodiscard]] const std::shared_ptr<node::DeputyLease>& deputy() const { return deputy_; }
 
   void on_heard(const node::Link& peer);
 
@@ -40,13 +48,14 @@ class Grantors {
 
   fib::Grantor acquire(const ownership::Grantor& grantor);
   void release(const ownership::Grantor& grantor);
-  void renew(Incarnation node, const wire::LeaseRenewal& renewal);
+  void renew(Incarnation node, const wire::LeaseRenewal& renewal);  // on the deputy's thread too
   [[nodiscard]] wire::LeaseRenewal leaders_renewal() const;
 
   fib::Fib& fib_;
   const ownership::LinkLeases& links_;
   std::function<void()> flush_;
-  std::map<ownership::Grantor, Slot> slots_;
+  std::shared_ptr<node::DeputyLease> deputy_;
+  std::map<ownership::Grantor, Slot> slots_;  // which come and go under the deputy's lock
   wire::LeaseRenewal leaders_;
   Time ran_at_{};
 };

@@ -1,0 +1,16 @@
+# A gate that gets no CPU stops its kernel for all customers when the fastest BFD there needs a failover
+
+Bug G413b. Open. Effect: overload.
+
+**Found by** the design of [G413's fix](bug-stalled-gate-stops-its-kernel.md).
+
+**How it showed.** In the simulator, a gate's thread was starved for 700 ms just after its standby's had been, so it was not replaced. Packets waited for the second half of that.
+
+**Cause.** One renewal serves all the customers of a link, and a failover must wait it out. So the kernel stops after about 0.1 s if any customer has BFD at 3 x 100 ms, and 0.37 s at 3 x 300 ms.
+The customers that do not fail over then wait for the thread, for up to 3 s, and lose what its socket does not hold.
+
+**Tried.** Nothing was built. It takes a second series of renewals on each link, for the customers without BFD, with generations of its own.
+
+**Until it is fixed.** Give the I/O node's process a core that takes no interrupts of the card.
+
+**Test.** Expected to fail: `tests/sim/starved_gate_test.cc`: `StarvedGateWithBfd.DelaysNoPacketIfItIsNotReplaced`.
