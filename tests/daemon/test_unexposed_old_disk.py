@@ -33,7 +33,6 @@ def test_it_does_not_outvote_a_write_whose_other_holder_is_down(site):
     assert found.get("count") == site.writes, "an acknowledged write is lost"
 
 
-@pytest.mark.known_bug("G604", "it votes with another history")
 @pytest.mark.parametrize("term", ["same_term", "earlier_term"])
 def test_the_holder_of_an_outvoted_write_sets_its_log_aside(site, term):
     bad, laggard, keeper = site
@@ -50,11 +49,7 @@ def test_the_holder_of_an_outvoted_write_sets_its_log_aside(site, term):
         site.add_customers("later")
 
     start(keeper)
-    try:
-        eventually(lambda: any(keeper.data.glob("set-aside-*")))
-    except AssertionError:
-        assert keeper.standing()["state"] != "voting", "it votes with another history"
-        raise
+    eventually(lambda: any(keeper.data.glob("set-aside-*")))
     site.write(keeper)
     site.await_whole()
     assert site.customers() == ["later"]

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kKeyTimeout = 1s;
+constexpr Duration kHashTimeout = 2s;
 constexpr int64_t kKeysPerPage = 256;
 
 bool is_same(const mvccpb::KeyValue& a, const mvccpb::KeyValue& b) {
@@ -27,13 +28,12 @@ pb::RangeRequest first_page_at(int64_t revision) {
   return page;
 }
 
-// A learner answers no request for a hash, only reads of its own copy.
-Result<bool> compare_at(int64_t revision, Client& learner, Client& voter) {
+Result<bool> compare_at(int64_t revision, Client& member, Client& other) {
   pb::RangeRequest page = first_page_at(revision);
   while (true) {
-    const auto ours = learner.call(&pb::KV::Stub::Range, page, kPageTimeout);
+    const auto ours = member.call(&pb::KV::Stub::Range, page, kPageTimeout);
     if (!ours) return ours.error();
-    const auto theirs = voter.call(&pb::KV::Stub::Range, page, kPageTimeout);
+    const auto theirs = other.call(&pb::KV::Stub::Range, page, kPageTimeout);
     if (!theirs) return theirs.error();
     if (ours->more() != theirs->more() || !std::ranges::equal(ours->kvs(), theirs->kvs(), is_same))
       return false;
@@ -42,7 +42,7 @@ Result<bool> compare_at(int64_t revision, Client& learner, Client& voter) {
   }
 }
 
-// Compares every key, value and revision. Fails if that cannot be done yet.
+// Compares every key, value and revision, as a learner gives no hash. Fails if that cannot be done yet.
 Result<bool> holds_same_data(Client& learner, Client& voter) {
   const auto goal = voter.status();
   if (!goal) return goal.error();
@@ -74,6 +74,34 @@ Result<bool> holds_whole_state(Client& member) {
   }
 }
 
+// Spares reading both databases. Unequal hashes prove nothing: they also cover what compaction has left.
+bool have_equal_hashes(int64_t revision, Client& member, Client& other) {
+  pb::HashKVRequest request;
+  request.set_revision(revision);
+  const auto hash = [&](Client& of) {
+    return of.call(&pb::Maintenance::Stub::HashKV, request, kHashTimeout);
+  };
+  auto ours = hash(member);
+  // The revision of a compaction has a hash only as the latest, which it often is before anybody leads.
+  if (!ours && ours.error().message.ends_with(kCompacted)) {
+    request.clear_revision();
+    ours = hash(member);
+  }
+  if (!ours) return false;
+  const auto theirs = hash(other);
+  return theirs && ours->hash() == theirs->hash();
+}
+
+// Damage to the other's database must not keep a sound member from voting.
+Result<bool> agrees_at(int64_t revision, Client& member, Client& other) {
+  if (have_equal_hashes(revision, member, other)) return true;
+  if (auto same = compare_at(revision, member, other); !same || *same) return same;
+  const Result<bool> is_other_whole = holds_whole_state(other);
+  if (!is_other_whole) return is_other_whole.error();
+  if (*is_other_whole) return false;
+  return holds_whole_state(member);
+}
+
 }  // namespace
 
 Result<Copy> judge_copy(Client& learner, Voters& answering, size_t voters) {
@@ -97,21 +125,26 @@ Result<Copy> judge_copy(Client& learner, Voters& answering, size_t voters) {
   return *whole ? Copy::fit : Copy::damaged;
 }
 
-// A history that has forked has had an election since, so the leader's key tells. Each read takes a quorum.
+// The leader's key shows most forks at once. But if both histories had equally many writes, the next write
+// makes it equal again. Each read of it takes a quorum, so in one history revisions never go back among them.
 Result<bool> shares_history(Client& member, Client& other) {
   pb::RangeRequest request;
   request.set_key(controller::keys::kLeader);
   const auto read = [&](Client& from) { return from.call(&pb::KV::Stub::Range, request, kKeyTimeout); };
+  const auto earlier = read(other);
+  if (!earlier) return earlier.error();
   const auto ours = read(member);
   if (!ours) return ours.error();
-  const auto latest = read(other);
-  if (!latest) return latest.error();
-  if (latest->header().cluster_id() != ours->header().cluster_id()) return fail("it is of another cluster");
-  if (latest->header().revision() < ours->header().revision()) return false;
+  const auto later = read(other);
+  if (!later) return later.error();
+  if (later->header().cluster_id() != ours->header().cluster_id()) return fail("it is of another cluster");
+  const int64_t revision = ours->header().revision();
+  if (revision < earlier->header().revision() || later->header().revision() < revision) return false;
 
-  request.set_revision(ours->header().revision());
+  request.set_revision(revision);
   const auto theirs = read(other);
-  if (theirs) return std::ranges::equal(ours->kvs(), theirs->kvs(), is_same);
+  if (theirs && !std::ranges::equal(ours->kvs(), theirs->kvs(), is_same)) return false;
+  if (theirs) return agrees_at(revision, member, other);
   // Compaction goes through the log, so in one history both have lost the revision.
   if (theirs.error().message.ends_with(kCompacted) && read(member)) return false;
   return theirs.error();
