@@ -724,7 +724,7 @@ components:
           properties: {ready: *count, desired: *count, protected: *count, in_effect: *count}
         routes: *count
         moving: *count
-        numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text, internet_targets: *names}}
+        numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text, borders: *names, internet_targets: *names}}
         patch: {type: object, required: [by, note], properties: {by: *text, note: *text}}
         problems: {type: array, items: {$ref: "#/components/schemas/Problem"}}
     Identities:

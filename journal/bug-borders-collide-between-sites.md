@@ -1,6 +1,6 @@
 # Two sites' borders get the same addresses, and `perch check` says that nothing collides
 
-Bug ST12. Open. Effect: routing.
+Bug ST12. Fixed. Effect: routing.
 
 **Found by** an independent test of the store, ST12.
 
@@ -8,6 +8,8 @@ Bug ST12. Open. Effect: routing.
 
 **Cause.** Borders keep their addresses when the pool moves, and `/v1/identities` does not list them.
 
-**Until it is fixed.** Compare the sites' `borders.addresses` by hand after a change of `sandbox_addresses`.
+**Fix.** A site's `numbering` lists its borders. `perch check` and `perch apply` compare them with the other sites' borders, pools and customers.
 
-**Test.** `tests/interop/test_borders_collide_between_sites.py`. No fix has been tried.
+**Test.** `tests/interop/test_borders_collide_between_sites.py`.
+
+**Cost.** None. A site of 0.2.0 does not list its borders.

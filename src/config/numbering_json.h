@@ -12,6 +12,9 @@ inline nlohmann::json numbering_json(const Site& site) {
   nlohmann::json view{{"number", site.number},
                       {"asn", site.asn},
                       {"sandbox_addresses", to_string(site.core.sandbox_addresses.network())}};
+  if (site.borders) {
+    for (const Ipv4Address address : site.borders->addresses) view["borders"].push_back(to_string(address));
+  }
   if (site.borders && site.borders->internet_targets) {
     const auto& [table, defaults, customers] = *site.borders->internet_targets;
     view["internet_targets"] = {to_string(table), to_string(defaults), to_string(customers)};

@@ -32,7 +32,6 @@ def assert_apart_or_reported(ams, fra, file):
                                                                                 borders(fra))
 
 
-@pytest.mark.known_bug("ST12", r"check\.returncode != 0 or not set\(borders\(ams\)\) &")
 def test_an_overlap_that_check_reported_is_mended(fleet):
     ams, fra, file = fleet
     give_pool(ams, "100.64.16.0/20", file).check_returncode()
@@ -42,7 +41,6 @@ def test_an_overlap_that_check_reported_is_mended(fleet):
     assert_apart_or_reported(*fleet)
 
 
-@pytest.mark.known_bug("ST12", r"check\.returncode != 0 or not set\(borders\(ams\)\) &")
 def test_a_pool_passes_to_another_site(fleet):
     ams, fra, file = fleet
     give_pool(ams, "100.64.16.0/20", file).check_returncode()

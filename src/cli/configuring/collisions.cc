@@ -20,6 +20,7 @@ struct Ranges {
   config::Asn asn = 0;
   Prefix pool;
   std::set<std::string> internet_targets;
+  std::set<std::string> borders;  // their addresses, which stay if the pool moves
 };
 
 std::vector<Ranges> ranges_of(const Identities& fleet) {
@@ -31,7 +32,8 @@ std::vector<Ranges> ranges_of(const Identities& fleet) {
       const auto pool = Prefix::parse(numbering.at("sandbox_addresses").get<std::string>());
       if (!pool) give_up(Cause::failed, "{} gives no prefix as its sandbox_addresses", site);
       all.push_back({site, numbering.at("number"), numbering.at("asn"), *pool,
-                     numbering.value("internet_targets", std::set<std::string>())});
+                     numbering.value("internet_targets", std::set<std::string>()),
+                     numbering.value("borders", std::set<std::string>())});
     }
   }
   return all;
@@ -51,6 +53,21 @@ void compare_sites(const Ranges& a, const Ranges& b, std::set<std::string>& foun
   if (overlap(a.pool, b.pool))
     found.insert(
         fmt::format("the sandbox_addresses of {} ({}) and {} ({}) overlap", a.site, a.pool, b.site, b.pool));
+  for (const std::string& border : a.borders) {
+    if (b.borders.contains(border))
+      found.insert(fmt::format("{} and {} both have a border at {}; change borders.addresses", a.site, b.site,
+                               border));
+  }
+}
+
+void find_trespassing_borders(const Ranges& own, const Ranges& other, std::set<std::string>& found) {
+  if (own.site == other.site || overlap(own.pool, other.pool)) return;
+  for (const std::string& border : own.borders) {
+    const auto address = IpAddress::parse(border);
+    if (address && other.pool.contains(*address) && !other.borders.contains(border))
+      found.insert(fmt::format("{}, of the borders.addresses of {}, is one that {} hands out", border,
+                               own.site, other.site));
+  }
 }
 
 // Where the two sites' ranges overlap, that is said once, and not for each customer.
@@ -65,6 +82,9 @@ void find_trespasses(const Ranges& own, const Json& customer, const std::vector<
                                customer.value("name", ""), customer.value(key, ""), other.site));
     };
     if (address && other.pool.contains(*address) && !overlap(own.pool, other.pool)) note("address");
+    if (other.borders.contains(customer.value("address", "")))
+      found.insert(fmt::format("{}/{} and a border of {} both have the address {}", own.site,
+                               customer.value("name", ""), other.site, customer.value("address", "")));
     if (rd && issuer_of(*rd, other.asn) == other.number && own.number != other.number) note("rd");
     for (const std::string target : customer.value("targets", Json::array())) {
       if (other.internet_targets.contains(target))
@@ -142,6 +162,20 @@ void overlay_sharing(Json& view, const config::Customer& customer) {
     view["extranet_targets"].push_back(config::to_string(target));
 }
 
+// Borders whose addresses a file leaves out keep those that they have, while the core subnet holds them.
+Json numbering_after(const config::Site& site, const Json& stored) {
+  Json numbering = config::numbering_json(site);
+  if (numbering.contains("borders") || !(site.borders || config::has_borders_by_default(site)))
+    return numbering;
+  const auto borders = stored.value("borders", std::vector<std::string>());
+  const auto is_on_core = [&](const std::string& text) {
+    const auto address = IpAddress::parse(text);
+    return address && site.core.subnet.contains(*address);
+  };
+  if (!borders.empty() && std::ranges::all_of(borders, is_on_core)) numbering["borders"] = borders;
+  return numbering;
+}
+
 bool are_partners(const SharedTarget& shared, const std::string& one, const std::string& other) {
   for (const auto& [name, user] : shared.users.at(one)) {
     for (const auto& [others_name, partner] : shared.users.at(other)) {
@@ -162,6 +196,7 @@ std::set<std::string> find_collisions(const Identities& fleet) {
   for (const Ranges& own : all) {
     for (const Ranges& other : all) {
       if (own.site < other.site) compare_sites(own, other, found);
+      find_trespassing_borders(own, other, found);
     }
     for (const Json& customer : customers_in(fleet.at(own.site))) find_trespasses(own, customer, all, found);
   }
@@ -244,7 +279,8 @@ Identities with_held(Identities fleet) {
 }
 
 void overlay(Json& identities, const config::Document& document) {
-  if (document.site) identities["numbering"] = config::numbering_json(*document.site);
+  if (document.site)
+    identities["numbering"] = numbering_after(*document.site, identities.value("numbering", Json::object()));
   Json& customers = identities["customers"];
   std::map<std::string, size_t> places;
   for (size_t i = 0; i < customers.size(); ++i) places[customers[i].at("name")] = i;
