@@ -46,6 +46,30 @@ void upgrade_to_tenants(Customer& customer) {
   set_extranet_targets(customer, std::move(targets));
 }
 
+std::vector<ExtendedCommunity> targets_with_unnamed_partners(std::span<const ExtendedCommunity> communities,
+                                                             const std::vector<SharedTarget>& shared,
+                                                             std::span<const ExtendedCommunity> extranets) {
+  if (shared.empty()) return {};
+  // Each shared target takes one community in any case.
+  size_t taken = 0;
+  std::vector<const SharedTarget*> lists;
+  for (const ExtendedCommunity target : communities) {
+    if (!is_route_target(type_of(target))) continue;
+    const auto sharing = std::ranges::find(shared, target, &SharedTarget::target);
+    taken += 1 + (sharing != shared.end() ? 1 : 0) + std::ranges::count(extranets, target);
+    if (sharing != shared.end() && sharing->with.size() > 1 && std::ranges::count(sharing->with, "*") == 0)
+      lists.push_back(&*sharing);
+  }
+  constexpr size_t kLeastRoom = 7;
+  size_t room = std::max(kMostTargetsAndPartners, taken + kLeastRoom) - taken;
+  std::vector<ExtendedCommunity> unnamed;
+  for (const SharedTarget* list : lists) {
+    const size_t more = list->with.size() - 1;
+    more <= room ? void(room -= more) : unnamed.push_back(list->target);
+  }
+  return unnamed;
+}
+
 bool names_customer(const std::vector<std::string>& with, std::string_view name) {
   return std::ranges::any_of(with, [&](std::string_view pattern) {
     return pattern.ends_with('*') ? name.starts_with(pattern.substr(0, pattern.size() - 1)) : name == pattern;

@@ -2,6 +2,8 @@
 
 // Which route targets a customer uses, and whom it lets use them too.
 
+#include <span>
+
 #include "config/customer.h"
 
 namespace perch::config {
@@ -19,6 +21,15 @@ void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> tar
 // used its targets, in any site, and no site knows who that was. All of those get this same upgrade, so they
 // stay one VPN, which no later customer joins by mistake.
 void upgrade_to_tenants(Customer& customer);
+
+// A route names the partners of each of its shared targets, in an extended community each. With the targets
+// themselves they may be so many, which leaves 800 bytes of kMostReflectedBytes for its other attributes.
+inline constexpr size_t kMostTargetsAndPartners = 256;
+
+// Those targets among a route's `communities` whose partners it has no room to name.
+std::vector<ExtendedCommunity> targets_with_unnamed_partners(std::span<const ExtendedCommunity> communities,
+                                                             const std::vector<SharedTarget>& shared,
+                                                             std::span<const ExtendedCommunity> extranets);
 
 // Whether `name` is among those that a SharedTarget's `with` stands for.
 bool names_customer(const std::vector<std::string>& with, std::string_view name);

@@ -8,10 +8,6 @@
 namespace perch::routing {
 namespace {
 
-// A route names so many partners at most, as each takes eight bytes. For a target whose list does not fit, it
-// says "*", and the importer's own list decides.
-constexpr size_t kMaxNamedPartners = 8;
-
 // Hashes a target, and then a name by character, so that an importer can try each pattern that covers it. It
 // need only tell apart what one route says. Sites of every release must compute it alike.
 class SharingDigest {
@@ -68,15 +64,15 @@ Tenancy Tenancy::of(const config::Customer& customer) {
 std::vector<TenantMark::Sharing> Tenancy::sharings_of(
     std::span<const config::ExtendedCommunity> communities) const {
   std::vector<TenantMark::Sharing> sharings;
-  size_t room = kMaxNamedPartners;
+  // The controllers take no new config that has any. For a stored one the importer's own list decides.
+  const auto unnamed = config::targets_with_unnamed_partners(communities, shared_targets, extranet_targets);
   for (const config::ExtendedCommunity target : communities) {
     const config::SharedTarget* shared = find_shared(*this, target);
-    const bool with_anybody =
-        shared != nullptr && (shared->with.size() > room || std::ranges::count(shared->with, "*") > 0);
+    const bool with_anybody = shared != nullptr && (std::ranges::count(unnamed, target) > 0 ||
+                                                    std::ranges::count(shared->with, "*") > 0);
     const bool as_extranet = std::ranges::binary_search(extranet_targets, target);
     if (with_anybody || as_extranet) sharings.push_back({digest_of(target, "*"), with_anybody, as_extranet});
     if (shared == nullptr || with_anybody) continue;
-    room -= shared->with.size();
     for (const std::string& pattern : shared->with)
       sharings.push_back({.digest = digest_of(target, pattern), .with_partners = true});
   }

@@ -97,6 +97,18 @@ TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesOnlyOthers) {
     EXPECT_FALSE(imports(customer(name, {"*"}), route)) << name;
 }
 
+TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesAllThePartnersThatItMay) {
+  config::Router hub = customer(std::string(63, 'h'));
+  std::vector<std::string> spokes(63);
+  for (size_t n = 0; n < spokes.size(); ++n) spokes[n] = fmt::format("spoke-{}", n);
+  hub.customer.vpn.export_targets = {target(4), target(5), target(6), target()};
+  for (const auto each : hub.customer.vpn.export_targets)
+    hub.customer.vpn.shared_targets.push_back({each, spokes});
+  const routing::Attributes route = route_of(hub);
+  EXPECT_TRUE(imports(customer("spoke-62", {"h*"}), route));
+  EXPECT_FALSE(imports(customer("florist", {"h*"}), route));
+}
+
 TEST(Tenants, CanHaveMorePartnersAndTargetsThanARouteCanName) {
   config::Router hub = customer(std::string(63, 'h'));
   std::vector<std::string> spokes(64);

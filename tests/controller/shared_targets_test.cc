@@ -789,5 +789,22 @@ TEST_F(SharedTargets, OfTwoAppliesAtOnceOnlyOneGetsTheTarget) {
   EXPECT_EQ(statuses, (std::multiset{200, 400}));
 }
 
+TEST_F(SharedTargets, NameNoMorePartnersThanARouteCan) {
+  const auto hub_with = [](size_t partners) {
+    Names spokes(partners);
+    for (size_t n = 0; n < partners; ++n) spokes[n] = fmt::format("spoke-{}", n);
+    Json hub{{"name", "hub"}};
+    for (const char* target : {"64500:1", "64500:2", "64500:3", "64500:4"}) {
+      hub["vpn"]["export_targets"].push_back(target);
+      hub["vpn"]["shared_targets"].push_back({{"target", target}, {"with", spokes}});
+    }
+    return hub;
+  };
+  EXPECT_EQ(apply({hub_with(63)}).status, 200);
+  const Answer answer = apply({hub_with(64)});
+  EXPECT_EQ(answer.status, 400);
+  EXPECT_THAT(answer.body.dump(), HasSubstr("64500:4 do not fit"));
+}
+
 }  // namespace
 }  // namespace perch::controller::test

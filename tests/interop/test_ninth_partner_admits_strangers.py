@@ -10,7 +10,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN36", "the florist has the bank's route")
 @pytest.mark.parametrize("partners", [9, 8], ids=["nine", "control_with_eight"])
 def test_a_tenant_that_is_not_among_the_partners_gets_no_route(world, partners):
     with closing(JoinedSites(world)) as net:

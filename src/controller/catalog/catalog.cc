@@ -3,6 +3,7 @@
 #include "config/cost.h"
 #include "config/secrets.h"
 #include "config/shared.h"
+#include "config/text.h"
 #include "config/validate.h"
 #include "controller/catalog/eras.h"
 #include "controller/site/dispatch.h"
@@ -224,6 +225,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
                                                         : claim(plan.changes, *plan.site))
     return *problem;
   if (auto problem = check_ranges(edit, plan)) return *problem;
+  if (auto problem = check_partners_fit(edit, plan)) return *problem;
   if (auto problem = check_sessions_are_ebgp(edit, plan)) return *problem;
   if (auto problem = check_internet(plan)) return *problem;
   if (auto conflict = target_users_.check(plan.customer_edits(), edit.replaces))
@@ -309,6 +311,31 @@ std::optional<Problem> Catalog::check_ranges(const Edit& edit, const Plan& plan)
     if (change.before || change.index == Change::kBorder) continue;
     if (const auto problem = find_trespass(change.record->config.identity, *plan.site))
       return change.locate(*problem);
+  }
+  return std::nullopt;
+}
+
+// A target whose partners a route cannot name is open to any stranger in another site. One that is stored or
+// in a backup may stay.
+std::optional<Problem> Catalog::check_partners_fit(const Edit& edit, const Plan& plan) {
+  if (edit.document->backup) return std::nullopt;
+  using Targets = std::vector<config::ExtendedCommunity>;
+  const auto open_targets = [](const config::Customer& customer) {
+    return config::targets_with_unnamed_partners(config::targets_sent_by(customer),
+                                                 customer.vpn.shared_targets,
+                                                 customer.vpn.extranet_targets.value_or(Targets()));
+  };
+  for (const Change& change : plan.changes) {
+    const Targets stored = change.before ? open_targets(change.before->config()) : Targets();
+    for (const config::ExtendedCommunity target : open_targets(change.record->config)) {
+      if (std::ranges::count(stored, target) != 0) continue;
+      return change.locate(
+          {"vpn.shared_targets",
+           fmt::format(
+               "a route has room for {} exported targets and partners, and those of {} do not fit; name "
+               "several at once, as in bank-*",
+               config::kMostTargetsAndPartners, config::to_string(target))});
+    }
   }
   return std::nullopt;
 }

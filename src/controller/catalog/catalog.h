@@ -117,6 +117,7 @@ class Catalog {
   [[nodiscard]] CustomerId last_id_before(const config::Document& document) const;
   [[nodiscard]] std::optional<config::Problem> check_site(const Edit& edit, const Plan& plan) const;
   static std::optional<config::Problem> check_ranges(const Edit& edit, const Plan& plan);
+  static std::optional<config::Problem> check_partners_fit(const Edit& edit, const Plan& plan);
   [[nodiscard]] std::optional<config::Problem> check_sessions_are_ebgp(const Edit& edit,
                                                                        const Plan& plan) const;
   std::optional<config::Problem> claim_in_place_of_the_present(Plan& plan);
