@@ -1,6 +1,6 @@
 # One customer's allowed subnets can close an Internet gateway's sessions
 
-Bug KN46. Open. Effect: routing.
+Bug KN46. Fixed. Effect: routing.
 
 **Found by** a reading of the project's own records, KN46.
 
@@ -8,6 +8,8 @@ Bug KN46. Open. Effect: routing.
 
 **Cause.** A gateway gets each route from both borders, and [nothing checks](bug-more-specifics-reset-the-gateway.md) that its limits hold what customers may export.
 
-**Until it is fixed.** Give a gateway's `limits.routes` room for its upstream tables, 1,022 routes for each public prefix, and 200 for each Internet customer.
+**Fix.** A gateway's `limits.routes` counts only its routers' routes. Those of the customers are bounded by the operator's `public_prefixes` already. A check at apply would not do, as gateways serve other sites' customers too.
 
-**Test.** `tests/interop/test_exports_beyond_a_gateways_limit.py`. No fix has been tried.
+**Test.** `WhatCustomersMayExportDoesNotCountAgainstAGatewaysLimit` in `tests/border/internet_test.cc`; `tests/interop/test_exports_beyond_a_gateways_limit.py`.
+
+**Cost.** Only `memory_mb` now bounds what another vendor's PE sends a gateway. That limit still counts all routes, as it guards the host.

@@ -105,10 +105,6 @@ void Peer::answer_for_excess(PeerContext& context) {
                         !context.usage().is_over_by_host();
   using enum ShedPes::Remedy;
   ShedPes& shed_pes = context.shed_pes;
-  if (!is_reflector() && shed_pes.lets_router_wait(context.table, context.budget)) {
-    overstepped_ = true;
-    return;
-  }
   const ShedPes::Remedy remedy =
       may_shed ? shed_pes.answer(context.now, context.table, context.budget, received_routes(context.table))
                : close;

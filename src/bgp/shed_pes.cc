@@ -16,10 +16,6 @@ uint64_t count_paths(const routing::RemotePes& pes) {
   return paths;
 }
 
-uint64_t routes_of_routers(const routing::Table& table) {
-  return table.routes() - std::min<uint64_t>(count_paths(table.remote_pes()), table.routes());
-}
-
 }  // namespace
 
 ShedPes::Remedy ShedPes::answer(Time now, const routing::Table& table, const Budget& budget,
@@ -36,17 +32,12 @@ ShedPes::Remedy ShedPes::answer(Time now, const routing::Table& table, const Bud
   if (pe->second.accepted_paths != 0) {
     if (!Usage(table, budget).has_room_for(0)) {
       if (all_paths >= uint64_t{routes_of_session} * 3 / 2) return Remedy::close;
-    } else if (routes_of_session + routes_of_routers(table) <= budget.routes) {
+    } else if (routes_of_session <= budget.routes) {
       excess_stands_until = std::min(excess_stands_until, now + kBurstEndsWithin);
       return Remedy::wait;
     }
   }
   return add(now, *pe, all_paths) ? Remedy::shed : Remedy::close;
-}
-
-bool ShedPes::lets_router_wait(const routing::Table& table, const Budget& budget) const {
-  return excess_stands_until != kNever && Usage(table, budget).has_room_for(0) &&
-         routes_of_routers(table) <= budget.routes;
 }
 
 bool ShedPes::add(Time now, const routing::RemotePes::value_type& pe, uint64_t all_paths) {

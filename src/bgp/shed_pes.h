@@ -26,9 +26,6 @@ struct ShedPes {
   enum class Remedy : uint8_t { shed, wait, close };
   Remedy answer(Time now, const routing::Table& table, const Budget& budget, uint32_t routes_of_session);
 
-  // Whether a router's excess may wait for that too.
-  [[nodiscard]] bool lets_router_wait(const routing::Table& table, const Budget& budget) const;
-
   // True once after a PE has left `addresses` early. That is within one slice of work, so it is not saved.
   bool take_pardon() { return std::exchange(has_pardoned_, false); }
 

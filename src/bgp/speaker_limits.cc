@@ -1,6 +1,7 @@
 // Which session goes when the customer is over its limit on routes or memory: the one that holds the excess.
 
 #include "bgp/speaker.h"
+#include "config/remote_pes.h"
 
 namespace perch::bgp {
 namespace {
@@ -16,6 +17,11 @@ constexpr Duration kPatienceOnAFullHost = 3s;
 uint64_t growth_on_a_full_host(uint64_t bytes) { return (256 << 10) + bytes / 32; }
 
 }  // namespace
+
+BackboneRoutes backbone_routes_of(const config::Customer& customer) {
+  if (customer.internet == config::Internet::gateway) return BackboneRoutes::not_at_all;
+  return config::has_partners(customer.vpn) ? BackboneRoutes::apart : BackboneRoutes::with_routers;
+}
 
 void Speaker::set_host_full(bool full) {
   if (!full) return size_when_host_filled_.reset();
@@ -39,6 +45,7 @@ Budget Speaker::budget() const {
   const config::Limits& limits = config_->outline().customer.limits;
   const uint64_t limit = uint64_t{limits.memory_mb} << 20;
   Budget budget{limits.routes, limit, limit / kFreeQueueShare, other_memory_bytes_};
+  budget.backbone_routes = backbone_routes_of(config_->outline().customer);
   if (!size_when_host_filled_) return budget;
   const uint64_t growth = growth_on_a_full_host(*size_when_host_filled_);
   const int64_t ceiling = static_cast<int64_t>(*size_when_host_filled_ + growth) + other_memory_bytes_;
@@ -83,11 +90,13 @@ void Speaker::enforce_limits(PeerContext& context) {
   const Usage usage = context.usage();
   if (context.has_shed || usage.is_over_by_queues() || (usage.is_over() && table_.has_work())) return;
   for (Peer& peer : peers_) {
-    if (peer.take_overstep() && usage.is_over()) return peer.answer_for_excess(context);
+    if (peer.take_overstep() && usage.is_over_for(peer.is_reflector()))
+      return peer.answer_for_excess(context);
   }
   if (!has_unowned_excess_ || peers_.empty()) return;
   const auto share_of = [&](const Peer& peer) -> uint64_t {
-    const uint32_t routes = peer.retired() ? 0 : peer.received_routes(table_);
+    const uint32_t routes =
+        peer.retired() || !usage.is_over_for(peer.is_reflector()) ? 0 : peer.received_routes(table_);
     return routes == 0 || usage.has_room_for(0) ? routes : table_.memory_bytes(peer.id());
   };
   Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
@@ -100,7 +109,9 @@ void Speaker::enforce_limits(PeerContext& context) {
 void Speaker::end_standing_excess(PeerContext& context) {
   if (context.now < shed_pes_.excess_stands_until || context.has_shed || table_.has_work()) return;
   shed_pes_.excess_stands_until = kNever;
-  if (table_.routes() <= context.budget.routes) return;
+  // The routers' excess, if a lower limit has left them one, has waited too.
+  has_unowned_excess_ |= context.usage().is_over_for(/*backbone=*/false);
+  if (table_.backbone_routes() <= context.budget.routes) return;
   const auto worth = [&](const Peer& peer) {
     return std::pair(peer.session().established() != nullptr, peer.received_routes(table_));
   };

@@ -6,18 +6,34 @@
 
 namespace perch::bgp {
 
+// How routes from the backbone count toward the limit on routes, the strictest way first.
+enum class BackboneRoutes : uint8_t {
+  with_routers,  // they are of the customer's own tenant
+  apart,         // its partners must not use up the room of its routers, so each side has the whole limit
+  not_at_all,    // an Internet gateway's, which the customers' public prefixes bound
+};
+BackboneRoutes backbone_routes_of(const config::Customer& customer);
+
 struct Budget {
   uint64_t routes = 0;
   uint64_t memory_bytes = 0;
   uint64_t free_queue_bytes = 0;   // so much of what waits to be sent does not count
   int64_t other_memory_bytes = 0;  // what the sandbox has allocated beyond Table::memory_bytes()
   bool is_cut_by_host = false;     // `memory_bytes` is what a full host allows, and not the customer's limit
+  BackboneRoutes backbone_routes = BackboneRoutes::with_routers;
 };
 
 class Usage {
  public:
   Usage(const routing::Table& table, const Budget& budget)
-      : budget_(budget), routes_(table.routes()), queued_bytes_(table.queued_bytes()) {
+      : budget_(budget),
+        of_routers_(table.routes()),
+        of_backbone_(of_routers_),
+        queued_bytes_(table.queued_bytes()) {
+    if (budget.backbone_routes != BackboneRoutes::with_routers) {
+      of_routers_ -= table.backbone_routes();
+      of_backbone_ = budget.backbone_routes == BackboneRoutes::apart ? table.backbone_routes() : 0;
+    }
     const auto free = static_cast<int64_t>(std::min(queued_bytes_, budget.free_queue_bytes));
     memory_bytes_ =
         std::max<int64_t>(static_cast<int64_t>(table.memory_bytes()) + budget.other_memory_bytes - free, 0);
@@ -26,7 +42,10 @@ class Usage {
   [[nodiscard]] bool has_room_for(uint64_t bytes) const {
     return memory_bytes_ + bytes <= budget_.memory_bytes;
   }
-  [[nodiscard]] bool is_over() const { return routes_ > budget_.routes || !has_room_for(0); }
+  [[nodiscard]] bool is_over() const { return is_over_for(true) || is_over_for(false); }
+  [[nodiscard]] bool is_over_for(bool backbone) const {
+    return (backbone ? of_backbone_ : of_routers_) > budget_.routes || !has_room_for(0);
+  }
   [[nodiscard]] bool is_over_by_host() const { return budget_.is_cut_by_host && !has_room_for(0); }
   // Beyond the customer's own limit.
   [[nodiscard]] uint64_t excess_memory_bytes() const {
@@ -38,13 +57,15 @@ class Usage {
   }
   // It has grown since, beyond a limit, and not by its queues.
   [[nodiscard]] bool has_overstepped_since(const Usage& before) const {
-    return routes_ > std::max(budget_.routes, before.routes_) ||
+    return of_routers_ > std::max(budget_.routes, before.of_routers_) ||
+           of_backbone_ > std::max(budget_.routes, before.of_backbone_) ||
            (memory_bytes_ > std::max(budget_.memory_bytes, before.memory_bytes_) && !is_over_by_queues());
   }
 
  private:
   Budget budget_;
-  uint64_t routes_;
+  uint64_t of_routers_;  // the routes that count against each side
+  uint64_t of_backbone_;
   uint64_t queued_bytes_;
   uint64_t memory_bytes_;
 };

@@ -1,5 +1,7 @@
 #include "routing/importer.h"
 
+#include "routing/state.h"
+
 namespace perch::routing {
 namespace {
 
@@ -11,25 +13,27 @@ bool is_drained(const ImportRules& rules, const KnownPes& pes, Ipv4Address gatew
 
 }  // namespace
 
-Importer::Importer(Paths& paths, const NextHopTracker& next_hops, const KnownPes& pes,
-                   const ImportRules& rules, Family family, SourceId source, AttributesId received,
-                   const Attributes& attributes, std::optional<config::Validity> validity, Cost& spent)
-    : paths_(paths),
-      next_hops_(next_hops),
+Importer::Importer(TableState& table, const ImportRules& rules, Family family, SourceId source,
+                   AttributesId received, const Attributes& attributes,
+                   std::optional<config::Validity> validity)
+    : paths_(table.paths),
+      next_hops_(table.next_hops),
       rules_(rules),
       source_(source),
       received_(received),
       attributes_(attributes),
       validity_(validity.value_or(config::Validity{})),
-      spent_(spent),
-      route_cost_(rules.policy.route_cost(paths[received].bytes().size())) {
+      may_be_invalid_(validity == config::Validity::invalid ||
+                      (validity == config::Validity::unverified && table.revalidation.digest != 0)),
+      spent_(table.spent),
+      route_cost_(rules.policy.route_cost(paths_[received].bytes().size())) {
   spent_ += route_cost_;
   if (const auto kind = verdict_before_policy()) {
     fixed_ = *outcomes_.emplace_back(Outcome{{}, reject(*kind)}).path;
     return;
   }
-  const NextHop next_hop = paths[source].via.next_hop;
-  if (next_hop.is_internet && is_drained(rules, pes, next_hop.address.v4(), family))
+  const NextHop next_hop = paths_[source].via.next_hop;
+  if (next_hop.is_internet && is_drained(rules, table.known_pes, next_hop.address.v4(), family))
     by_drained_gateway_ = reject(Verdict::Kind::unreachable_next_hop);
   narrowed_ = rules.policy.narrow(family, attributes, validity);
   if (!rules.policy.depends_on_prefix(narrowed_)) fixed_ = decide({});
@@ -43,8 +47,7 @@ std::optional<Verdict::Kind> Importer::verdict_before_policy() const {
   if (has_as_loop()) return Verdict::Kind::as_loop;
   if (rules_.first_as && attributes_.as_path.neighbour() != rules_.first_as)
     return Verdict::Kind::wrong_first_as;
-  if (validity_ == config::Validity::invalid &&
-      rules_.origin_validation == config::OriginValidation::reject_invalid)
+  if (may_be_invalid_ && rules_.origin_validation == config::OriginValidation::reject_invalid)
     return Verdict::Kind::invalid_origin;
   if (has_next_hop_in(rules_.lost_next_hops)) return Verdict::Kind::lost_next_hop;
   return std::nullopt;

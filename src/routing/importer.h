@@ -7,13 +7,14 @@
 
 namespace perch::routing {
 
+struct TableState;
+
 // Takes one set of attributes through a peer's import rules, for any number of prefixes of one validity.
 // Those that are not to be validated have none.
 class Importer {
  public:
-  Importer(Paths& paths, const NextHopTracker& next_hops, const KnownPes& pes, const ImportRules& rules,
-           Family family, SourceId source, AttributesId received, const Attributes& attributes,
-           std::optional<config::Validity> validity, Cost& spent);
+  Importer(TableState& table, const ImportRules& rules, Family family, SourceId source, AttributesId received,
+           const Attributes& attributes, std::optional<config::Validity> validity);
 
   // Accepted or filtered. The importer keeps it alive.
   PathId path_for(const Prefix& prefix) {
@@ -45,6 +46,7 @@ class Importer {
   AttributesId received_;
   const Attributes& attributes_;
   config::Validity validity_;
+  bool may_be_invalid_;
   Cost& spent_;
   Cost route_cost_;
   Policy::Terms narrowed_;

@@ -83,6 +83,8 @@ struct Ledger {
   Revalidation revalidation;
   BorderPair border_pair;
   std::vector<TrueUpkeep> true_upkeep;  // one at most, and only in a saved ledger
+  bool has_doubted_origins = false;     // some may be filtered for want of the RPKI data
+  bool has_had_rpki_data = false;
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -98,7 +100,7 @@ struct Ledger {
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
-    archive.advisory(border_pair, true_upkeep);
+    archive.advisory(border_pair, true_upkeep, has_doubted_origins, has_had_rpki_data);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

@@ -71,8 +71,8 @@ void import_again(TableState& table, const std::vector<Outdated>& outdated) {
     const Path path = table.paths[id];
     const PathName name = table.paths[path.source].name();
     const Attributes attributes = table.paths.received(id);
-    Importer importer(table.paths, table.next_hops, table.known_pes, *table.peer(name.peer).rules,
-                      prefix.family(), path.source, path.received, attributes, validity, table.spent);
+    Importer importer(table, *table.peer(name.peer).rules, prefix.family(), path.source, path.received,
+                      attributes, validity);
     writer.put(prefix, name, *table.paths.held_back(importer.path_for(prefix), path.verdict.hold()));
   }
 }
@@ -94,13 +94,17 @@ OriginCheck::OriginCheck(TableState& table, PeerId peer, const Attributes& attri
   if (is_on_) query_ = query_for(rules_, attributes);
 }
 
-Validity OriginCheck::validate(const Prefix& prefix) {
+std::optional<Validity> OriginCheck::validate(const Prefix& prefix) {
   table_.spent += kLookupCost;
   if (table_.validator == nullptr) return last_validity_of(prefix);
   OriginQuery query = query_;
   query.prefix = prefix;
   query.ignores_max_length = query_.ignores_max_length && is_blackholed(prefix);
-  return table_.validator->validate(query);
+  if (const Validity validity = table_.validator->validate(query); validity != Validity::unverified)
+    return validity;
+  const std::optional<Validity> last = last_validity_of(prefix);
+  table_.has_doubted_origins |= last == Validity::unverified;
+  return last;
 }
 
 // Whether a route that asks to be a blackhole would become one if it were valid. The policy may remove the
@@ -113,7 +117,7 @@ bool OriginCheck::is_blackholed(const Prefix& prefix) const {
   return policy.accepts(matched) && carries(attributes_, policy.edit(matched), kBlackhole);
 }
 
-Validity OriginCheck::last_validity_of(const Prefix& prefix) const {
+std::optional<Validity> OriginCheck::last_validity_of(const Prefix& prefix) const {
   const Paths& paths = table_.paths;
   for (const PathId path : paths.paths_of(Entry(table_.entries.get(prefix)))) {
     if (paths.source_of(path).peer != peer_) continue;
@@ -123,9 +127,14 @@ Validity OriginCheck::last_validity_of(const Prefix& prefix) const {
     // It may have been valid only as a blackhole.
     if (verdict.kind == Verdict::Kind::blackholed && query_.ignores_max_length && !is_blackholed(prefix))
       continue;
-    if (last.origin == query_.origin && last.public_origin == query_.public_origin &&
-        last.ignores_max_length == query_.ignores_max_length)
-      return verdict.validity;
+    if (last.origin != query_.origin || last.public_origin != query_.public_origin ||
+        last.ignores_max_length != query_.ignores_max_length)
+      continue;
+    // A route that was in use when validation was turned on waits for the first data, as if it were still
+    // off.
+    if (!table_.has_had_rpki_data && verdict.validity == Validity::unverified && verdict.accepted())
+      return std::nullopt;
+    return verdict.validity;
   }
   return Validity::unverified;
 }

@@ -3,6 +3,9 @@
 // Each path keeps the validity that it was last given. While there is no RPKI data it keeps that too, also if
 // its peer sends it again with the same origin. When the data changes, a walk asks again for every path and
 // imports those anew whose answer differs. See journal/origin-validation.md.
+//
+// A table that has left its data behind on another host goes on being given a digest, and `unverified`
+// for every answer. That data may forbid a new route, so `reject_invalid` filters it.
 
 #include "routing/state.h"
 
@@ -17,13 +20,13 @@ class OriginCheck {
   OriginCheck(TableState& table, PeerId peer, const Attributes& attributes);
 
   std::optional<config::Validity> validity_of(const Prefix& prefix) {
-    return is_on_ && is_validated(rules_, prefix) ? std::optional(validate(prefix)) : std::nullopt;
+    return is_on_ && is_validated(rules_, prefix) ? validate(prefix) : std::nullopt;
   }
 
  private:
-  config::Validity validate(const Prefix& prefix);
+  std::optional<config::Validity> validate(const Prefix& prefix);
   [[nodiscard]] bool is_blackholed(const Prefix& prefix) const;
-  [[nodiscard]] config::Validity last_validity_of(const Prefix& prefix) const;
+  [[nodiscard]] std::optional<config::Validity> last_validity_of(const Prefix& prefix) const;
 
   TableState& table_;
   PeerId peer_;

@@ -58,6 +58,8 @@ std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
     case Verdict::Kind::wrong_first_as:
       return "its AS path does not begin with the neighbour's AS";
     case Verdict::Kind::invalid_origin:
+      if (verdict.validity == config::Validity::unverified)
+        return "the sandbox has moved to a host with no RPKI data";
       return "RPKI invalid: no ROA allows this origin and length";
     case Verdict::Kind::lost_next_hop:
       if (verdict.hold() != 0) return "the other border's word on this route may be newer";

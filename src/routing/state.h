@@ -18,6 +18,7 @@ struct TableState : Ledger {
   Feeds feeds;
   bool feeds_by_attributes = true;
   uint64_t routes = 0;              // the sum of the peers' tallies
+  uint64_t backbone_routes = 0;     // of those
   uint64_t backlogs = 0;            // the sum of their backlogs' sizes, and of their early prefixes
   uint64_t pinned_by_backlogs = 0;  // the most that their paths can take
   RemotePes remote_pes;

@@ -171,9 +171,7 @@ size_t Table::announce(PeerId id, const Via& via, const Attributes& attributes,
   return take_within(*state_, until, prefixes, [&](const Prefix& prefix) {
     const auto validity = origin.validity_of(prefix);
     std::optional<Importer>& importer = importers[validity ? raw(*validity) + 1 : 0];
-    if (!importer)
-      importer.emplace(paths, state_->next_hops, state_->known_pes, *peer.rules, family, *source, *received,
-                       attributes, validity, state_->spent);
+    if (!importer) importer.emplace(*state_, *peer.rules, family, *source, *received, attributes, validity);
     const bool is_specific = via.next_hop.is_internet && prefix.length != 0;
     state_->rechecks.is_enabled |= is_specific;
     const bool is_filtered = is_specific && is_inside_vpn(*state_, prefix);
@@ -271,8 +269,12 @@ void Table::set_validator(OriginValidator* validator) { state_->validator = vali
 void Table::set_rpki_digest(uint64_t digest) {
   Revalidation& walk = state_->revalidation;
   if (digest == walk.digest) return;
+  state_->has_had_rpki_data = true;
   walk = digest == 0 ? Revalidation{}
                      : Revalidation{digest, walk.position.value_or(Prefix{}), walk.position.has_value()};
+  if (!std::exchange(state_->has_doubted_origins, false)) return;
+  for (Peer& peer : state_->peers) peer.revisit |= peer.rules->validates_origins();
+  request_revisit(*state_);
 }
 
 uint64_t Table::rpki_digest() const { return state_->revalidation.digest; }
@@ -391,6 +393,7 @@ void Table::tidy() {
 
 void TableState::count_next_hop(const Via& via, int64_t received, int64_t accepted) {
   if (via.next_hop.kind != NextHop::Kind::backbone || received == 0) return;
+  backbone_routes += received;
   if (via.unusable != Unusable::no && via.unusable != kStandInMark) return;
   const Ipv4Address address = via.next_hop.address.v4();
   const auto place = remote_pes.try_emplace(address).first;
@@ -523,6 +526,8 @@ void Table::set_time(Time now) { state_->known_pes.set_time(now); }
 uint64_t Table::prefixes() const { return state_->entries.size(); }
 
 uint64_t Table::routes() const { return state_->routes; }
+
+uint64_t Table::backbone_routes() const { return state_->backbone_routes; }
 
 uint64_t Table::allocated_bytes() const {
   const TableState& table = *state_;

@@ -214,7 +214,8 @@ class Table {
   [[nodiscard]] std::vector<Ipv4Address> gateways_in_service(Family family) const;
   [[nodiscard]] std::span<const NextHop> default_route(Family family) const;
   [[nodiscard]] uint64_t prefixes() const;
-  [[nodiscard]] uint64_t routes() const;  // paths from peers, filtered ones included
+  [[nodiscard]] uint64_t routes() const;           // paths from peers, filtered ones included
+  [[nodiscard]] uint64_t backbone_routes() const;  // those of them that lead to other PEs
 
   // Worked out from what is held, not from how, so that it is equal in every copy. Takes constant time.
   [[nodiscard]] uint64_t memory_bytes() const;

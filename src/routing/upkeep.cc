@@ -179,8 +179,7 @@ Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
   const Held<SourceId> source =
       resolve_indirect(table, from.via) || stands_in ? paths.intern(from) : paths.hold(path.source);
   const auto validity = OriginCheck(table, from.peer, attributes).validity_of(prefix);
-  Importer importer(paths, table.next_hops, table.known_pes, *peer.rules, prefix.family(), *source, *received,
-                    attributes, validity, table.spent);
+  Importer importer(table, *peer.rules, prefix.family(), *source, *received, attributes, validity);
   const bool is_filtered = from.via.next_hop.is_internet && is_inside_vpn(table, prefix);
   return paths.hold(is_filtered ? importer.path_inside_vpn() : importer.path_for(prefix));
 }

@@ -80,6 +80,7 @@ uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
 
 uint32_t Sandbox::State::journal_and_apply(Time now, const Input& input, Output out) {
   const Time time = clock(now);
+  if (rpki != nullptr && rpki->vrps) misses_vrps_until = {};
   journal.add(control.progress(), time, input);
   const uint32_t backbone_prefixes = apply(time, input, out);
   forwarder.release_waiting(time, out.frames);
@@ -90,7 +91,7 @@ uint32_t Sandbox::State::work_and_validate(Time now, input::Work work, Output ou
   const Time time = clock(now);
   const Progress before = control.progress();
   VerdictRecorder recorder(*vrps());
-  work.rpki_digest = vrps()->digest();
+  misses_vrps_until = {};
   const uint32_t backbone_prefixes = apply(time, work, out, &recorder);
   work.verdicts = std::move(recorder).finish();
   journal.add(before, time, std::move(work));
@@ -154,19 +155,24 @@ uint32_t Sandbox::work(Time now, uint32_t backbone_allowance, Output out, bool r
                     uint64_t{config().outline().customer.limits.memory_mb} << 20;
   const input::Work work{.backbone_allowance = backbone_allowance,
                          .memory_kb = static_cast<uint32_t>(memory_bytes >> 10),
-                         .feeds_by_attributes = room_for_feeds};
+                         .feeds_by_attributes = room_for_feeds,
+                         .rpki_digest = state_->rpki_digest()};
   return state_->vrps() != nullptr ? state_->work_and_validate(now, work, out)
                                    : state_->journal_and_apply(now, work, out);
 }
 
 bool Sandbox::has_work(bool with_backbone_allowance) const {
   if (state_->needs_vrps() && state_->rpki->is_loading) return false;
-  const rpki::VrpTable* vrps = state_->vrps();
-  if (state_->control.table().rpki_digest() != (vrps != nullptr ? vrps->digest() : 0)) return true;
+  if (state_->control.table().rpki_digest() != state_->rpki_digest()) return true;
   return state_->control.with_bgp([&](const auto& bgp) { return bgp.has_work(with_backbone_allowance); });
 }
 
-void Sandbox::use_rpki(const rpki::Snapshot& snapshot) { state_->rpki = &snapshot; }
+void Sandbox::use_rpki(const rpki::Snapshot& snapshot) {
+  // The last host's data would have lasted so long by default (RFC 8210, 6).
+  constexpr Duration kDataLasts = 2h;
+  state_->rpki = &snapshot;
+  state_->misses_vrps_until = state_->control.progress().time + kDataLasts;
+}
 
 void Sandbox::resume(Time now, Duration outage, Output out) {
   state_->forget_packets_passed_on();

@@ -26,6 +26,12 @@ struct Sandbox::State {
   // The host's, if this sandbox needs them.
   [[nodiscard]] const rpki::VrpTable* vrps() const { return needs_vrps() ? rpki->vrps.get() : nullptr; }
   [[nodiscard]] bool needs_vrps() const { return rpki != nullptr && control.config()->validates_origins(); }
+  // Of the host's data. One stands for any that the sandbox has left behind; see routing/origin_validation.h.
+  [[nodiscard]] uint64_t rpki_digest() const {
+    if (vrps() != nullptr) return vrps()->digest();
+    const bool misses_them = needs_vrps() && control.progress().time < misses_vrps_until;
+    return misses_them && control.table().rpki_digest() != 0 ? 1 : 0;
+  }
 
   // Outside a handover that has ended here, another copy may have sent them.
   void forget_packets_passed_on() {
@@ -38,6 +44,7 @@ struct Sandbox::State {
   forwarding::Forwarder forwarder;
   JournalWriter journal;
   const rpki::Snapshot* rpki = nullptr;
+  Time misses_vrps_until{};
   bool diverged = false;
   bool has_packets_passed_on = false;  // the forwarder's waiting packets are at other copies too
 };

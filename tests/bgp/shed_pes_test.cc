@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -66,7 +65,6 @@ TEST_F(SharedService, KeepsASmallPartnerThatIsMostlyFiltered) {
 }
 
 TEST_F(SharedService, KeepsItsOwnRouterThoughAPartnerHasFilledTheTable) {
-  const KnownBug bug("GD2b", "resets");
   announce_from(kFlorist, many_prefixes(49));
   ce(1).announce("203.0.113.0/24");
   run_for(1s);
@@ -75,7 +73,10 @@ TEST_F(SharedService, KeepsItsOwnRouterThoughAPartnerHasFilledTheTable) {
 
 TEST_F(SharedService, ClosesItsOwnRouterIfThatLeaks) {
   announce_from(kBank, many_prefixes(40));
-  ce(1).announce(many_prefixes(30), via_ases({ce(1).open.asn}));
+  ce(1).announce(many_prefixes(100), via_ases({ce(1).open.asn}));
+  run_for(3s);
+  EXPECT_EQ(speaker().resets(), 0U);
+  ce(1).announce("203.0.113.0/24");
   run_for(1s);
   EXPECT_EQ(peer(ce(1))["resets"], 1);
   EXPECT_TRUE(ce(0).has(kBanksPrefix));

@@ -12,7 +12,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN46", "the gateway has closed a session")
 @pytest.mark.parametrize("subnets", [256, 100], ids=["all", "control"])
 def test_what_a_customer_may_export_costs_the_gateway_no_session(world, subnets):
     with closing(Backbone(world, Bird, hosts=4, hold_s=30)) as net:

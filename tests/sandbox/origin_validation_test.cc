@@ -3,7 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "net/vpn.h"
 #include "rpki/source.h"
 
@@ -108,19 +107,58 @@ TEST_F(Origins, KeepTheirVerdictsOnAHostWithNoData) {
   const Prefix added = Vpn::route(1, kRoutes);
   configure(vpn().branch(1), [&](config::Customer& customer) { customer.static_routes.push_back({added}); });
   EXPECT_EQ(path(added)["rpki"], "unverified");
-  EXPECT_EQ(passed_on(), 2);
+  EXPECT_EQ(path(added)["reason"], "the sandbox has moved to a host with no RPKI data");
+  EXPECT_EQ(passed_on(), 1);
+  vpn().run_for(119min);
+  EXPECT_EQ(passed_on(), 1);
+  vpn().run_for(2min);
+  EXPECT_EQ(passed_on(), 2) << "the data would have expired by now";
   set_data(roa_for(kStranger));
   EXPECT_EQ(passed_on(), 0);
 }
 
 TEST_F(Origins, ThatTheLastDataForbadeAreNotAcceptedAfreshOnAHostWithNoData) {
-  const KnownBug bug("KN40", "an invalid route is passed on");
   start(roa_for(kStranger));
   move_to_host_with({});
   ASSERT_EQ(passed_on(), 0);
   configure(vpn().branch(1),
             [](config::Customer& customer) { customer.static_routes.push_back({Vpn::route(1, kRoutes)}); });
   EXPECT_EQ(passed_on(), 0) << "an invalid route is passed on";
+}
+
+TEST_F(Origins, ThatWereDoubtedAreAcceptedOnceTheSameDataReachesTheNewHost) {
+  start(roa_for(kFirstBranch));
+  move_to_host_with({});
+  configure(vpn().branch(1),
+            [](config::Customer& customer) { customer.static_routes.push_back({Vpn::route(1, kRoutes)}); });
+  ASSERT_EQ(passed_on(), kRoutes);
+  set_data(roa_for(kFirstBranch));
+  EXPECT_EQ(passed_on(), kRoutes + 1);
+}
+
+TEST_F(Origins, AreAcceptedAsUnverifiedOnceTheDataHasExpired) {
+  start(roa_for(kStranger));
+  set_data({});
+  configure(vpn().branch(1),
+            [](config::Customer& customer) { customer.static_routes.push_back({Vpn::route(1, kRoutes)}); });
+  EXPECT_EQ(path(Vpn::route(1, kRoutes))["rpki"], "unverified");
+  EXPECT_EQ(passed_on(), 1);
+}
+
+TEST_F(Origins, ThatAreInUseAreNotRejectedWhileTheFirstDataIsOnItsWay) {
+  start({}, OriginValidation::off);
+  ASSERT_EQ(passed_on(), kRoutes);
+  configure(west(), [](config::Customer& customer) {
+    customer.policies[0].terms = {
+        {.match = {.rpki = config::Validity::unverified}, .action = config::Action::reject}, {}};
+    for (config::Neighbour& neighbour : customer.neighbours)
+      neighbour.origin_validation = OriginValidation::reject_invalid;
+  });
+  configure(vpn().branch(1),
+            [](config::Customer& customer) { customer.static_routes.push_back({Vpn::route(1, kRoutes)}); });
+  EXPECT_EQ(passed_on(), kRoutes);
+  set_data(roa_for(kStranger));
+  EXPECT_EQ(passed_on(), 0);
 }
 
 TEST_F(Origins, WaitForTheFirstDataOfAHostThatHasJustStarted) {
