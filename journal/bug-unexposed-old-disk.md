@@ -20,7 +20,7 @@ in both, and must act alike. In the second only a minority is lost, so they must
 without the write. A design escapes only by waiting for all three, for each write or at each start, or with a witness outside their disks.
 
 **What that does not prove.** If a host or I/O node still runs the write, the histories differ, and a design could wait for A:
-[that is open](bug-nodes-expose-the-old-disk.md). Nor need the write be destroyed: when A returns, [its log is set aside](bug-two-leaders-after-an-old-disk.md)
+[it now does](bug-nodes-expose-the-old-disk.md). Nor need the write be destroyed: when A returns, [its log is set aside](bug-two-leaders-after-an-old-disk.md)
 and kept. And with four controllers two majorities share two disks, so one old disk could hide nothing.
 
 **Tests.** `tests/daemon/standing_test.cc`; `tests/daemon/test_unexposed_old_disk.py` has both cases.

@@ -61,9 +61,8 @@ Eight of that file's nine tests fail without this change; the ninth is of rollba
 
 ## Limits
 
-- An I/O node that neither etcd, the backup nor any node that is heard names cannot be waited for. If it is cut off from
-  the controllers together with its standby and both hosts of a customer, that customer can have two owners until it is
-  heard. So take a backup after adding an I/O node.
+- An I/O node that neither etcd, the backup nor any node that is heard names cannot be waited for. So
+  [every node keeps their roster](bug-restore-misses-a-new-gate.md).
 - Epochs have 32 bits, which gives 428 eras of five million terms for each customer. Customer ids skip only 10,000 past the
   highest that etcd or any reporting node knows.
 - A customer that returns to older config does so although an owner had acted on newer. Promise 1 is for a minority of disks.

@@ -54,6 +54,7 @@ bool is_blackholed_host(const Prefix& prefix, Bytes attributes) {
 // not its VPN is.
 Buffer retarget(const config::Router& config, Bytes attributes, std::vector<ExtendedCommunity> communities) {
   const Ipv4Address own = config.customer.identity.address.value_or(Ipv4Address{});
+  if (!is_gateway(config)) communities.push_back(holder_mark(config.customer.tenant_or_name()));
   Buffer result;
   for (Reader in(attributes); !in.empty();) {
     const Attribute attribute = read_attribute(in);

@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
+#include "base/random.h"
+
 namespace perch::bgp {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr config::ExtendedType kNameType{0xc051};
 constexpr config::ExtendedType kSharingType{0xc052};
 constexpr uint64_t kWithPartners = 1;
 constexpr uint64_t kAsExtranet = 2;
+constexpr uint64_t kHolder = 4;
 
 // After the type comes one byte, the head, and then the body.
 constexpr int kBodyBits = TenantMark::kDigestBits;
@@ -41,6 +44,17 @@ std::string name_in(const std::array<uint64_t, kMaxNameParts>& parts) {
 }
 
 }  // namespace
+
+// Sites of every release must compute it alike.
+ExtendedCommunity holder_mark(std::string_view tenant) {
+  uint64_t digest = 0;
+  for (const char c : tenant) digest = mix(digest + static_cast<uint8_t>(c));
+  return community_of(kSharingType, kHolder, digest >> (64 - kBodyBits));
+}
+
+bool is_holder_mark(ExtendedCommunity community) {
+  return type_of(community) == kSharingType && head_of(community) == kHolder;
+}
 
 bool is_part_of_tenant_mark(ExtendedCommunity community) {
   return type_of(community) == kNameType || type_of(community) == kSharingType;

@@ -6,6 +6,7 @@
 //
 //   c0 51 INDEX TEXT    five characters of the tenant's name, padded with zeros; INDEX counts from 0
 //   c0 52 FLAGS DIGEST  a target is shared: FLAGS has 1 if with a partner, and 2 if as an extranet
+//   c0 52 04 DIGEST     of the tenant of a public route, which names none, as any may import it
 
 #include "routing/attributes.h"
 #include "routing/tenancy.h"
@@ -18,6 +19,9 @@ void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attri
 // Removes the mark, which is then kept with the next hop: customers can list their routes' attributes, and
 // equal routes of different sandboxes share them.
 routing::TenantMark take_tenant_mark(routing::Attributes& attributes);
+
+config::ExtendedCommunity holder_mark(std::string_view tenant);
+bool is_holder_mark(config::ExtendedCommunity community);
 
 bool is_part_of_tenant_mark(config::ExtendedCommunity community);
 size_t tenant_mark_bytes(const routing::Attributes& attributes);

@@ -106,8 +106,25 @@ bool Rib::is_imported(const Targets& targets) const {
   return std::ranges::any_of(targets, [&](Target target) { return imported_.contains(target); });
 }
 
+void Rib::watch(std::optional<Target> target) {
+  const std::optional<Target> former = std::exchange(watched_, target);
+  if (former == target) return;
+  if (target) on_first_import(*target);
+  if (!former) return;
+  if (const TargetUse* use = targets_.find(*former); use != nullptr && use->clients != 0) return;
+  imported_.erase(*former);
+  news_.imports.emplace_back(*former, false);
+}
+
+void Rib::visit_watched(TableKey from, absl::FunctionRef<bool(TableKey, const RdTable&)> visitor) const {
+  const TargetUse* use = watched_ ? targets_.find(*watched_) : nullptr;
+  if (use == nullptr) return;
+  auto next = use->tables.lower_bound(from);
+  while (next != use->tables.end() && visitor(*next, *routes_of(*next))) ++next;
+}
+
 void Rib::on_first_import(Target target) {
-  imported_.insert(target);
+  if (!imported_.insert(target)) return;
   news_.imports.emplace_back(target, true);
   for (const Ipv4Address address : discarding_) {
     Peer& peer = peers_.at(address);
@@ -118,6 +135,7 @@ void Rib::on_first_import(Target target) {
 }
 
 void Rib::on_last_import(Ipv4Address client, Target target) {
+  if (target == watched_) return;
   imported_.erase(target);
   news_.imports.emplace_back(target, false);
   add_walk(client, {.task = Task::discard_unimported, .tables = tables_with(target)});

@@ -66,6 +66,10 @@ class Rib {
   // These are counted: a target is wanted until it has been removed as often as it was added.
   void add_interest(Ipv4Address peer, Target target);
   void remove_interest(Ipv4Address peer, Target target);
+  // This one is imported even if no client wants it.
+  void watch(std::optional<Target> target);
+  // As visit_tables(), those that have it.
+  void visit_watched(TableKey from, absl::FunctionRef<bool(TableKey, const RdTable&)> visitor) const;
   [[nodiscard]] const PagedSet<Target>& imported_targets() const {
     return imported_;
   }  // that any client wants
@@ -176,7 +180,7 @@ class Rib {
     if constexpr (Archive::kLoading) {
       std::vector<TableKey> feigned;
       common_fields(archive);
-      archive.advisory(feigned);
+      archive.advisory(feigned, watched_);
       for (const TableKey key : feigned) sweeps_.erase(key);
       archive.require(archive.ok() && finish_loading());
     } else {
@@ -185,7 +189,7 @@ class Rib {
       walked.release_held();
       const std::vector<TableKey> feigned = walked.feign_sweeps();
       walked.common_fields(archive);
-      archive.advisory(feigned);
+      archive.advisory(feigned, watched_);
     }
   }
 
@@ -203,6 +207,7 @@ class Rib {
     void fields(Archive& archive) {
       archive(rib.walks_, rib.last_walker_, rib.narrowing_, rib.counts_, rib.imported_);
       rib.common_fields(archive);
+      archive.advisory(rib.watched_);
     }
   };
 
@@ -363,6 +368,7 @@ class Rib {
   PagedMap<Ipv4Address, Peer> peers_;
   PagedMap<Target, TargetUse> targets_;
   PagedSet<Target> imported_;
+  std::optional<Target> watched_;
   std::set<Ipv4Address> discarding_;           // the peers with discarded targets
   PagedMap<Ipv4Address, RouteCounts> counts_;  // these two outlast a peer that is removed
   PagedMap<Ipv4Address, Walks> walks_;

@@ -62,6 +62,7 @@ bool Rib::finish_loading() {
   if (open_links() != 0 || !fits({})) return false;
   counts_.clear();
   imported_.clear();
+  if (watched_) imported_.insert(*watched_);
   for (const auto& [key, table] : tables_) count_routes(table.routes.tally(), 1);
   for (const auto& [target, use] : targets_) {
     if (use.clients != 0) imported_.insert(target);

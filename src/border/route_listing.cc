@@ -1,5 +1,7 @@
 #include "border/route_listing.h"
 
+#include "bgp/attribute.h"
+#include "bgp/tenant_mark.h"
 #include "bgp/update.h"
 #include "bgp/update_writer.h"
 
@@ -61,6 +63,40 @@ RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
       }
       cost += kSkippedRouteCost;
       if (is_wanted(prefix)) add(key, table, prefix);
+      return true;
+    });
+  });
+  return listing;
+}
+
+ClaimListing list_claims(const Rib& rib, RoutePosition from, size_t most_claims, const Prefix& space) {
+  ClaimListing listing;
+  Cost cost = 0;
+  const auto add = [&](const RdTable& table, const Prefix& prefix) {
+    const Record best = table.records_of(prefix).front();
+    cost += kReadRouteCost;
+    if (table.source(best.source).kind.from_client) return;
+    const Path path = table.path_of(best);
+    cost += path.attributes.size();
+    for (Reader list(bgp::find_attribute(path.attributes, bgp::AttributeType::extended_communities));
+         !list.empty();) {
+      const config::ExtendedCommunity community{list.u64()};
+      if (bgp::is_holder_mark(community)) return listing.claims.push_back({prefix, path.next_hop, community});
+    }
+  };
+  const TableKey first{from.rd, from.prefix.family()};
+  rib.visit_watched(first, [&](TableKey key, const RdTable& table) {
+    const auto has_room_at = [&](const Prefix& prefix) {
+      if (listing.claims.size() >= most_claims || cost >= kSliceCost) listing.next = {key.rd, prefix};
+      return !listing.next;
+    };
+    const Prefix start = key == first ? from.prefix : Prefix{{key.family}};
+    cost += kReadRouteCost;
+    if (!has_room_at(start)) return false;
+    return key.family != space.family() || table.visit_prefixes(start, [&](const Prefix& prefix) {
+      if (!has_room_at(prefix)) return false;
+      cost += kSkippedRouteCost;
+      if (space.contains(prefix) || prefix.contains(space)) add(table, prefix);
       return true;
     });
   });

@@ -24,4 +24,19 @@ RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
                          std::optional<IpAddress> peer, bool as_advertised,
                          absl::FunctionRef<bool(const Prefix&)> is_wanted);
 
+// A public route from another site, and the bgp::holder_mark() of its tenant.
+struct Claim {
+  Prefix prefix;
+  Ipv4Address next_hop;
+  config::ExtendedCommunity holder{};
+};
+
+struct ClaimListing {
+  std::vector<Claim> claims;
+  std::optional<RoutePosition> next;
+};
+
+// One slice, of those that overlap `space`.
+ClaimListing list_claims(const Rib& rib, RoutePosition from, size_t most_claims, const Prefix& space);
+
 }  // namespace perch::border

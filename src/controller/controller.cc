@@ -206,6 +206,8 @@ class Controller::State {
     });
     if (earlier != callers_.end()) hang_up(earlier->first);
     callers_[stream] = {hello, network_.now()};
+    if (hello.has_committed() && hello.solo_for() == 0 && options_.on_testimony)
+      options_.on_testimony(hello.process().node(), hello.committed());
     if (leader_) leader_->greet(stream, hello);
     if (!ledger_ && hello.role() != proto::ROLE_CONTROLLER) name_leader(stream, election_.other_leader());
     if (leader_ && hello.role() == proto::ROLE_CONTROLLER) greet_follower(stream, hello);
@@ -283,6 +285,7 @@ class Controller::State {
     end_relays();
     generation_ = victory.leader.generation;
     ledger_.emplace(store_, victory.leader, victory.revision, network_.now());
+    ledger_->locate_by(options_.locate_in_log);
     store_.read(keys::kState, [this, generation = generation_, victory](Result<Listing> listing) {
       if (!ledger_ || generation != generation_) return;
       const LongStep step(*ledger_);

@@ -111,6 +111,7 @@ void Leader::greet(runtime::StreamId stream, const proto::Hello& hello) {
     lead.mutable_pace()->set_wants_all(may_lack_entries_of(*node, cell));
     if (!cell.fleet.warming(cell.now())) lead.set_memory_share_bytes(node->memory_share.value_or(0));
   }
+  if (node && node->stream == stream) roster_.tell(stream, lead);
   // The nodes' rounds begin at different ticks.
   lead.mutable_pace()->set_round(
       static_cast<uint32_t>((ticks_ + incarnation % kTicksPerSweep) / kTicksPerSweep));
@@ -204,6 +205,7 @@ Node* Leader::admit(runtime::StreamId stream, const proto::Hello& hello) {
 
 void Leader::on_closed(runtime::StreamId stream, runtime::CloseReason reason) {
   probes_.on_closed(stream, reason);
+  roster_.on_closed(stream);
   for (auto& [name, node] : cell.fleet.nodes()) {
     if (node.stream != stream) continue;
     cell.fleet.disconnect(node);
@@ -271,6 +273,7 @@ void Leader::tick(Time now) {
   send_switches(cell);
   if (now >= lead_at_) {
     lead_at_ = now + kLeadInterval - kTick / 2;
+    roster_.review();
     for (const auto& [stream, caller] : callers_) greet(stream, caller.hello);
   }
   if (cell.fleet.warming(now)) return;

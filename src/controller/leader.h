@@ -9,6 +9,7 @@
 #include "controller/site/outages.h"
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
+#include "controller/site/roster.h"
 
 namespace perch::controller {
 
@@ -43,6 +44,7 @@ class Leader : public LeaderState {
   Balance balance_{cell};
   Sweep sweep_{cell, options.resync_s};
   RecoveryBudget budget_;
+  Roster roster_{cell};
   Totals stored_totals_;
   std::map<std::string, Incarnation> cloned_;  // as last logged
   std::map<std::string, std::pair<Incarnation, Time>>

@@ -74,6 +74,10 @@ Result<> append_to_file(const std::filesystem::path& file, std::string_view text
   return write_in_place(file, O_APPEND, text);
 }
 
+Result<> overwrite_start_of_file(const std::filesystem::path& file, std::string_view text) {
+  return write_in_place(file, 0, text);
+}
+
 Result<Descriptor> claim_folder(const std::filesystem::path& folder) {
   std::error_code error;
   std::filesystem::create_directories(folder, error);

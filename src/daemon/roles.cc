@@ -18,6 +18,7 @@
 #include "daemon/etcd/supervisor.h"
 #include "daemon/memory_pools.h"
 #include "daemon/metrics_server.h"
+#include "daemon/notes_file.h"
 #include "daemon/power_hook.h"
 #include "daemon/revocation_watch.h"
 #include "daemon/rpki_source.h"
@@ -27,6 +28,7 @@
 #include "host/host.h"
 #include "io/io_node.h"
 #include "offload/offload.h"
+#include "proto/control.pb.h"
 #include "runtime/event_loop.h"
 #include "runtime/system.h"
 #include "version/build_name.h"
@@ -141,7 +143,8 @@ node::Settings settings_for(const NodeConfig& config, Incarnation incarnation) {
           .introducer = config.credentials,
           .certificate_ends_at = certificate_ends_at(config),
           .build = build_name(),
-          .capacity_pps = config.capacity_pps};
+          .capacity_pps = config.capacity_pps,
+          .notebook = config.solo_for == CustomerId{} ? open_notes_beside(config.file) : nullptr};
 }
 
 bool is_clock_synchronised() {
@@ -255,7 +258,22 @@ struct EtcdState {
   std::function<etcd::Standing()> standing;
   std::function<etcd::Warnings()> warnings = [] { return etcd::Warnings(); };
   etcd::Safeguards safeguards;
+  etcd::Supervisor* supervisor = nullptr;
 };
+
+void take_nodes_for_witnesses(etcd::Supervisor& supervisor, controller::Options& options) {
+  options.locate_in_log = [&supervisor](int64_t revision, proto::LogPosition& position) {
+    const auto testimony = supervisor.testimony_for(revision);
+    if (!testimony) return false;
+    position.set_cluster(testimony->cluster);
+    position.set_term(testimony->committed.first);
+    position.set_index(testimony->committed.second);
+    return true;
+  };
+  options.on_testimony = [&supervisor](const std::string& node, const proto::LogPosition& position) {
+    supervisor.hear(node, {position.cluster(), {position.term(), position.index()}});
+  };
+}
 
 Result<> run_controller(const NodeConfig& config, Incarnation incarnation, EventLoop& loop,
                         const EtcdState& state) {
@@ -268,6 +286,7 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   options.is_voting = [&] { return state.standing().state == etcd::State::voting; };
   options.etcd_problem = [&] { return state.standing().reason; };
   options.etcd_warnings = state.warnings;
+  if (state.supervisor != nullptr) take_nodes_for_witnesses(*state.supervisor, options);
   if (config.credentials) {
     const auto files = open_token_files(config);
     if (!files) return files.error();
@@ -319,7 +338,8 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
   return run_controller(config, incarnation, loop,
                         {.may_use = may_use,
                          .standing = [&] { return (*supervisor)->standing(); },
-                         .safeguards = {.is_durable = is_durable}});
+                         .safeguards = {.is_durable = is_durable},
+                         .supervisor = supervisor->get()});
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "node/controller_link.h"
 
+#include "node/notebook.h"
+
 namespace perch::node {
 namespace {
 
@@ -39,10 +41,14 @@ void update_outage(Time now, proto::Assign& order) {
 }  // namespace
 
 ControllerLink::ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers,
-                               runtime::Network& network)
-    : network_(network) {
+                               runtime::Network& network, std::shared_ptr<Notebook> notebook)
+    : network_(network), notebook_(std::move(notebook)) {
   *hello_.mutable_hello() = std::move(hello);
   for (const Endpoint endpoint : controllers) controllers_.push_back({endpoint});
+  if (proto::Notes notes; notebook_ && notes.ParseFromString(notebook_->read())) {
+    roster_ = notes.roster();
+    *hello_.mutable_hello()->mutable_revoked_tokens() = notes.revoked_tokens();
+  }
 }
 
 ControllerLink::~ControllerLink() {
@@ -73,11 +79,16 @@ std::optional<proto::FromController> ControllerLink::on_message(runtime::StreamI
     new_leader_ |= stream != leader_ || parsed.lead().generation() > generation_;
     generation_ = parsed.lead().generation();
     hello_.mutable_hello()->set_era_id(parsed.lead().era_id());
-    remember_revocations(parsed.lead());
+    remember(parsed.lead());
     lead_sent_at_ns_ = parsed.lead().sent_at_ns();
     leader_ = stream;
   }
   if (stream != leader_) return std::nullopt;
+  if (parsed.has_committed()) {
+    *hello_.mutable_hello()->mutable_committed() = parsed.committed();
+  } else if (parsed.has_lead()) {
+    hello_.mutable_hello()->clear_committed();  // this leader may be of another history
+  }
   if (silent_ticks_ >= kTicksUntilRefresh * patience_) patience_ = std::min(2 * patience_, kMostPatience);
   silent_ticks_ = 0;
   if (parsed.has_report_request()) lead_sent_at_ns_ = parsed.report_request().sent_at_ns();
@@ -93,15 +104,24 @@ void ControllerLink::learn_of(Ipv4Address address) {
     controllers_.push_back({endpoint});
 }
 
-// Also those that a later leader leaves out, since it may have lost them.
-void ControllerLink::remember_revocations(const proto::Lead& lead) {
+// Also the revocations that a later leader leaves out, since it may have lost them.
+void ControllerLink::remember(const proto::Lead& lead) {
   auto& known = *hello_.mutable_hello()->mutable_revoked_tokens();  // in order
+  const int known_before = known.size();
   for (const uint64_t token : lead.revoked_tokens()) {
     const auto place = std::lower_bound(known.begin(), known.end(), token) - known.begin();
     if (place < known.size() && known[static_cast<int>(place)] == token) continue;
     known.Add(token);
     std::rotate(known.begin() + place, known.end() - 1, known.end());
   }
+  const bool is_new_roster =
+      lead.has_roster() && lead.roster().SerializeAsString() != roster_.SerializeAsString();
+  if (is_new_roster) roster_ = lead.roster();
+  if (!notebook_ || (!is_new_roster && known.size() == known_before)) return;
+  proto::Notes notes;
+  *notes.mutable_roster() = roster_;
+  *notes.mutable_revoked_tokens() = known;
+  notebook_->write(notes.SerializeAsString());
 }
 
 ControllerLink::Controller& ControllerLink::controller_at(runtime::StreamId stream) {
@@ -183,7 +203,10 @@ void ControllerLink::send(const proto::FromNode& message) {
 void ControllerLink::send_report(proto::Report report) {
   report.set_sent_at_ns(network_.now().time_since_epoch() / 1ns);
   report.set_lead_sent_at_ns(lead_sent_at_ns_);
-  if (report.complete()) report.set_running_for_s(static_cast<uint32_t>((network_.now() - started_at_) / 1s));
+  if (report.complete()) {
+    report.set_running_for_s(static_cast<uint32_t>((network_.now() - started_at_) / 1s));
+    report.mutable_io_nodes()->MergeFrom(roster_.io_nodes());
+  }
   proto::FromNode message;
   *message.mutable_report() = std::move(report);
   send(message);

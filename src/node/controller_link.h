@@ -10,7 +10,8 @@ namespace perch::node {
 // stays silent, the followers are asked in turn to relay theirs to it (controller/relays.h).
 class ControllerLink {
  public:
-  ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers, runtime::Network& network);
+  ControllerLink(proto::Hello hello, const std::vector<Endpoint>& controllers, runtime::Network& network,
+                 std::shared_ptr<Notebook> notebook = nullptr);
   ~ControllerLink();
   ControllerLink(const ControllerLink&) = delete;
 
@@ -45,12 +46,14 @@ class ControllerLink {
   Controller& controller_at(runtime::StreamId stream);
   void ask_for_relay(Time now);
   void learn_of(Ipv4Address address);
-  void remember_revocations(const proto::Lead& lead);
+  void remember(const proto::Lead& lead);
   void reconnect(Time now, Controller& controller);
 
   runtime::Network& network_;
   const Time started_at_ = network_.now();
   proto::FromNode hello_;
+  proto::Roster roster_;
+  std::shared_ptr<Notebook> notebook_;
   std::vector<Controller> controllers_;
   runtime::StreamId leader_{};
   runtime::StreamId relay_{};  // on which we have asked for one

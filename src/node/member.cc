@@ -61,7 +61,7 @@ Member::Member(const Settings& settings, proto::Role role, runtime::Network& net
     : settings_(settings),
       network_(network),
       fabric_(settings.self, settings.bundle_bytes, network, settings.introducer),
-      controllers_(hello_of(settings, role), settings.controllers, network) {
+      controllers_(hello_of(settings, role), settings.controllers, network, settings.notebook) {
   fabric_.set_linger(settings.linger);
 }
 

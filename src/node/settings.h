@@ -18,6 +18,8 @@ class Source;
 
 namespace perch::node {
 
+class Notebook;
+
 struct Crash {
   Incarnation incarnation{};
   CustomerId customer{};
@@ -49,7 +51,8 @@ struct Settings {
   std::shared_ptr<const security::Introducer> introducer;  // without one, bundles are not sealed
   int64_t certificate_ends_at = 0;                         // in seconds since 1970
   std::string build;
-  uint64_t capacity_pps = 0;  // zero if it is not known; see controller/planning/headroom.h
+  uint64_t capacity_pps = 0;           // zero if it is not known; see controller/planning/headroom.h
+  std::shared_ptr<Notebook> notebook;  // optional
 
   // I/O nodes only: where their fast path runs, and why nowhere faster.
   std::string fast_path;

@@ -46,6 +46,7 @@ Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding
                                    const Question& question);
 Result<nlohmann::json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
                                    const Question& question);
+Result<nlohmann::json> show_claims(const border::Rib& rib, const Question& question);  // for the leader
 Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                 const Question& question);
 Result<nlohmann::json> show_circuits(const forwarding::Interfaces& interfaces,

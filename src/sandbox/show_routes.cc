@@ -150,6 +150,19 @@ std::optional<Prefix> next_to_advertise(const routing::Table& table, const Prefi
   return leaves_ipv4 ? Prefix{{Family::ipv6}} : next;
 }
 
+Result<border::RoutePosition> first_position(const Question& question) {
+  if (question.after.empty()) return border::RoutePosition{};
+  const std::pair<std::string, std::string> parts = absl::StrSplit(question.after, absl::MaxSplits('-', 1));
+  const auto prefix = Prefix::parse(parts.second);
+  uint64_t rd = 0;
+  if (!prefix || !absl::SimpleAtoi(parts.first, &rd)) return question.bad_cursor();
+  return border::RoutePosition{config::RouteDistinguisher{rd}, prefix->network()};
+}
+
+std::string cursor_at(const border::RoutePosition& position) {
+  return fmt::format("{}-{}", raw(position.rd), position.prefix);
+}
+
 }  // namespace
 
 json next_hop_json(const forwarding::Interfaces& interfaces, const NextHop& next) {
@@ -207,16 +220,10 @@ Result<json> show_advertised(const routing::Table& table, const bgp::Speaker& sp
 // An address selects every prefix that holds it, as each RD has a longest match of its own.
 Result<json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
                          const Question& question) {
-  border::RoutePosition from;
-  if (!question.after.empty()) {
-    const std::pair<std::string, std::string> parts = absl::StrSplit(question.after, absl::MaxSplits('-', 1));
-    const auto prefix = Prefix::parse(parts.second);
-    uint64_t rd = 0;
-    if (!prefix || !absl::SimpleAtoi(parts.first, &rd)) return question.bad_cursor();
-    from = {config::RouteDistinguisher{rd}, prefix->network()};
-  }
+  const auto from = first_position(question);
+  if (!from) return from.error();
   const auto [routes, next] =
-      border::list_routes(rib, from, question.limit, question.peer,
+      border::list_routes(rib, *from, question.limit, question.peer,
                           question.view == Question::View::advertised, [&](const Prefix& prefix) {
                             return question.address ? prefix.contains(*question.address)
                                                     : !question.within || question.within->contains(prefix);
@@ -227,7 +234,22 @@ Result<json> show_routes(const border::Rib& rib, const forwarding::Interfaces& i
     for (const routing::PathReport& path : route.paths) paths.push_back(path_json(interfaces, path, false));
     answer["routes"].push_back({{"prefix", to_string(route.prefix)}, {"paths", std::move(paths)}});
   }
-  if (next) answer["next"] = fmt::format("{}-{}", raw(next->rd), next->prefix);
+  if (next) answer["next"] = cursor_at(*next);
+  return answer;
+}
+
+Result<json> show_claims(const border::Rib& rib, const Question& question) {
+  if (!question.within) return fail("prefix: is missing");
+  const auto from = first_position(question);
+  if (!from) return from.error();
+  const auto [claims, next] = border::list_claims(rib, *from, question.limit, *question.within);
+  json answer{{"claims", json::array()}};
+  for (const border::Claim& claim : claims) {
+    answer["claims"].push_back({{"prefix", to_string(claim.prefix)},
+                                {"next_hop", to_string(claim.next_hop)},
+                                {"holder", config::to_string(claim.holder)}});
+  }
+  if (next) answer["next"] = cursor_at(*next);
   return answer;
 }
 

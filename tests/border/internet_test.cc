@@ -3,6 +3,8 @@
 
 #include "config/internet.h"
 
+#include "bgp/tenant_mark.h"
+#include "config/text.h"
 #include "sites.h"
 
 namespace perch::test {
@@ -191,6 +193,28 @@ TEST_F(Internet, MoreSpecificsAreExportedUpToEightBitsBeyondAListedPrefix) {
   west->configure(now, [](config::Customer& customer) { customer.public_prefixes.pop_back(); });
   run_for(1s);
   EXPECT_EQ(routes_at(gateways[0]), 3 + 1);
+}
+
+TEST_F(Internet, WhatCustomersMayExportDoesNotCountAgainstAGatewaysLimit) {
+  gateways[0]->configure(now, [](config::Customer& customer) { customer.limits.routes = 10; });
+  for (int host = 1; host <= 10; ++host) add_static(west, {prefix(fmt::format("203.0.113.{}/32", host))});
+  EXPECT_EQ(gateways[0]->owner().resets(), 0);
+  EXPECT_EQ(routes_at(gateways[0]), 13);
+}
+
+TEST_F(Internet, ABorderKnowsOtherSitesPublicPrefixesThoughItsSiteHasNoGateway) {
+  for (Router* gateway : gateways)
+    gateway->configure(now, [](config::Customer& customer) { customer.internet = config::Internet::none; });
+  run_for(3s);
+  add_static(west, {prefix("203.0.113.0/26")});
+  for (Router& router : routers) {
+    if (!router.config().border()) continue;
+    const nlohmann::json claims = router.show(now, "claims", {{"prefix", "203.0.113.0/27"}})["claims"];
+    ASSERT_EQ(claims.size(), router.config().site.number == west->config().site.number ? 0 : 2);
+    for (const auto& claim : claims)
+      EXPECT_EQ(claim["holder"],
+                config::to_string(bgp::holder_mark(west->config().customer.tenant_or_name())));
+  }
 }
 
 TEST_F(Internet, AHundredMoreHostsAreBlackholedAndTheRestWaitForRoom) {

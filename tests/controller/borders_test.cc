@@ -1,5 +1,7 @@
 // The controller makes the two borders from the site's config, and looks after them as it does customers.
 
+#include "bgp/tenant_mark.h"
+#include "config/text.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -259,6 +261,37 @@ TEST(InternetAccess, NeedsTheSitesTargetsAndPrefixesThatNoOtherTenantHas) {
           .status,
       400);
   EXPECT_EQ(site.call("POST", "/v1/apply", site_with(Json::object())).status, 400);
+}
+
+TEST(Borders, KeepOtherSitesPublicPrefixesFromStrangers) {
+  TestSite site;
+  add_borders(
+      site, Json::parse(R"({"internet_targets": {"table": "1:1", "defaults": "1:2", "customers": "1:3"}})"));
+  const auto give = [&](const char* name, uint32_t vni, const char* prefix) {
+    return site.apply({customer_config(name, vni, {{"internet", "default"}, {"public_prefixes", {prefix}}})});
+  };
+  const Json former = give("florist", 1001, "203.0.113.0/25").body.at("revision");
+  ASSERT_EQ(give("florist", 1001, "198.51.100.0/25").status, 200);
+  site.run_for(10s);
+
+  // The claim is on the second page.
+  site.stage.answer_to = [](const proto::Query& query) {
+    const Json claim{{"prefix", "203.0.113.0/24"},
+                     {"next_hop", "192.0.2.1"},
+                     {"holder", config::to_string(bgp::holder_mark("bank"))}};
+    const bool is_first = !Json::parse(query.arguments_json()).contains("after");
+    return (is_first ? Json{{"claims", Json::array()}, {"next", "more"}}
+                     : Json{{"claims", Json::array({claim})}})
+        .dump();
+  };
+  for (const char* prefix : {"203.0.112.0/23", "203.0.113.0/24", "203.0.113.128/25"})
+    EXPECT_EQ(give("florist", 1001, prefix).status, 409) << prefix;
+  EXPECT_EQ(site.call("POST", "/v1/rollback", {{"to", former}}).status, 409);
+  EXPECT_EQ(give("florist", 1001, "203.0.112.0/24").status, 200);
+  EXPECT_EQ(give("bank", 1002, "203.0.113.128/25").status, 200);
+
+  site.stage.holds_answers = true;
+  EXPECT_EQ(give("florist", 1001, "198.51.100.0/24").status, 200) << "no change waits long for a border";
 }
 
 }  // namespace

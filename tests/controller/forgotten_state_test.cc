@@ -15,7 +15,6 @@ void restore_to_empty_disks(TestSite& site) {
 }
 
 TEST(AfterARestore, AChangeThatNobodyConfirmedIsRolledBack) {
-  const KnownBug bug("KN6", "the trial is final");
   TestSite site;
   site.provision("acme", 1);
   ASSERT_EQ(site.call("POST", "/v1/apply?confirm_within_s=30", {{"customers", {customer_config("trial", 2)}}})
@@ -26,8 +25,39 @@ TEST(AfterARestore, AChangeThatNobodyConfirmedIsRolledBack) {
   EXPECT_EQ(site.call("GET", "/v1/customers/trial").status, 404) << "the trial is final";
 }
 
+TEST(AfterARestore, TheOperatorIsToldOfTheTrialAndCanConfirmIt) {
+  TestSite site;
+  site.provision("acme", 1);
+  site.call("POST", "/v1/apply?confirm_within_s=30", {{"customers", {customer_config("trial", 2)}}});
+  const Json backup = site.get("/v1/backup");
+  site.set_etcd_back_to({});
+  Json answer;
+  ASSERT_TRUE(site.within(
+      10s, [&] { return (answer = site.call("POST", "/v1/restore", backup).body).contains("revision"); }));
+  EXPECT_EQ(answer["confirmation"], "awaited");
+  EXPECT_EQ(site.call("POST", "/v1/confirm", {{"revision", answer["revision"]}}).status, 200);
+  site.run_for(60s);
+  EXPECT_EQ(site.call("GET", "/v1/customers/trial").status, 200);
+}
+
+TEST(AfterARestore, ADrainedHostThatWasOffMeanwhileGetsNoCustomer) {
+  TestSite site;
+  site.provision("old", 1);
+  site.post("drain", {"host-3"});
+  ASSERT_TRUE(site.drain_becomes("done", {"host-3"}));
+  site.power_off("host-3");
+  ASSERT_EQ(site.post("fence", {"host-3"}).status, 200);
+  const Json state = site.node("host-3").at("state");
+  restore_to_empty_disks(site);
+  site.replace_leader();
+  EXPECT_EQ(site.node("host-3").at("state"), state);
+  site.start("host-3");
+  site.run_for(5s);
+  site.provision("new", 8);
+  EXPECT_EQ(site.node("host-3").at("owners"), 0);
+}
+
 TEST(AfterARestore, AHostThatWasSafeToSwitchOffGetsNoCustomer) {
-  const KnownBug bug("KN6", "the drain is forgotten");
   TestSite site;
   site.provision("old", 1);
   site.post("drain", {"host-3"});

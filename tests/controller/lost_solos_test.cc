@@ -85,6 +85,15 @@ TEST_F(LostSolos, AreNotStoppedWhileTheSiteAwaitsItsRestore) {
   EXPECT_EQ(stage.cold_starts, 0);
 }
 
+TEST_F(LostSolos, KeepTheirCustomerAfterARestore) {
+  const Json backup = get("/v1/backup");
+  set_etcd_back_to({});
+  ASSERT_TRUE(within(10s, [&] { return call("POST", "/v1/restore", backup).status == 200; }));
+  run_for(1min);
+  EXPECT_TRUE(is_in_solo("owner"));
+  EXPECT_TRUE(is_in_solo("shadow"));
+}
+
 TEST_F(LostSolos, AreNotStoppedWhileTheyServeAfterASoleSurvivor) {
   for (const std::string& name : names()) stage.deaf_to_assigns.insert(name);  // so that nothing moves
   set_etcd_back_to(before_quarantine);

@@ -71,6 +71,7 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
                               {"arguments", nlohmann::json::parse(order->query().arguments_json())}};
     answer.mutable_answer()->set_json(echo.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) +
                                       std::string(stage_.answer_padding, ' '));
+    if (stage_.answer_to) answer.mutable_answer()->set_json(stage_.answer_to(order->query()));
     held_answers_.push_back(answer);
   }
   if (stage_.holds_answers) return;

@@ -59,6 +59,7 @@ struct Stage {
   bool holds_answers = false;
   std::vector<uint64_t> cancelled_queries;
   size_t answer_padding = 0;
+  std::function<std::string(const proto::Query&)> answer_to;  // in place of an echo
   Duration recovery_takes = 2s;
   std::set<std::string> with_budget_to_spare;
   int copies = 0;

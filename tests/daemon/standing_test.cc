@@ -50,6 +50,33 @@ TEST(Standing, ResumingTakesAMajorityOfDisksFromTheSameCluster) {
   EXPECT_EQ(start_of(member("a"), {}, 1), Start::resume);
 }
 
+TEST(Standing, DisksThatLackWhatANodeHasHeardOfWaitForTheMissingOne) {
+  const auto ending_at = [](const std::string& name, LogEnd end) {
+    Standing standing = member(name);
+    standing.log_end = end;
+    return standing;
+  };
+  const auto start_beside = [&](const std::vector<Standing>& others, uint64_t cluster = 7) {
+    return start_in({.self = ending_at("a", {3, 110}),
+                     .others = others,
+                     .controllers = 3,
+                     .waited = 1h,
+                     .testimonies = {{"host-0", {cluster, {3, 120}}}}});
+  };
+  EXPECT_EQ(start_beside({ending_at("b", {3, 119})}), kWait);
+  EXPECT_EQ(start_beside({ending_at("b", {2, 500})}), kWait) << "that tail was never committed";
+  EXPECT_EQ(start_beside({ending_at("b", {3, 120})}), Start::resume);
+  EXPECT_EQ(start_beside({ending_at("b", {3, 119})}, /*cluster=*/8), Start::resume);
+  EXPECT_EQ(start_beside({ending_at("b", {3, 119}), blank("c")}), Start::resume);
+
+  Standing running = member("b");
+  EXPECT_EQ(start_beside({running}), Start::resume) << "an earlier release tells no end";
+  running.leaderless_log_end = {3, 119};
+  EXPECT_EQ(start_beside({parse_standing(to_json(running)).value()}), kWait);
+  running.record.progress = 120;
+  EXPECT_EQ(start_beside({running}), Start::resume);
+}
+
 TEST(Standing, AFounderThatNobodyHasJoinedYetResumes) {
   EXPECT_EQ(start_of(member("a"), {blank("b"), blank("c")}), Start::resume);
 }

@@ -75,11 +75,13 @@ def test_where_only_the_backup_remembers_the_restore_ends_it_and_what_it_has_mad
     assert run_as(site.folder / "successor.yaml", "whoami").returncode == 0
 
 
-@pytest.mark.known_bug("KN41", "the revoked token is an admin's again")
 @pytest.mark.parametrize("site", [1], indirect=True)
 def test_it_stays_revoked_on_new_controllers_beside_nodes_that_have_restarted(site):
     site.serve_customer()
+    notes = site.nodes[0].keys / "node.notes"
+    before = eventually(lambda: notes.exists() and notes.read_text())
     revoke_first_token(site)
+    eventually(lambda: notes.read_text() != before)
     kill(*site, *site.nodes)
     (site[0].keys / "revoked-tokens").unlink(missing_ok=True)
     start(*site.nodes)

@@ -13,7 +13,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN37", "the bank's answers go to the florist")
 @pytest.mark.parametrize("prefix", ["203.0.113.0/25", "198.51.100.0/25"], ids=["half_of_the_banks", "control"])
 def test_a_stranger_in_another_site_draws_none_of_a_public_prefixs_packets(world, prefix):
     with closing(JoinedSites(world)) as net:
@@ -39,3 +38,22 @@ def test_a_stranger_in_another_site_draws_none_of_a_public_prefixs_packets(world
         is_answered = answers(bank, "203.0.113.1", "8.8.8.8")
         assert "packets 0 " in shop.run("nft list table ip watch"), "the bank's answers go to the florist"
         assert is_answered
+
+
+@pytest.mark.known_bug("KN37b", "the florist is given the bank's prefix")
+def test_a_stranger_is_refused_a_prefix_that_its_holder_does_not_announce(world):
+    with closing(JoinedSites(world)) as net:
+        for site in net.sites.values():
+            sell_internet(site)
+        _, upstream = net.add("fra", "north", "0.0.0.0/0", vpn={}, internet="gateway")
+        net.add("ams", "bank", "198.51.100.0/24", vpn={}, internet="default",
+                public_prefixes=["198.51.100.0/24", "203.0.113.0/24"])
+        florist, _ = net.add("fra", "florist", vpn={})
+        net.start(wait=False)
+        eventually(lambda: "198.51.100.0/24" in upstream.prefixes())
+
+        fra = net.sites["fra"]
+        portal = Api(fra, new_token(fra, "portal", "provisioner"))
+        florist |= {"internet": "default", "public_prefixes": ["203.0.113.0/25"]}
+        status, _ = portal.change("POST", "/v1/apply", {"customers": [florist]})
+        assert status == 409, "the florist is given the bank's prefix"

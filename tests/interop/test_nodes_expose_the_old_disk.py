@@ -10,7 +10,6 @@ BAD, LAGGARD, KEEPER = "controller-0", "controller-1", "controller-2"
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("AP4", "customers/zenith")
 @pytest.mark.parametrize("disk", ["old_disk", "control_empty_disk"])
 def test_the_write_is_there_once_its_holder_is_back(tmp_path, disk):
     with Site(tmp_path, controllers=3, hosts=2, io_nodes=1) as site:

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "node/notebook.h"
 #include "wiretap.h"
 
 namespace perch::node {
@@ -50,6 +51,37 @@ TEST_F(Following, ReachesALeaderThatTakesASecondToAnswerANewStream) {
     longest_wait = std::max(longest_wait, waited);
   }
   EXPECT_GE(longest_wait * 100ms, 1s);
+}
+
+class PaperNotebook final : public Notebook {
+ public:
+  [[nodiscard]] std::string read() const override { return notes_; }
+  void write(std::string notes) override { notes_ = std::move(notes); }
+
+ private:
+  std::string notes_;
+};
+
+TEST(Notes, OutliveTheProcessAndALeaderThatKnowsLess) {
+  const auto notebook = std::make_shared<PaperNotebook>();
+  const auto run_and_hear = [&](const proto::FromController& message) {
+    Wiretap network;
+    ControllerLink link({}, {Endpoint{{1}, 7400}}, network, notebook);
+    link.poll(network.time += 100ms);
+    link.on_message(runtime::StreamId{network.streams}, bytes_of(message.SerializeAsString()));
+  };
+  proto::FromController first;
+  first.mutable_lead()->mutable_roster()->add_io_nodes()->set_node("io-7");
+  first.mutable_lead()->add_revoked_tokens(1);
+  run_and_hear(first);
+  proto::FromController second;
+  second.mutable_lead()->add_revoked_tokens(2);
+  run_and_hear(second);
+
+  proto::Notes notes;
+  ASSERT_TRUE(notes.ParseFromString(notebook->read()));
+  EXPECT_EQ(notes.roster().io_nodes_size(), 1);
+  EXPECT_EQ(notes.revoked_tokens_size(), 2);
 }
 
 TEST_F(Following, TriesAsOftenAsEverThroughAPartition) {

@@ -70,8 +70,10 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
 void print_answer(const Arguments& arguments, const Json& answer, const std::string& site_option) {
   print_outcome(answer, arguments.dry_run);
   if (answer.value("confirmation", "") != "awaited") return;
-  fmt::print("it is rolled back in {} unless you run: perch {}confirm {}\n",
-             format_duration(arguments.confirm_within_s), site_option, text_at(answer, "revision"));
+  const std::string threat = arguments.confirm_within_s == 0
+                                 ? "the backup's latest change was on trial, and is rolled back"
+                                 : "it is rolled back in " + format_duration(arguments.confirm_within_s);
+  fmt::print("{} unless you run: perch {}confirm {}\n", threat, site_option, text_at(answer, "revision"));
 }
 
 // A rollback has no `document`. Like a prune, it speaks of every customer, also of those that an earlier try

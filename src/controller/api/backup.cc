@@ -20,6 +20,21 @@ constexpr size_t kFramingBytes = 512;  // of the two keys in the document, the c
 
 constexpr char kConfigDigest[] = "config-sha256";  // among the records, but never in etcd
 
+// What keeps customers off nodes. A patch's marks end with the patch, which no restore brings back.
+Records precautions(const Stored& stored) {
+  Records records;
+  for (const auto& [name, node] : stored.nodes) {
+    if (node.drain != DrainMark::none && node.drain != DrainMark::for_patch && node.solo_for == CustomerId{})
+      records[keys::node(name)] = encode(node);
+  }
+  if (!stored.fenced.empty()) records[keys::kFenced] = encode(stored.fenced);
+  for (const auto& [id, term] : stored.terms) {
+    if (term.crashes.size() > term.pardoned)
+      records[keys::term(id)] = encode(TermRecord{.crashes = term.crashes, .pardoned = term.pardoned});
+  }
+  return records;
+}
+
 // The most needed first. A backup that is short of room leaves out a group and all after it.
 std::vector<Records> record_groups(const Stored& stored) {
   Records tokens;
@@ -32,8 +47,10 @@ std::vector<Records> record_groups(const Stored& stored) {
   for (const auto& [revision, record] : stored.revisions) history[keys::revision(revision)] = encode(record);
   for (const auto& [revision, names] : stored.deleted) history[keys::deleted(revision)] = encode(names);
   if (stored.deletions_since) history[keys::kDeletionsSince] = encode(*stored.deletions_since);
+  if (!stored.revisions.empty() && stored.revisions.rbegin()->second.trial == Trial::open)
+    history[keys::kTrial] = encode(std::max(stored.trial_left_ms, 1u));
 
-  std::vector<Records> groups{std::move(tokens), std::move(audit), std::move(history)};
+  std::vector<Records> groups{std::move(tokens), precautions(stored), std::move(audit), std::move(history)};
   std::transform(stored.undos.rbegin(), stored.undos.rend(), std::back_inserter(groups),
                  [](const auto& undo) {
                    return Records{{keys::undo(undo.first), undo.second}};

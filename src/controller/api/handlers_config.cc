@@ -62,14 +62,22 @@ Response cannot_roll_back(const Edit& edit, config::Problem problem) {
   return conflict(to_string(problem) + "; if this undoes several, roll back one revision at a time");
 }
 
-Answer submit(const Call& call, Edit edit, const char* action) {
+Answer submit(const Call& call, Edit edit, const char* action,
+              const std::function<void(Applied&)>& once_stored = {}) {
   edit.dry_run |= call.flag("dry_run");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }
   edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
+  // The way back from a trial stays open, and `perch` keeps other sites off what a trial has given up.
+  if (!edit.only_compares && !(edit.is_rollback && call.leader.catalog.history().open_trial())) {
+    const auto claims = call.leader.public_claims.check(*edit.document, call.cell().now() - call.waited);
+    if (!claims) return std::nullopt;
+    if (!*claims) return conflict(claims->error().message);
+  }
   auto applied = store_edit(call, edit, action);
   if (applied) {
+    if (once_stored && !edit.dry_run) once_stored(*applied);
     const auto done = std::make_shared<const Applied>(std::move(*applied));
     Response response{.render = [done, with_diff = call.flag("diff")] {
       const Json view = outcome_view(done->record);
@@ -122,6 +130,7 @@ std::optional<config::Site> site_of(const Cell& cell) {
 // All that a backup is made from, but for the customers.
 Stored state_for_backup(const LeaderState& leader) {
   Stored stored{.catalog = {leader.catalog.revision(), leader.catalog.last_id(), site_of(leader.cell)},
+                .fenced = leader.cell.fleet.fenced(),
                 .vacated = leader.catalog.vacated().stored_records(),
                 .tokens = leader.tokens.all(),
                 .audit = leader.audit.records(),
@@ -129,17 +138,22 @@ Stored state_for_backup(const LeaderState& leader) {
   for (const auto& [name, node] : leader.cell.fleet.nodes()) stored.nodes[name] = node.record;
   for (const auto& [name, id] : leader.cell.border_ids)
     stored.customers[id] = *leader.cell.customers.at(id).stored;
+  for (const CustomerId id : leader.cell.isolated) stored.terms[id] = leader.cell.customers.at(id).record;
   leader.catalog.history().copy_to(stored);
   return stored;
 }
 
-// Once the backup's config is stored. A site that was not blank keeps its own tokens and history.
+// Once the backup's config is stored. A site that was not blank keeps its own records.
 void restore_records(LeaderState& leader, const config::Document& document, Stored records, bool was_blank) {
   leader.tokens.revoke_hashes(document.backup->revoked_tokens);
   if (!was_blank) return;
   leader.eras.compare_gates_with(*document.backup);
   leader.tokens.restore(records.tokens);
   leader.audit.restore(records.audit);
+  for (const auto& [name, node] : records.nodes)
+    leader.drains.mark(leader.cell.fleet.recall(node, leader.cell.now()), node.drain);
+  leader.fences.restore(records.fenced);
+  leader.quarantine.restore(records.terms);
   leader.catalog.history().restore(std::move(records), Revision{*document.based_on});
 }
 
@@ -368,10 +382,10 @@ Answer restore(const Call& call) {
   if (cell.ledger.is_resigning()) return std::nullopt;  // the next leader gets the client's next try
 
   const bool was_blank = cell.is_blank();
-  Answer answer = submit(call, std::move(*edit), "restore");
-  if (!answer || answer->status != 200 || call.flag("dry_run")) return answer;
-  restore_records(call.leader, document, *std::move(records), was_blank);
-  return answer;
+  return submit(call, std::move(*edit), "restore", [&](Applied& applied) {
+    restore_records(call.leader, document, *std::move(records), was_blank);
+    if (was_blank && call.leader.catalog.history().open_trial()) applied.record.trial = Trial::open;
+  });
 }
 
 }  // namespace perch::controller

@@ -5,6 +5,7 @@
 #include "controller/api/audit.h"
 #include "controller/api/patch_claim.h"
 #include "controller/api/placements.h"
+#include "controller/api/public_claims.h"
 #include "controller/api/queries.h"
 #include "controller/api/receipts.h"
 #include "controller/api/scrapes.h"
@@ -53,6 +54,7 @@ class LeaderState {
   RateLimits rate_limits;
   Queries queries;
   Scrapes scrapes{cell, rate_limits, queries};
+  PublicClaims public_claims{cell, queries};
   Tokens tokens;
   Audit audit;
   Receipts receipts;

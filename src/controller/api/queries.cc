@@ -41,16 +41,34 @@ void Queries::ask(const Request& request, const Customer& customer, const std::s
 void Queries::ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
                   std::string arguments_json, Reply reply) {
   if (auto refusal = check_room(request.caller)) return reply(*std::move(refusal));
+  open_query(node, what, std::move(arguments_json),
+             {.customer = customer.id,
+              .caller = request.caller,
+              .abandoned = request.abandoned,
+              .reply = std::move(reply)});
+}
 
+void Queries::ask_for_leader(CustomerId id, const std::string& what, std::string arguments_json,
+                             Reply reply) {
+  const Customer* customer = cell_.find(id);
+  const Process* owner = customer != nullptr ? customer->serving() : nullptr;
+  if (owner == nullptr || !cell_.fleet.up(*owner))
+    return reply(conflict("there is no owner that can be asked"));
+  open_query(*cell_.fleet.running(*owner), what, std::move(arguments_json),
+             {.customer = id, .reply = std::move(reply)});
+}
+
+void Queries::open_query(const Node& node, const std::string& what, std::string arguments_json, Open open) {
   proto::FromController message;
   proto::Query& query = *message.mutable_query();
   query.set_id(++last_id_);
-  query.set_customer(raw(customer.id));
+  query.set_customer(raw(open.customer));
   query.set_what(what);
   query.set_arguments_json(std::move(arguments_json));
   send(cell_, node.stream, message);
-  open_[last_id_] = {node.name(),       customer.id,     request.caller, cell_.now() + kTimeout,
-                     request.abandoned, std::move(reply)};
+  open.node = node.name();
+  open.deadline = cell_.now() + kTimeout;
+  open_[last_id_] = std::move(open);
 }
 
 void Queries::ask_for_counters(const Principal& caller, CustomerId customer, Reply reply, std::string part) {

@@ -18,6 +18,9 @@ class Queries {
   void ask(const Request& request, const Node& node, const Customer& customer, const std::string& what,
            std::string arguments_json, Reply reply);
 
+  // A question of the leader's own, which no token's limits hold back.
+  void ask_for_leader(CustomerId id, const std::string& what, std::string arguments_json, Reply reply);
+
   // The reply's body is a serialized proto::Counts. While the gate moves, the question follows it. With the
   // `part` "policers" it has only their debts.
   void ask_for_counters(const Principal& caller, CustomerId customer, Reply reply, std::string part = {});
@@ -47,6 +50,7 @@ class Queries {
 
   [[nodiscard]] std::optional<Response> check_room(const Principal& caller) const;
   [[nodiscard]] bool has_moved_from(const Node& node, CustomerId id) const;
+  void open_query(const Node& node, const std::string& what, std::string arguments_json, Open open);
   void ask_counting_gate(uint64_t id, Open& query);
   void pass_to_owner(Open& query);
   void cancel(uint64_t id);

@@ -22,9 +22,6 @@ constexpr size_t kMostAwaited = 1024;  // beyond which nodes can name no more
 constexpr size_t kMostClaims = 50'000;
 constexpr size_t kMaxClaimBytes = 256 << 10;
 
-// A witness may have invented the loss, and the operator would have to fence each gate that it invents.
-constexpr uint32_t kMostNamedByWitnesses = 4;
-
 Process process_of(const config::IoNode& node) {
   return {node.name, Incarnation{node.incarnation}, {node.address, node.port}};
 }
@@ -162,14 +159,19 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
   EraRecord& era = cell_.era;
   const size_t awaited = era.awaited_gates.size();
   const bool is_doubted = !cell_.is_blank() && era.witnesses.contains(node.process().endpoint.address);
+  // A witness may have invented the loss, and the operator has to fence each gate that it invents. An honest
+  // one names all in its first report, so one is taken for each witness, and one round of fences ends the
+  // wait.
+  const bool has_had_its_say = era.named_by_witnesses >= era.witnesses.size();
+  bool has_named = false;
   const auto await_named = [&](const Process& gate) {
     if (!era.is_gathering || era.awaited_gates.size() >= kMostAwaited || !can_be_fenced(gate)) return;
     // The era has awaited whichever it knows, so another process of such a node must not count.
     const Node* known = cell_.fleet.find(gate.node);
     const bool is_known =
         known && known->record.role == Role::io && known->process().endpoint == gate.endpoint;
-    if (is_doubted && (is_known || era.named_by_witnesses >= kMostNamedByWitnesses)) return;
-    if (era.await(gate) && is_doubted) ++era.named_by_witnesses;
+    if (is_doubted && (is_known || has_had_its_say)) return;
+    has_named |= era.await(gate);
   };
   for (const proto::Process& gate : report.io_nodes()) await_named(ownership::from_proto(gate));
   if (node.record.role == Role::io && era.is_gathering) era.await(node.process());
@@ -187,6 +189,7 @@ void Eras::take_terms(const Node& node, const proto::Report& report) {
     if (Term& known = cell_.reported_terms[id]; term.members.epoch > known.members.epoch)
       known = std::move(term);
   }
+  if (is_doubted && has_named) ++era.named_by_witnesses;
   if (era.awaited_gates.size() != awaited) cell_.save_era();
   if (node.record.role == Role::io && era.is_gathering) take_claims(node, report);
   if (cell_.is_blank()) return;

@@ -100,6 +100,15 @@ void Fences::fence(const Process& process, std::string_view on_word_of) {
   if (cell_.fleet.fenced().contains(process.incarnation)) return;
   cell_.fleet.fence(process.incarnation);
   cell_.log({.kind = "fenced", .message = fmt::format("{}, on the word of {}", process.node, on_word_of)});
+  save();
+}
+
+void Fences::restore(const std::set<Incarnation>& fenced) {
+  for (const Incarnation incarnation : fenced) cell_.fleet.fence(incarnation);
+  if (!fenced.empty()) save();
+}
+
+void Fences::save() {
   cell_.ledger.put(keys::kFenced, cell_.fleet.fenced());
   cell_.ledger.then([this, fenced = cell_.fleet.fenced()](Outcome outcome) {
     if (outcome == Outcome::committed) committed_ = fenced;

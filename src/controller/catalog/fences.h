@@ -29,6 +29,9 @@ class Fences {
 
   void fence(const Process& process, std::string_view on_word_of);
 
+  // Those of a backup. They end no era's wait, as the nodes may have been started again since.
+  void restore(const std::set<Incarnation>& fenced);
+
   // Bounds what is remembered of ended processes. Call it whenever a new one appears.
   void forget_unnamed();
 
@@ -43,6 +46,7 @@ class Fences {
   [[nodiscard]] std::vector<Incarnation> succeeded_among_silences_of(const Node& witness) const;
 
  private:
+  void save();
   void note_predecessors(const std::vector<Process>& named);
   void for_each_awaited(const auto& visit) const;
   [[nodiscard]] std::vector<Process> named_processes() const;

@@ -77,10 +77,7 @@ void History::add(const RevisionRecord& record, const Changes& changes, Duration
   if (open_trial()) end_trial(Trial::rolled_back);
   cell_.ledger.put(keys::revision(record.revision), revisions_[record.revision] = record);
   store_undo(record.revision, encode_undo(changes));
-  obstacle_.clear();
-  trial_ends_at_ = cell_.now() + confirm_within;
-  count_at_ = Time::min();
-  tick();
+  begin_countdown(confirm_within);
   trim();
   const Signature& signature = record.signature;
   cell_.log({.kind = "config",
@@ -105,16 +102,18 @@ void History::copy_to(Stored& stored) const {
   for (const auto& [revision, undo] : undos_) stored.undos[revision] = *undo;
   stored.deleted = deleted_;
   stored.deletions_since = deletions_since_;
+  if (open_trial()) stored.trial_left_ms = static_cast<uint32_t>(std::max<Duration>(trial_left(), 0s) / 1ms);
 }
 
 void History::restore(Stored earlier, Revision based_on) {
   if (earlier.revisions.empty() || earlier.revisions.rbegin()->first > based_on) return;
 
+  const RevisionRecord latest = earlier.revisions.rbegin()->second;
   bool can_undo_later = true;
   for (auto each = earlier.revisions.rbegin(); each != earlier.revisions.rend(); ++each) {
     auto& [revision, record] = *each;
     record.revision = revision;
-    if (record.trial == Trial::open) record.trial = Trial::confirmed;  // by the restore
+    if (record.trial == Trial::open) record.trial = Trial::confirmed;  // unless it is resumed
     cell_.ledger.put(keys::revision(revision), revisions_[revision] = std::move(record));
     can_undo_later = can_undo_later && earlier.undos.contains(revision);
     if (can_undo_later) store_undo(revision, std::move(earlier.undos.at(revision)));
@@ -123,8 +122,33 @@ void History::restore(Stored earlier, Revision based_on) {
     cell_.ledger.put(keys::kDeletionsSince, deletions_since_.emplace(*earlier.deletions_since));
   for (auto& [revision, names] : earlier.deleted)
     remember_deletions({.revision = revision, .deleted = std::move(names)});
-  if (!open_trial()) join_restore_to_backup();
+  if (!open_trial()) {
+    join_restore_to_backup();
+    if (latest.trial == Trial::open && earlier.trial_left_ms > 0 && undos_.contains(latest.revision))
+      resume_trial(latest, earlier.trial_left_ms * 1ms);
+  }
   trim();
+}
+
+// Only the latest revision can be on trial, so the restore takes over what that one has changed.
+void History::resume_trial(const RevisionRecord& trial, Duration left) {
+  RevisionRecord& restored = revisions_.rbegin()->second;
+  RevisionRecord resumed = trial;
+  resumed.revision = restored.revision;
+  resumed.signature = restored.signature;
+  store_undo(restored.revision, *undos_.at(trial.revision));
+  cell_.ledger.put(keys::revision(restored.revision), restored = std::move(resumed));
+  erase_undo(trial.revision);
+  revisions_.erase(trial.revision);
+  cell_.ledger.erase(keys::revision(trial.revision));
+  begin_countdown(left);
+}
+
+void History::begin_countdown(Duration left) {
+  obstacle_.clear();
+  trial_ends_at_ = cell_.now() + left;
+  count_at_ = Time::min();
+  tick();
 }
 
 // The restore now follows the revision whose config it brought, and so has changed nothing. With its own

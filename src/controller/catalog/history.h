@@ -73,6 +73,8 @@ class History {
   void store_undo(Revision revision, std::string undo);
   void erase_undo(Revision revision);
   void join_restore_to_backup();
+  void resume_trial(const RevisionRecord& trial, Duration left);
+  void begin_countdown(Duration left);
   [[nodiscard]] bool precedes_unconfirmed_restore(Revision revision) const;
   void trim();
   void remember_deletions(RevisionRecord record);

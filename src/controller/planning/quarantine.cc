@@ -61,6 +61,16 @@ void Quarantine::pardon(Customer& customer) {
   cell_.to_plan.insert(customer.id);
 }
 
+void Quarantine::restore(const std::map<CustomerId, TermRecord>& of_backup) {
+  for (const auto& [id, record] : of_backup) {
+    Customer* customer = cell_.find(id);
+    if (customer == nullptr || record.pardoned >= record.crashes.size()) continue;
+    customer->record.crashes = record.crashes;
+    customer->record.pardoned = record.pardoned;
+    cell_.save(*customer);
+  }
+}
+
 void Quarantine::tick() {
   wanted_.emplace();
   for (auto& [name, node] : cell_.fleet.nodes()) {

@@ -23,6 +23,7 @@ class Quarantine {
 
   // Lets the customer back among the others.
   void pardon(Customer& customer);
+  void restore(const std::map<CustomerId, TermRecord>& of_backup);
 
   // Decides where solos are wanted, drains them with their hosts, and forgets those that are done.
   void tick();

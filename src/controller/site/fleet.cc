@@ -81,6 +81,16 @@ const Node* Fleet::find(const std::string& name) const {
 
 Node& Fleet::add(const std::string& name) { return *(by_name_[name] = &nodes_[name]); }
 
+Node& Fleet::recall(const NodeRecord& record, Time now) {
+  if (Node* known = find(record.process.node)) return *known;
+  Node& node =
+      add(record.process.node) = {.record = record, .heard_at = now, .silent_since = listening_time(now)};
+  node.record.drain = DrainMark::none;  // for Drains to set
+  node.record.is_outdated = true;
+  assign_groups(*this);
+  return node;
+}
+
 void Fleet::remove(const std::string& name) {
   by_name_.erase(name);
   nodes_.erase(name);

@@ -250,6 +250,9 @@ class Fleet {
   // We have only begun to lead, and do not yet know what all the nodes hold.
   [[nodiscard]] bool warming(Time now) const;
 
+  // The node that a backup names. It is added if it has not called, as it may be switched off.
+  Node& recall(const NodeRecord& record, Time now);
+
   // Takes in a node that has sent its first complete report on `stream`.
   Node& admit(const proto::Hello& hello, runtime::StreamId stream, Time now);
   // The node's word that a process has ended counts only if `is_witness_of` that process.

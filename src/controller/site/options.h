@@ -11,6 +11,10 @@
 #include "base/ids.h"
 #include "runtime/node.h"
 
+namespace perch::proto {
+class LogPosition;
+}  // namespace perch::proto
+
 namespace perch::controller {
 
 class TokenFiles;
@@ -22,6 +26,9 @@ struct Peer {
 
 // Asks whether a node's machine is switched off. The answer comes once, on the node's thread.
 using PowerStatus = std::function<void(std::string node, std::function<void(bool off)>)>;
+
+// Finds how far etcd's log is committed once that revision is. False if it is not known.
+using LocateInLog = std::function<bool(int64_t revision, proto::LogPosition&)>;
 
 struct Options {
   std::string name;
@@ -42,6 +49,10 @@ struct Options {
   // Likewise, of an etcd that still works. By their kind in the status.
   using Warnings = std::map<std::string, std::string>;
   std::function<Warnings()> etcd_warnings = [] { return Warnings(); };
+
+  // Only if the controllers run etcd themselves; see Testimony in daemon/etcd/standing.h.
+  LocateInLog locate_in_log;
+  std::function<void(const std::string& node, const proto::LogPosition&)> on_testimony;
 
   // Seconds since 1970. For people to read, and to date a fault that no living process saw (site/outages.h).
   std::function<int64_t()> wall_clock = [] { return 0; };

@@ -38,7 +38,7 @@ struct EraRecord {
 
   // The machines whose word has begun an era since the operator last began one.
   std::set<Ipv4Address> witnesses;
-  uint32_t named_by_witnesses = 0;  // of the gates that this era has awaited
+  uint32_t named_by_witnesses = 0;  // how many of their reports have added to this era's wait
 
   bool has_lost_customers = false;  // the site is blank, and a node has reported one
 

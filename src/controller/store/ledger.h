@@ -14,6 +14,7 @@
 
 #include "base/metrics.h"
 #include "base/time.h"
+#include "controller/site/options.h"
 #include "controller/store/records.h"
 #include "controller/store/staging.h"
 #include "controller/store/state_digest.h"
@@ -42,6 +43,11 @@ class Ledger {
   void then(std::function<void(Outcome)> done);
 
   Time poll(Time now);
+
+  void locate_by(LocateInLog locate) { locate_ = std::move(locate); }
+  bool locate_last_commit(proto::LogPosition& position) const {
+    return locate_ && locate_(raw(revision_), position);
+  }
 
   // Ends with a transaction that leaves this in the leader key, and is then broken.
   void resign(const LeaderRecord& vacancy);
@@ -75,6 +81,7 @@ class Ledger {
   void on_commit(const Commit& commit);
 
   Store& store_;
+  LocateInLog locate_;
   LeaderRecord record_;                   // for the next transaction
   std::string leader_ = encode(record_);  // the leader key's value, as last sent
   std::optional<StateDigest> digest_;

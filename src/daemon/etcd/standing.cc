@@ -40,6 +40,7 @@ void to_json(nlohmann::json& json, const Standing& standing) {
           {"reason", standing.reason},   {"record", standing.record},
           {"has_log", standing.has_log}, {"revocation_list", standing.revocation_list}};
   if (standing.log_end) json["log_end"] = *standing.log_end;
+  if (standing.leaderless_log_end) json["leaderless_log_end"] = *standing.leaderless_log_end;
 }
 
 void from_json(const nlohmann::json& json, Standing& standing) {
@@ -50,6 +51,8 @@ void from_json(const nlohmann::json& json, Standing& standing) {
   json.at("has_log").get_to(standing.has_log);
   json.at("revocation_list").get_to(standing.revocation_list);
   if (json.contains("log_end")) json.at("log_end").get_to(standing.log_end.emplace());
+  if (json.contains("leaderless_log_end"))
+    json.at("leaderless_log_end").get_to(standing.leaderless_log_end.emplace());
 }
 
 namespace {
@@ -90,6 +93,20 @@ Result<Start> first_start(const Situation& situation) {
   return Start::found;
 }
 
+// Any majority of good disks has every committed entry. An election without it would fork the log for good.
+Result<> check_testimonies(const Situation& situation) {
+  if (situation.others.size() + 1 == situation.controllers) return Ok{};
+  for (const auto& entry : situation.testimonies) {
+    const auto lacks = [&](const Standing& each) { return falls_short(each, entry.second); };
+    if (entry.second.cluster == situation.self.record.cluster && lacks(situation.self) &&
+        std::ranges::all_of(situation.others, lacks)) {
+      return fail("{} knows of writes that are on no disk that answers; start the other controllers",
+                  entry.first);
+    }
+  }
+  return Ok{};
+}
+
 Result<Start> resume_among_witnesses(const Situation& situation) {
   const Record& record = situation.self.record;
   if (!situation.self.has_log) return fail("this disk is empty, and the others have no quorum");
@@ -106,6 +123,7 @@ Result<Start> resume_among_witnesses(const Situation& situation) {
   if (witnesses < majority)
     return fail("{} controllers must answer with their disks, and {} do", majority, witnesses);
   if (situation.waited < kWitnessPatience) return fail("giving the others a moment to answer");
+  if (const auto checked = check_testimonies(situation); !checked) return checked.error();
   return Start::resume;
 }
 
@@ -116,6 +134,15 @@ std::string to_json(const Record& record) { return print(record); }
 std::string to_json(const Standing& standing) { return print(standing); }
 std::optional<Record> parse_record(std::string_view json) { return parse<Record>(json); }
 std::optional<Standing> parse_standing(std::string_view json) { return parse<Standing>(json); }
+
+bool falls_short(const Standing& standing, const Testimony& testimony) {
+  if (standing.record.cluster != testimony.cluster || !standing.has_log) return true;
+  const auto& [term, index] = testimony.committed;
+  // What came in a snapshot is not among the log's entries.
+  if (standing.record.progress >= index) return false;
+  const std::optional<LogEnd> end = standing.log_end ? standing.log_end : standing.leaderless_log_end;
+  return end && (end->first < term || end->second < index);
+}
 
 Result<Start> start_without_quorum(const Situation& situation) {
   const auto was_member = [](const Standing& standing) {

@@ -44,6 +44,14 @@ enum class State : uint8_t {
 // The Raft term and index of a log's last entry. Raft elects by this order.
 using LogEnd = std::pair<uint64_t, uint64_t>;
 
+// A host's or an I/O node's word that a cluster's log was committed so far. It is a witness outside the
+// controllers' disks.
+struct Testimony {
+  uint64_t cluster = 0;
+  LogEnd committed;
+};
+using Testimonies = std::map<std::string, Testimony>;  // by node
+
 // What a controller tells the others.
 struct Standing {
   std::string name;
@@ -53,6 +61,7 @@ struct Standing {
   bool has_log = false;
   std::string revocation_list;      // PEM, or empty. It is signed, so it does not matter who passes it on
   std::optional<LogEnd> log_end{};  // while its member is not running
+  std::optional<LogEnd> leaderless_log_end{};  // while it runs with no leader, if a node testifies to more
 };
 
 std::string to_string(State state);
@@ -68,6 +77,7 @@ struct Situation {
   size_t controllers = 0;
   bool is_founder = false;
   Duration waited{};
+  Testimonies testimonies{};
 };
 
 enum class Start : uint8_t {
@@ -77,6 +87,9 @@ enum class Start : uint8_t {
 
 // How long a start without a quorum waits for the controllers that do not answer.
 inline constexpr Duration kWitnessPatience = 3s;
+
+// Whether that controller's log is known to end before what the node has heard of.
+bool falls_short(const Standing& standing, const Testimony& testimony);
 
 // An error is the reason to wait.
 Result<Start> start_without_quorum(const Situation& situation);

@@ -25,6 +25,7 @@ constexpr Duration kJoinPatience = 5s;       // a new cluster that all join need
 constexpr Duration kElectionPatience = 10s;  // for others to read their logs and elect a leader
 constexpr Duration kResumePatience = 30s;    // beside a majority that votes
 constexpr Duration kLongestRound = 5s;
+constexpr Duration kReadLogInterval = 5s;
 constexpr Duration kExitPatience = 2s;
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
@@ -92,6 +93,7 @@ void Supervisor::run() {
     const Result<Version> version = version_of(program_);
     version_ = version ? *version : Version{};
     std::string why = watch(*server);
+    leaderless_log_end_.reset();
     server->etcd->signal(SIGTERM);  // as the leader it hands over first
     server->etcd->wait(kExitPatience);
     publish(State::waiting, std::move(why));
@@ -197,7 +199,8 @@ Result<Supervisor::Flags> Supervisor::start_alone(const std::vector<Standing>& o
       others,
       config_.controllers.size(),
       founder == config_.name,
-      waited};
+      waited,
+      testimonies()};
   const Result<Start> start = start_without_quorum(situation);
   if (!start) {
     sits_out_since_.reset();
@@ -279,11 +282,15 @@ std::string Supervisor::watch(const Server& server) {
     const auto others = hear_others();
     if (!others) return others.error().message;
     Result<> room = Ok{};
-    if (const auto status = member.status(); status && status->leader() != 0) {
+    const auto status = member.status();
+    if (status && status->leader() != 0) {
       if (!status->islearner()) room = space_.tend(member, *status);
       record_.cluster = status->header().cluster_id();
       record_.member = status->header().member_id();
       record_.progress = std::max(record_.progress, status->raftindex());
+      leaderless_log_end_.reset();
+    } else {
+      review_leaderless_log();
     }
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
     if (is_disputed_)
@@ -308,7 +315,7 @@ std::string Supervisor::watch(const Server& server) {
     if (state_ != State::voting) continue;
     if (const auto checked = check_history(member, *others); !checked) return checked.error().message;
     if (!voting_since) voting_since = monotonic_now();
-    if (const Time asked_at = monotonic_now(); member.answers_probe()) note_answer(asked_at);
+    probe(member, status);
     if (const auto members = read_members(member)) {
       expel_revoked(member, *members);
       const size_t controllers = config_.controllers.size();
@@ -516,6 +523,48 @@ void Supervisor::settle_doubts(std::vector<Member>& members) const {
   for (Member& each : members) each.may_be_learner &= !known_voters_.contains(each.id);
 }
 
+// The answer shows that an entry of the earlier status's term, or of a later one, is committed. And its
+// revision is at least that of the index which had been applied then.
+void Supervisor::probe(Client& member, const Result<pb::StatusResponse>& earlier) {
+  const Time asked_at = monotonic_now();
+  const auto answer = member.call(&pb::KV::Stub::Range, quorum_probe());
+  if (!answer) return;
+  note_answer(asked_at);
+  const std::scoped_lock lock(mutex_);
+  testimonies_.clear();
+  if (!earlier || !shares_history_) return;
+  scale_ = {record_.cluster, earlier->raftterm(),
+            static_cast<int64_t>(earlier->raftappliedindex()) - answer->header().revision()};
+}
+
+std::optional<Testimony> Supervisor::testimony_for(int64_t revision) const {
+  const std::scoped_lock lock(mutex_);
+  if (!scale_ || scale_->cluster != published_.record.cluster) return std::nullopt;
+  return Testimony{scale_->cluster, {scale_->term, std::max<int64_t>(revision + scale_->least_lead, 0)}};
+}
+
+void Supervisor::hear(const std::string& node, const Testimony& testimony) {
+  const std::scoped_lock lock(mutex_);
+  testimonies_[node] = testimony;
+}
+
+Testimonies Supervisor::testimonies() const {
+  const std::scoped_lock lock(mutex_);
+  return testimonies_;
+}
+
+// etcd tells only how much it knows to be committed, and its log may have more.
+void Supervisor::review_leaderless_log() {
+  if (leaderless_log_end_ && monotonic_now() < read_log_at_ + kReadLogInterval) return;
+  const Standing known{.record = record_, .has_log = true, .log_end = leaderless_log_end_.value_or(LogEnd{})};
+  const auto is_beyond = [&](const auto& entry) {
+    return entry.second.cluster == record_.cluster && falls_short(known, entry.second);
+  };
+  if (std::ranges::none_of(testimonies(), is_beyond)) return;
+  leaderless_log_end_ = disk_.read_log_end();
+  read_log_at_ = monotonic_now();
+}
+
 void Supervisor::note_answer(Time asked_at) {
   const std::scoped_lock lock(mutex_);
   answered_at_ = asked_at;
@@ -523,7 +572,8 @@ void Supervisor::note_answer(Time asked_at) {
 
 void Supervisor::publish(State state, std::string reason) {
   state_ = state;
-  Standing latest{config_.name, state, std::move(reason), disk_.record(), disk_.has_log(), "", log_end_};
+  Standing latest{config_.name,    state, std::move(reason), disk_.record(),
+                  disk_.has_log(), "",    log_end_,          leaderless_log_end_};
   {
     const std::scoped_lock lock(mutex_);
     published_ = std::move(latest);

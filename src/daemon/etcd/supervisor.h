@@ -26,12 +26,16 @@ class Supervisor {
 
   Supervisor(const NodeConfig& config, std::filesystem::path program, Disk disk);
 
-  // These four from any thread. A new cluster begins with one voter, and must not be used until it has
+  // All from any thread. A new cluster begins with one voter, and must not be used until it has
   // enough.
   [[nodiscard]] Standing standing() const;
   [[nodiscard]] bool has_enough_voters() const { return has_enough_voters_; }
   [[nodiscard]] bool is_quorum_a_majority(std::vector<Member> members) const;  // of the controllers
   [[nodiscard]] bool trusts(Ipv4Address member) const;
+
+  // What a node may testify once etcd has committed that revision.
+  [[nodiscard]] std::optional<Testimony> testimony_for(int64_t revision) const;
+  void hear(const std::string& node, const Testimony& testimony);
 
  private:
   using Flags = std::vector<std::string>;
@@ -41,6 +45,13 @@ class Supervisor {
     uint64_t id = 0;
     Time first_seen;
     Time last_heard;  // from its controller
+  };
+
+  // Each revision takes an entry of the log, so the lead of indexes over revisions only grows.
+  struct LogScale {
+    uint64_t cluster = 0;
+    uint64_t term = 0;
+    int64_t least_lead = 0;
   };
 
   void run();
@@ -69,6 +80,9 @@ class Supervisor {
   void note_states(const std::vector<Standing>& others);
   void note_voter(uint64_t member);
   void settle_doubts(std::vector<Member>& members) const;
+  void probe(Client& member, const Result<pb::StatusResponse>& earlier);
+  void review_leaderless_log();
+  [[nodiscard]] Testimonies testimonies() const;
   void note_answer(Time asked_at);
   void publish(State state, std::string reason = {});
 
@@ -83,6 +97,8 @@ class Supervisor {
   std::string logged_;
   AwaitedLearner awaited_;
   std::optional<LogEnd> log_end_;  // while the member is not running
+  std::optional<LogEnd> leaderless_log_end_;
+  Time read_log_at_{};
   std::optional<Time> sits_out_since_;
   Version version_;  // of the program, when the member was last started
   bool has_failed_on_disk_ = false;
@@ -99,6 +115,8 @@ class Supervisor {
   mutable std::mutex mutex_;
   std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
   std::set<Ipv4Address> unvetted_;   // members whose controllers say that they do not vote
+  std::optional<LogScale> scale_;
+  Testimonies testimonies_;  // since the member last had a quorum
   Standing published_;
   Time answered_at_{};
   std::stop_token stop_;

@@ -38,7 +38,8 @@ Result<> export_disk(const std::filesystem::path& data_dir, const std::filesyste
   if (!replayed->damage.empty())
     fmt::print(stderr, "perchd: later changes may be missing, as {}\n", replayed->damage);
   if (!stored->revisions.empty() && stored->revisions.rbegin()->second.trial == controller::Trial::open)
-    fmt::print(stderr, "perchd: the latest revision was not confirmed, and a restore makes it final\n");
+    fmt::print(stderr,
+               "perchd: the latest revision was not confirmed, and its trial goes on after a restore\n");
   return Ok{};
 }
 

@@ -1,0 +1,115 @@
+#include "controller/api/public_claims.h"
+
+#include <spdlog/spdlog.h>
+
+#include "bgp/tenant_mark.h"
+#include "config/internet.h"
+#include "config/text.h"
+#include "controller/api/responses.h"
+
+namespace perch::controller {
+namespace {
+
+constexpr Duration kLongestSurvey = 2s;
+constexpr Duration kKeptFor = 10s;  // longer than a request waits
+constexpr unsigned kRowsInAPage = 500;
+
+using Wish = std::pair<Prefix, const config::Customer*>;
+
+// What a customer has already stays its own, whatever its tenant is now called.
+std::map<Family, std::vector<Wish>> new_prefixes(const config::Document& document, Cell& cell) {
+  std::map<Family, std::vector<Wish>> wishes;
+  for (const config::Customer& customer : document.customers) {
+    for (const Prefix& prefix : customer.public_prefixes) {
+      const Customer* stored = cell.find(customer.name);
+      if (stored == nullptr || !config::is_public(stored->config(), prefix))
+        wishes[prefix.family()].emplace_back(prefix.network(), &customer);
+    }
+  }
+  return wishes;
+}
+
+Prefix space_of(const std::vector<Wish>& wishes) {
+  Prefix space = wishes.front().first;
+  for (const auto& [prefix, customer] : wishes) {
+    while (!space.contains(prefix)) --space.length;
+  }
+  return space.network();
+}
+
+std::string text_in(const Json& object, const char* key) {
+  const auto found = object.find(key);
+  return found != object.end() && found->is_string() ? found->get<std::string>() : "";
+}
+
+}  // namespace
+
+std::optional<Result<>> PublicClaims::check(const config::Document& document, Time arrived_at) {
+  surveys_.remove_if([&](const auto& survey) { return survey->began_at + kKeptFor < cell_.now(); });
+  bool is_complete = true;
+  for (const auto& [family, wishes] : new_prefixes(document, cell_)) {
+    const Survey& survey = survey_of(space_of(wishes), arrived_at);
+    if (survey.open_questions > 0 && cell_.now() < survey.began_at + kLongestSurvey) {
+      is_complete = false;
+      continue;
+    }
+    for (const auto& [prefix, customer] : wishes) {
+      if (Result<> verdict = judge(survey, prefix, *customer); !verdict) return verdict;
+    }
+    if (survey.open_questions > 0)
+      spdlog::warn("event=public_prefixes_unchecked within={} cause=\"a border is slow to answer\"",
+                   survey.space);
+  }
+  return is_complete ? std::optional(Result<>(Ok{})) : std::nullopt;
+}
+
+const PublicClaims::Survey& PublicClaims::survey_of(const Prefix& space, Time since) {
+  for (const auto& survey : surveys_) {
+    if (survey->began_at >= since && survey->space.contains(space)) return *survey;
+  }
+  const auto& survey = surveys_.emplace_back(std::make_shared<Survey>(Survey{space, cell_.now()}));
+  for (const auto& [name, id] : cell_.border_ids) ask(survey, id, "");
+  return *survey;
+}
+
+void PublicClaims::ask(const std::shared_ptr<Survey>& survey, CustomerId border, const std::string& after) {
+  Json arguments{{"prefix", to_string(survey->space)}, {"limit", kRowsInAPage}};
+  if (!after.empty()) arguments["after"] = after;
+  ++survey->open_questions;
+  queries_.ask_for_leader(
+      border, "claims", to_text(arguments), [this, survey, border](const Response& answer) {
+        --survey->open_questions;
+        if (answer.status != 200) return;  // as when the leader is being destroyed
+        const Json page = Json::parse(answer.body, nullptr, /*allow_exceptions=*/false);
+        if (!page.contains("claims")) return;
+        for (const Json& row : page.at("claims")) {
+          const auto prefix = Prefix::parse(text_in(row, "prefix"));
+          const auto next_hop = IpAddress::parse(text_in(row, "next_hop"));
+          // A reflector sends each border the other's routes. The catalog judges this site's own.
+          if (prefix && next_hop && cell_.site && !cell_.site->core.sandbox_addresses.contains(*next_hop))
+            survey->claims.emplace(*prefix, Claim{text_in(row, "holder"), to_string(*next_hop)});
+        }
+        const std::string next = text_in(page, "next");
+        if (!next.empty() && cell_.now() < survey->began_at + kLongestSurvey) ask(survey, border, next);
+      });
+}
+
+Result<> PublicClaims::judge(const Survey& survey, const Prefix& prefix, const config::Customer& customer) {
+  const std::string own = config::to_string(bgp::holder_mark(customer.tenant_or_name()));
+  // In their order, a prefix is followed by all that it covers.
+  for (int length = 0; length <= prefix.length; ++length) {
+    const Prefix around = Prefix{prefix.address, static_cast<uint8_t>(length)}.network();
+    for (auto each = survey.claims.lower_bound(around); each != survey.claims.end(); ++each) {
+      const auto& [claimed, claim] = *each;
+      if (length < prefix.length ? claimed != around : !prefix.contains(claimed)) break;
+      if (claim.holder == own) continue;
+      return fail(
+          "{}, of the public_prefixes of {}, overlaps {}, which another tenant announces in another site, "
+          "from {}",
+          prefix, config::abridged(customer.name), claimed, claim.next_hop);
+    }
+  }
+  return Ok{};
+}
+
+}  // namespace perch::controller

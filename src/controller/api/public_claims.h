@@ -1,0 +1,44 @@
+#pragma once
+
+// Keeps a customer from being given a public prefix that another tenant announces in another site. Sites
+// share no config, but they do share routes: a border holds all public ones, and each has its tenant's mark.
+//
+// A site needs no other, so a change goes ahead on what the borders know, even if they cannot be asked.
+
+#include <list>
+
+#include "controller/api/queries.h"
+
+namespace perch::controller {
+
+class PublicClaims {
+ public:
+  PublicClaims(Cell& cell, Queries& queries) : cell_(cell), queries_(queries) {}
+
+  // Nothing, to be asked again. It goes only by answers to questions that were put after `arrived_at`.
+  std::optional<Result<>> check(const config::Document& document, Time arrived_at);
+
+ private:
+  struct Claim {
+    std::string holder;
+    std::string next_hop;
+  };
+
+  // What both borders hold in and around some addresses.
+  struct Survey {
+    Prefix space;
+    Time began_at;
+    size_t open_questions = 0;
+    std::multimap<Prefix, Claim> claims;
+  };
+
+  const Survey& survey_of(const Prefix& space, Time since);
+  void ask(const std::shared_ptr<Survey>& survey, CustomerId border, const std::string& after);
+  static Result<> judge(const Survey& survey, const Prefix& prefix, const config::Customer& customer);
+
+  Cell& cell_;
+  Queries& queries_;
+  std::list<std::shared_ptr<Survey>> surveys_;
+};
+
+}  // namespace perch::controller
