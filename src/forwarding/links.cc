@@ -118,12 +118,19 @@ void Links::on_frame(Time now, const wire::Frame& frame, wire::FrameSink& out, L
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   if (!started_ || in == nullptr || !ethernet) return;
   neighbours_.note_frame(now);
+  // The gate asks us directly, and from no address, while an old gate relays that switch's frames.
+  const auto heed_gate = [&](const IpAddress& sender) {
+    if (sender.is_unspecified() && !ethernet->destination.is_multicast())
+      neighbours_.draw_answers(now, *in, frame.port.via);
+  };
   if (ethernet->payload.empty()) {
     neighbours_.follow(*in, ethernet->source, frame.port.via);
   } else if (const auto packet = wire::parse_ip(*ethernet)) {
     neighbours_.follow(*in, packet->source, ethernet->source, frame.port.via);
+    if (wire::is_nd(*packet)) heed_gate(packet->source);
     on_packet(now, *in, {frame.port, interfaces_->mac(), ethernet->source}, *packet, out, listener);
   } else if (const auto arp = wire::parse_arp(ethernet->payload)) {
+    heed_gate(IpAddress::from(arp->sender));
     on_resolved(now, *in, neighbours_.on_arp(now, *in, frame.port.via, *arp, out), listener);
   }
 }
@@ -368,7 +375,7 @@ bool Links::lacks_gateway() const {
 
 // The old gate may have lost BFD packets both ways, and the next periodic one could be the last in time.
 void Links::announce(Time now) {
-  neighbours_.announce(now);
+  neighbours_.announce_new_gate(now);
   resume(now);
 }
 

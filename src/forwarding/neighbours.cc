@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
 #include "forwarding/border_paths.h"
@@ -393,6 +394,25 @@ void Neighbours::restart(Time now) {
     }
   }
   announce(now);
+}
+
+// Only a frame for our address shows where a switch sends those, and a quiet circuit may have none for
+// minutes. So a station behind each switch is made to answer, once the announcements have had their effect.
+void Neighbours::draw_answers(Time now, const Interface& on, std::optional<Ipv4Address> only_via) {
+  if (on.core) return;  // its gateways would be asked by all of a gate's customers at once
+  absl::flat_hash_set<uint32_t> switches;
+  for (const bool is_configured : {true, false}) {
+    for (Neighbour& each : tables_[on.index]) {
+      if (each.configured == is_configured && each.resolved && each.unanswered == 0 &&
+          each.via == only_via.value_or(each.via) && switches.insert(each.via.value).second)
+        schedule(each, std::min(each.ask_at, round_up(now + kTick)));
+    }
+  }
+}
+
+void Neighbours::announce_new_gate(Time now) {
+  announce(now);
+  for (const Interface& interface : interfaces_->all()) draw_answers(now, interface);
 }
 
 void Neighbours::announce(Time now) {

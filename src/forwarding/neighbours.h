@@ -100,6 +100,9 @@ class Neighbours {
 
   // Sends gratuitous ARP and unsolicited advertisements on every circuit, several times.
   void announce(Time now);
+  // The same, and has each switch show whether it has followed.
+  void announce_new_gate(Time now);
+  void draw_answers(Time now, const Interface& on, std::optional<Ipv4Address> only_via = {});
 
   using IsBgpNextHop = absl::FunctionRef<bool(const routing::Adjacency&)>;
   void poll(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);

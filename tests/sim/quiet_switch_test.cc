@@ -17,11 +17,13 @@ class QuietSwitch : public SeatsTest {
     underlay.set_filter([this, &gate](Ipv4Address from, const Datagram& datagram) {
       if (from != switch_address(lab::SwitchRole::customers)) return false;
       bool is_for_the_sandbox = false;
+      bool is_an_answer = false;
       std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni /*vni*/, Bytes frame) {
         is_for_the_sandbox =
             wire::parse_ethernet(frame).value().destination == lab::sandbox_mac(plan.customer(0));
+        is_an_answer = wire::parse_ethernet(frame).value().type == wire::EtherType::arp;
       });
-      if (!is_for_the_sandbox || is_quiet) return is_for_the_sandbox;
+      if (!is_for_the_sandbox || (is_quiet && !(answers_arp && is_an_answer))) return is_for_the_sandbox;
       if (datagram.peer.address == gate.address()) return false;
       timeline.after(1us, [this, &gate, from, bytes = copy_of(datagram.bytes)] {
         underlay.send({from, kOutsidePort}, {{gate.address(), kOutsidePort}, bytes});
@@ -31,7 +33,22 @@ class QuietSwitch : public SeatsTest {
   }
 
   bool is_quiet = true;
+  bool answers_arp = false;
 };
+
+TEST_F(QuietSwitch, WhoseRouterAnswersWhenAskedBlocksTheOldGatesDrainUntilItFollows) {
+  start_customers();
+  const Machine& gate = holder_of("gate");
+  answers_arp = true;
+  pin_to(gate);
+  call("POST", "drain", {{"nodes", {gate.name()}}});
+  const auto state = [&] { return get("nodes/" + gate.name())["drain"]["state"]; };
+  EXPECT_FALSE(timeline.run_until(
+      20s, [&] { return state() == "done"; }, 100ms));
+  EXPECT_EQ(state(), "blocked");
+  underlay.set_filter({});
+  EXPECT_TRUE(becomes("nodes/" + gate.name(), "/drain/state", "done"));
+}
 
 TEST_F(QuietSwitch, ThatHasNotFollowedKeepsTheOldGatesDrainUnfinished) {
   const KnownBug bug("KN16", "called safe to switch off");

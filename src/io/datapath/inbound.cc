@@ -1,5 +1,7 @@
 #include "io/datapath/inbound.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "wire/arp.h"
 #include "wire/bfd.h"
 #include "wire/dhcp.h"
@@ -262,7 +264,11 @@ void Inbound::on_relayed(Time now, Customer& customer, const wire::Frame& frame,
   const auto plane = customer.attachment.admit(*circuit, frame);
   if (!plane) return drop(plane.error());
   customer.relayed_until = std::max(customer.relayed_until, now + kRelayMayResume);
-  if (!is_multicast(frame)) answer_straggler(now, customer, *circuit, frame, by);
+  const bool reminds = !is_multicast(frame) && answer_straggler(now, customer, *circuit, frame, by);
+  // After the frame, which may be a station's answer: the reminder has the sandbox ask that station again.
+  const absl::Cleanup remind = [&] {
+    if (reminds) remind_switch(now, customer, *circuit, frame.port.via, /*draws_answer=*/!circuit->is_core);
+  };
   // If the customer has been elsewhere since that term, the gate in between has had its own flooded copy.
   const bool is_for_earlier_turn =
       term < customer.opened_in || (term == customer.opened_in && customer.steering == Kind::closed);

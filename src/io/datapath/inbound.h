@@ -93,11 +93,14 @@ class Inbound {
   bool is_duplicate(Time now, const Customer& customer, const wire::Frame& frame, Ipv4Address way);
   [[nodiscard]] std::vector<wire::Port> flooded_ports(Time now, const Customer& customer) const;
   void on_straggler(Time now, Customer& customer, const wire::Frame& frame);
-  void answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
+  // Returns whether its switch is to be reminded.
+  bool answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
                         node::Link& by);
   void end_bypass(Customer& customer, wire::Port port);
   static void note_direct(Customer& customer, const wire::Frame& frame);
-  void remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch);
+  // With `draws_answer`, the sandbox also has a station behind that switch send it a frame.
+  void remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch,
+                     bool draws_answer = false);
   Time merge(Time now);
   void drop(Drop reason) { drops_.count(reason); }
 

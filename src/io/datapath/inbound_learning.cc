@@ -34,15 +34,15 @@ uint64_t digest_of(const wire::Frame& frame) { return std::hash<std::string_view
 }
 
 // At the new gate.
-void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
+bool Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
                                node::Link& by) {
   const wire::Port port = frame.port;
   if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
       circuit.find_switch(port.via) == nullptr)
-    return;
+    return false;
   Customer::Straggling& seen = customer.straggling[wire::digest(port)];
   seen.came_both_ways |= seen.direct && !seen.came_both_ways && *seen.direct == digest_of(frame);
-  if (now < seen.reminded_at + kReminderGap) return;
+  if (now < seen.reminded_at + kReminderGap) return false;
   seen.reminded_at = now;
   seen.relayed = digest_of(frame);
   seen.direct.reset();
@@ -55,7 +55,7 @@ void Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circ
     flooding_.note(now, port, customer.attachment.mac());
     fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
   }
-  remind_switch(now, customer, circuit, port.via);
+  return true;
 }
 
 void Inbound::on_stray_frames(Time now, const proto::StrayFrames& strays) {
@@ -100,9 +100,12 @@ void Inbound::on_switch_back(Time now, Customer& customer, Ipv4Address its_switc
   std::ranges::for_each(customer.attachment.circuits(), remind);
 }
 
-void Inbound::remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch) {
+void Inbound::remind_switch(Time now, Customer& customer, const Circuit& circuit, Ipv4Address its_switch,
+                            bool draws_answer) {
   if (circuit.addresses.empty()) return;
-  const Buffer prompt = make_prompt(circuit.addresses.front(), reachability_.mac_toward(its_switch));
+  Buffer prompt = make_prompt(circuit.addresses.front(), reachability_.mac_toward(its_switch));
+  if (draws_answer)
+    std::ranges::copy(customer.attachment.mac().octets, prompt.begin());  // see Links::on_frame()
   dispatcher_.send_prompt(now, customer, {{circuit.vni, its_switch}, prompt});
 }
 
