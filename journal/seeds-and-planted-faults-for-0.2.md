@@ -37,7 +37,8 @@ The other nine were missed in 127 seeds. They were then run by `scripts/simulate
 | `silence-is-leaving` | 1,027 seeds of `chaos` in all, and 300 of `split_restart` | **never** |
 | `refusal-is-proof` | 1,327 seeds of `firewall` in all | **never** |
 
-**So random seeds are no longer known to guard the rule that silence is not leaving.** Our guess, not checked: the leader proposes no term while a gate and its owner are both silent, so the split must fall just after a term was committed. An ordeal for that is wanted.
+**So random seeds are no longer known to guard the rule that silence is not leaving.** Our guess, not checked: the leader proposes no term while a gate and its owner are both silent, so the split must fall just after a term was committed. A second reason was found later: each patch removed only one of two guards, as the next gate also waits for a silent member's grant.
+The patches now remove both, and `NextGateOfUnheardMembers` in `tests/ownership/gate_fsm_test.cc` catches them in either form.
 
 The lab's seven patches ran on two shared cores, at 39942eb. Five were caught. For the other two the run **without** the patch failed, so the script gave errors:
 

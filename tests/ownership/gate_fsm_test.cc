@@ -295,6 +295,28 @@ TEST_F(NextGate, DoesNotTakeSilenceForLeaving) {
   EXPECT_EQ(gate.waiting_for(), (std::vector<std::string>{"io-0", "host-1"}));
 }
 
+// They may be serving behind a partition or a firewall. Time passes in steps, so that any wait runs out.
+class NextGateOfUnheardMembers : public NextGate, public testing::WithParamInterface<Liveness> {};
+
+TEST_P(NextGateOfUnheardMembers, GoesOnAskingThemAndStartsOnlyOnTheirWord) {
+  for (const Process& member : {kGate, kOwner}) peers.set(member, GetParam(), 1h);
+  propose({{Epoch{4}, kOtherGate, kShadow, kTarget}, {kFirst}});
+  tell(kShadow, left_for(2, 4));
+  const auto stay_ready_for = [this](Duration span) {
+    for (const Time until = now + span; now < until; now += kRepeat) tell(kShadow, Ready{Epoch{4}, true});
+  };
+  stay_ready_for(3min);
+  ASSERT_FALSE(peers.take<Serve>(kShadow)) << "a second owner was let out";
+  for (const Process& member : {kGate, kOwner}) EXPECT_TRUE(peers.take<LeaveRequest>(member)) << member.node;
+
+  tell(kOwner, left_as_owner(kOwner, {Epoch{2}, 9}, 4));
+  stay_ready_for(1s);
+  EXPECT_TRUE(peers.take<Serve>(kShadow));
+}
+
+INSTANTIATE_TEST_SUITE_P(SilentOrRefused, NextGateOfUnheardMembers,
+                         testing::Values(Liveness::down, Liveness::long_down, Liveness::refused));
+
 TEST_F(NextGate, LetsNobodyResumeWhenAGateAndAHostAreBothGone) {
   peers.set(kGate, Liveness::gone);
   peers.set(kShadow, Liveness::gone);
