@@ -32,6 +32,22 @@ INSTANTIATE_TEST_SUITE_P(
     testing::ValuesIn(std::vector<std::pair<Duration, Duration>>{
         {2s, 2s}, {2s, 2100ms}, {2100ms, 2s}, {4s, 4s}, {4s, 8s}, {8s, 4s}, {3500ms, 3s}}));
 
+class StalledHostsThatWakeTogether : public StalledHostsThatWake {};
+
+TEST_P(StalledHostsThatWakeTogether, KeepTheirTerm) {
+  const Json epoch = get(customer).at("epoch");
+  for (Machine* host : hosts) host->pause();
+  timeline.after(GetParam().first, [this] { hosts[0]->resume(); });
+  timeline.after(GetParam().second, [this] { hosts[1]->resume(); });
+  timeline.run_for(10s);
+  EXPECT_EQ(get(customer)["epoch"], epoch);
+  EXPECT_EQ(get(customer)["protected"], true);
+}
+
+INSTANTIATE_TEST_SUITE_P(InEitherOrder, StalledHostsThatWakeTogether,
+                         testing::ValuesIn(std::vector<std::pair<Duration, Duration>>{
+                             {3s, 3s}, {3s, 3004ms}, {3004ms, 3s}, {3s, 3200ms}, {3200ms, 3s}}));
+
 TEST_F(StalledHosts, KeepTheSessionsThoughTheGateWasAboutToMove) {
   const std::string target = spare(site.io_nodes()).name();
   for (Machine* host : hosts) host->pause();

@@ -276,6 +276,7 @@ void decide(Cell& cell, Customer& customer) {
   customer.needs_pledge =
       customer.pending() && customer.record.planned && needs_owners_pledge(customer, *customer.latest());
   if (awaits_relief(customer, cell.fleet)) return relieve(cell, customer);
+  if (are_hosts_waking(customer, cell.fleet, cell.now())) return;
   Repair needed = plan_repair(customer, cell.fleet, cell.now());
   customer.obstacle = std::move(needed.obstacle);
   customer.waiting_for = std::move(needed.waiting_for);

@@ -168,7 +168,9 @@ class Repairer {
     });
     // A leader that was cut off hears the nodes again one by one.
     if (!witnessed) return fleet_.unheard_for(gate, now_) >= kHostLost && !fleet_.gathering(now_);
-    return shortest >= (gate_up ? kGateCutOff : kGateLost);
+    // With the standby lost too, the members have nothing to be given time for.
+    const bool has_lost_standby = members.standby && !fleet_.is_heard(*members.standby);
+    return shortest >= (gate_up ? kGateCutOff : has_lost_standby ? ownership::kDownAfter : kGateLost);
   }
 
   [[nodiscard]] Result<Process> next_gate() const {
@@ -425,6 +427,23 @@ class Repairer {
 Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now) {
   const Repairer repairer(customer, fleet, now);
   return customer.latest() ? repairer.next_term() : repairer.first_term();
+}
+
+bool are_hosts_waking(const Customer& customer, const Fleet& fleet, Time now) {
+  if (!customer.standing_shadow() || !fleet.up(customer.running()->gate)) return false;
+  const Process& gate = customer.running()->gate;
+  // To a leader that is new, or was cut off, the gate has just come back too.
+  const auto has_just_woken = [&](const Process* host) {
+    if (!fleet.up(*host)) return false;
+    const Time since = fleet.running(*host)->audible_since;
+    return since > fleet.running(gate)->audible_since + ownership::kNodeUpFor &&
+           fleet.listening_time(now) < since + kOwnerLost;
+  };
+  const auto is_missed = [&](const Process* host) { return fleet.cut(gate, *host); };
+  const auto is_gone = [&](const Process* host) { return fleet.gone(*host); };
+  const std::array hosts{customer.serving(), customer.standing_shadow()};
+  return std::ranges::any_of(hosts, has_just_woken) && std::ranges::any_of(hosts, is_missed) &&
+         std::ranges::none_of(hosts, is_gone);
 }
 
 std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet,

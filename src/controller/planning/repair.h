@@ -24,4 +24,8 @@ Repair plan_repair(const Customer& customer, const Fleet& fleet, Time now);
 std::vector<Process> missing_witnesses(const Customer& customer, const Process& gate, const Fleet& fleet,
                                        bool by_way_of_leader = false);
 
+// Hosts that have stalled together are heard again one by one, by us and by their gate. Until the other has
+// had time to follow the first, the reports make a fault of that.
+bool are_hosts_waking(const Customer& customer, const Fleet& fleet, Time now);
+
 }  // namespace perch::controller
