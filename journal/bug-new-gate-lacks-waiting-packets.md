@@ -1,6 +1,6 @@
 # Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails
 
-Bug G301. Open. Effect: routing.
+Bug G301. Fixed. Effect: routing.
 
 **Found by** a developer, while closing [B39](bug-crash-loses-waiting-packets.md).
 
@@ -8,10 +8,10 @@ Bug G301. Open. Effect: routing.
 
 **Cause.** A waiting packet has two copies, at the owner and at the gate that it came through. The next gate is given none.
 
-**Tried.** Not built. The old gate could relay its copies, but their tickets are its own, and the owner names a ticket only to the gate that issued it. After a failover there is no old gate to ask.
+**Tried.** On paper: the old gate could relay its copies. But its tickets are its own, and after a failover there is no old gate to ask.
 
-**Test.** Expected to fail: `tests/sim/waiting_packet_move_test.cc`: `GrantedPacket.OutlivesAMoveOfTheGateAndThenTheOwner`.
+**Fix.** The owner gives the next gate a copy of each such packet, under a ticket of its choosing (`src/wire/waiting_copy.h`). The packet then leaves as a sequel, which ends the copy as any other.
 
-**Cost.** None known.
+**Test.** `tests/sim/waiting_packet_move_test.cc`: `OutlivesAMoveOfTheGateAndThenTheOwner`, `OutlivesItsGateAndThenItsOwner`, `IsNotSentAgainByTheNextGateIfItLeftThere`.
 
-**Until it is fixed.** Nothing need be done. It takes an owner's failure within 3 s of a change of gate. Only packets to a neighbour that has yet to answer ARP or ND are lost, and their senders must send them again.
+**Cost.** Up to 512 kB for each customer at a change of gate, sent once. A field in `Serve` says that the gate takes such copies, so an older one is sent none.

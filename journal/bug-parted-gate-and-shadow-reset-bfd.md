@@ -1,6 +1,6 @@
 # One partition that cuts off a customer's gate and shadow resets its sessions with BFD
 
-Bug KN65. Open. Effect: routing.
+Bug KN65. Fixed. Effect: routing.
 
 **Found by** a reading of the project's own records, KN65.
 
@@ -8,6 +8,11 @@ Bug KN65. Open. Effect: routing.
 
 **Cause.** By [an earlier run](bug-new-term-waits-afresh-for-a-silent-shadow.md), the owner resumes only with the leader's repair, after about 1.3 s.
 
-**Until it is fixed.** Spread nodes over three racks or more, or give BFD over 2 s.
+**Tried.** On paper: to let owner and standby go on with no leader. Gate and shadow may have the leader on their side, and then there would be two owners.
 
-**Test.** `tests/sim/slow_failover_test.cc`. No fix has been tried.
+**Fix.** To the gate this is the loss of owner and standby, so it [has the routers wait 3 s](bug-owner-standby-and-leader.md), which serves whichever side gets the next term.
+If gate and shadow have crashed, nothing forwards, and BFD still says so.
+
+**Test.** `tests/sim/slow_failover_test.cc`: `FromAGateThatIsPartedTogetherWithTheShadowResetsNothing`.
+
+**Cost.** None of its own.

@@ -1,6 +1,6 @@
 # A gate's crash resets sessions with BFD, if the standby has missed any change
 
-Bug KN77. Open. Effect: routing.
+Bug KN77. Fixed. Effect: routing.
 
 **Found by** a reading of the project's own records, KN77.
 
@@ -8,6 +8,12 @@ Bug KN77. Open. Effect: routing.
 
 **Cause.** A standby with older config [waits 1.5 s](bug-standby-with-old-config.md), whatever the change was.
 
-**Until it is fixed.** Change no config while an I/O node is out of the controllers' reach, or give BFD over 2 s.
+**Tried.** On paper: to wait only for changes that a gate acts on, which leaves the reset for those; and to have the gate pass the config on, which would let one node's key configure another.
 
-**Test.** `tests/sim/slow_failover_test.cc`. No fix has been tried.
+**Fix.** The standby waits only until the gate has been silent for a third of what the customer's BFD allows. The hosts tell it that time, as the change that it lacks may be the one that added BFD.
+The leader then moves the gate to a node that takes orders, as it does for any gate that lacks config.
+
+**Test.** `tests/sim/slow_failover_test.cc`: `ToAStandbyThatMissedADescriptionResetsNothing`; `tests/sim/stale_standby_test.cc`: `StaleStandbyUnderBfd`;
+`tests/ownership/standby_test.cc`: `WithOldConfigGoesByTheBfdOfTheConfigThatItLacks`.
+
+**Cost.** A field in `Ready`. Under BFD a shorter stall of the gate now hands the customer to such a standby, and a circuit that it lacks [is dark](bug-standby-lacks-a-new-circuit.md) until the leader has moved the gate, some 3 s after the standby was cut off.

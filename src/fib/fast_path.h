@@ -334,6 +334,15 @@ PERCH_FIB_INLINE Verdict punt_toward(const Memory& memory, Packet& p, Ref circui
   return drop_at(memory, p, circuit, Drop::policer_out);
 }
 
+// `mac` and `way` are as in Adjacency.
+PERCH_FIB_INLINE void set_way(Packet& p, const CircuitRecord& out, u64 mac, u64 way) {
+  p.is_bundled = once(out.is_bundled);
+  p.neighbour_mac = mac & (Adjacency::kResolved - 1);
+  p.switch_address = way >> 32;
+  p.switch_port = static_cast<u16>(way >> 16);
+  p.out_vni = out.vni;
+}
+
 // The rest of the way, from the outbound ACL on. `neighbour` is an Adjacency, or zero.
 template <class Memory>
 PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, Ref circuit, Ref neighbour) {
@@ -346,15 +355,12 @@ PERCH_FIB_INLINE Verdict leave_by(const Memory& memory, Packet& p, Ref circuit, 
   if (way == 0) return punt_toward(memory, p, circuit);
   const u32 overhead = link_header_bytes(p) - kEthernetBytes;
   if ((p.more_segments != 0 ? p.segment_bytes : p.packet_bytes) + overhead > (way & 0xffff)) {
+    p.drop = Drop::too_big;  // also says why it is punted
     if (p.may_fragment == 0) return refuse(memory, p, Drop::too_big);
     return mac != 0 ? punt_toward(memory, p, circuit) : Verdict::punt;
   }
   if (mac == 0) return ask_for_neighbour(memory, p, out);
-  p.is_bundled = once(out.is_bundled);
-  p.neighbour_mac = mac & (Adjacency::kResolved - 1);
-  p.switch_address = way >> 32;
-  p.switch_port = static_cast<u16>(way >> 16);
-  p.out_vni = out.vni;
+  set_way(p, out, mac, way);
   if (!can_send(memory, p)) return Verdict::punt;
   if (exceeds_rate_out(out, p)) return drop_at(memory, p, circuit, Drop::policer_out);
   count_received(memory, p);

@@ -1,5 +1,6 @@
 #include "forwarding/flow.h"
 #include "forwarding/passage.h"
+#include "wire/oversize.h"
 
 namespace perch::forwarding {
 namespace {
@@ -7,18 +8,6 @@ namespace {
 constexpr Rate kErrorRate{500, 200ms};  // the burst lets a whole traceroute through at once
 constexpr Rate kEchoRate{2000, 200ms};
 constexpr Rate kProbeRate{20'000, 1s};
-
-// RFC 1812, 4.3.2.3; RFC 4443, 2.4 (c).
-constexpr size_t longest_error(Family family) { return family == Family::ipv4 ? 576 : 1280; }
-
-// RFC 1812, 4.3.2.7; RFC 4443, 2.4 (e).
-bool deserves_error(const wire::IpPacket& packet) {
-  const auto transport = wire::find_transport(packet);
-  if (!transport) return false;
-  if (!transport->has_header) return packet.family() == Family::ipv6;
-  if (transport->protocol != wire::icmp_protocol(packet.family())) return true;
-  return !transport->bytes.empty() && !wire::is_icmp_error(packet.family(), transport->bytes[0]);
-}
 
 }  // namespace
 
@@ -51,7 +40,7 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
 // Tells the sender, if it should be told, and returns `reason`. So does a stand-in: the error leaves in the
 // place of the packet, which the owner will never get.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
-  if (!deserves_error(packet)) return reason;
+  if (!wire::deserves_error(packet)) return reason;
   const SharedRate rate =
       reason == Drop::too_big
           ? forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::too_big_errors, kErrorRate,
@@ -59,13 +48,11 @@ Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::Icmp
           : forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::errors, kErrorRate, &meters_.errors);
   if (!rate.take(now_)) return reason;
   const Family family = packet.family();
-  const size_t room = longest_error(family) - wire::ip_header_bytes(family) - wire::kIcmpHeaderBytes;
-  const Bytes quoted = packet.bytes.first(std::min(room, packet.bytes.size()));
   // Traceroute knows that it has arrived by an answer from the address that it asked for.
   const auto source = reason == Drop::closed_port ? packet.destination : error_source(packet, reason);
   if (source) {
     answer({*source, packet.source, wire::icmp_protocol(family), 64, wire::kNetworkControl},
-           {error.in(family), static_cast<uint32_t>(mtu), quoted});
+           wire::error_for(packet, error, mtu));
   }
   return reason;
 }

@@ -173,6 +173,13 @@ void Forwarder::on_granted(wire::Original original) {
   }
 }
 
+void Forwarder::give_copies(Time now, Incarnation gate, const GiveCopy& give) {
+  for (WaitingPacket& packet : waiting_) {
+    if (packet.granted && packet.granted->gate != gate)
+      packet.granted = {gate, give(now - packet.since, {packet.port, packet.frame})};
+  }
+}
+
 void Forwarder::forget_waiting() {
   waiting_.clear();
   no_room_ = {};

@@ -65,6 +65,10 @@ class Forwarder {
   // No other copy of that waiting packet is about, so it may leave by any gate.
   void on_granted(wire::Original original);
 
+  // For each waiting packet that another gate has granted, `give` returns what this one is to know it by.
+  using GiveCopy = std::function<wire::Ticket(Duration age, const wire::Frame&)>;
+  void give_copies(Time now, Incarnation gate, const GiveCopy& give);
+
   // Another host is the owner now.
   void forget_waiting();
 

@@ -4,46 +4,13 @@
 #include "forwarding/tunnel_filter.h"
 #include "routing/fib_reader.h"
 #include "wire/ecn.h"
+#include "wire/oversize.h"
 
 namespace perch::forwarding {
 namespace {
 
 constexpr Rate kResolutionRate{200, 1s};
 constexpr size_t kSwitchesPerResolution = 32;  // the gate copies the request for each
-
-// Options without the "copied" bit belong in the first fragment alone (RFC 791, 3.1).
-void blank_uncopied_options(MutableBytes options) {
-  constexpr uint8_t kEnd = 0;
-  constexpr uint8_t kNoOperation = 1;
-  while (!options.empty() && options[0] != kEnd) {
-    const size_t size = options[0] == kNoOperation || options.size() < 2 ? 1 : options[1];
-    const MutableBytes option = options.first(std::clamp<size_t>(size, 1, options.size()));
-    if ((option[0] & 0x80) == 0) std::ranges::fill(option, kNoOperation);
-    options = options.subspan(option.size());
-  }
-}
-
-void write_fragment(MutableBytes room, const wire::IpPacket& packet, size_t offset, Bytes piece) {
-  Writer out(room);
-  out.bytes(packet.bytes.first(packet.bytes.size() - packet.payload.size()));
-  const MutableBytes header = out.written();
-  out.bytes(piece);
-  if (offset > 0) blank_uncopied_options(header.subspan(wire::kIpv4HeaderBytes));
-  const bool more = offset + piece.size() < packet.payload.size();
-  header[1] = packet.traffic_class;
-  store_be(&header[2], static_cast<uint16_t>(room.size()));
-  store_be(&header[6],
-           static_cast<uint16_t>((packet.fragmentation + offset / 8) | (more ? wire::kMoreFragments : 0)));
-  header[8] = packet.ttl - 1;
-  store_be<uint16_t>(&header[10], 0);
-  store_be(&header[10], wire::checksum(header));
-}
-
-bool may_fragment(const wire::IpPacket& packet, size_t mtu) {
-  const size_t end = size_t{8} * (packet.fragmentation & wire::kFragmentOffsetMask) + packet.bytes.size();
-  return packet.family() == Family::ipv4 && (packet.fragmentation & wire::kDontFragment) == 0 &&
-         end <= UINT16_MAX && mtu >= 68;  // RFC 791, 3.2
-}
 
 // See bgp/internet_gateways.h.
 std::span<const routing::NextHop> avoid_leaving_gateway(const routing::Table& table,
@@ -84,7 +51,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (trace_ != nullptr) [[unlikely]]
     trace_->mtu = mtu;
   const bool fits = packet.bytes.size() <= mtu;
-  if (!fits && !may_fragment(packet, mtu)) return refuse(packet, Drop::too_big, wire::kTooBig, mtu);
+  if (!fits && !wire::may_fragment(packet, mtu)) return refuse(packet, Drop::too_big, wire::kTooBig, mtu);
 
   enter(Stage::neighbour);
   if (!hop) [[unlikely]] {
@@ -255,12 +222,10 @@ MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const w
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).
 void Passage::send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet) {
-  const size_t header_size = packet.bytes.size() - packet.payload.size();
-  const size_t step = (exit.mtu(out_, hop.port.via) - header_size) / 8 * 8;
-  for (size_t offset = 0; offset < packet.payload.size(); offset += step) {
-    const Bytes piece = packet.payload.subspan(offset, std::min(step, packet.payload.size() - offset));
-    write_fragment(add_packet(exit, hop, packet, header_size + piece.size()), packet, offset, piece);
-  }
+  wire::IpPacket forwarded = packet;
+  --forwarded.ttl;
+  wire::write_fragments(forwarded, exit.mtu(out_, hop.port.via),
+                        [&](size_t size) { return add_packet(exit, hop, packet, size); });
 }
 
 }  // namespace perch::forwarding

@@ -20,7 +20,7 @@ void FramePath::on_bundle(Time now, const node::Bundle& bundle) {
       forward_group();
       on_silent_gateway(now, *bundle.from, arrival.record.header);
     } else if (arrival.record.header.kind == wire::RecordKind::granted) {
-      on_granted(*bundle.from, arrival.record);
+      on_granted(now, *bundle.from, arrival.record);
     } else if (arrival.record.header.kind == wire::RecordKind::table) {
       on_table_message(now, *bundle.from, arrival.record);
     } else if (arrival.record.header.kind != wire::RecordKind::frame && !arrival.head) {
@@ -134,14 +134,14 @@ void FramePath::on_table_message(Time now, const node::Link& gate, const wire::R
   }
 }
 
-void FramePath::on_granted(const node::Link& gate, const wire::Record& record) {
+void FramePath::on_granted(Time now, const node::Link& gate, const wire::Record& record) {
   const Suspect suspect(record.header.customer);
   Reader in(record.payload);
   const wire::Ticket ticket{in.u32()};
   if (!in.ok()) {
     ++malformed_;
   } else if (Replica* replica = replicas_.find(record.header.customer)) {
-    replica->on_granted({gate.incarnation(), ticket});
+    replica->on_granted(now, {gate.incarnation(), ticket});
   }
 }
 

@@ -38,7 +38,7 @@ class FramePath {
   static bool take_shortcut(Time now, node::Link& gate, const Arrival& arrival);
   void take_long_way(Time now, node::Link& gate, const Arrival& arrival);
   void on_silent_gateway(Time now, const node::Link& gate, const wire::RecordHeader& header);
-  void on_granted(const node::Link& gate, const wire::Record& record);
+  void on_granted(Time now, const node::Link& gate, const wire::Record& record);
   void on_table_message(Time now, const node::Link& gate, const wire::Record& record);
   void on_signal(Time now, const node::Link& gate, const wire::Record& record);
 

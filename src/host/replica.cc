@@ -3,6 +3,7 @@
 #include "base/overloaded.h"
 #include "config/bfd_timers.h"
 #include "ownership/timing.h"
+#include "wire/waiting_copy.h"
 
 namespace perch::host {
 namespace {
@@ -98,8 +99,25 @@ bool Replica::refuse(Time now, node::Link& gate, Epoch epoch, const wire::Head& 
 }
 
 // A grant holds for good, so the epoch does not matter.
-void Replica::on_granted(wire::Original original) {
+void Replica::on_granted(Time now, wire::Original original) {
   if (sandbox() != nullptr) holding_.sandbox()->on_granted(original);
+  if (is_running() && original.gate != fsm_.gate().incarnation) give_copies(now);
+}
+
+// So that each waiting packet has two copies again after a change of gate.
+void Replica::give_copies(Time now) {
+  if (!gate_takes_copies_) return;
+  const node::Watch gate = host_.fabric.watch(fsm_.gate());
+  const GateSink sink(host_.fabric, *gate, port_.customer, fsm_.epoch());
+  holding_.sandbox()->give_copies(now, sink.incarnation(), [&](Duration age, const wire::Frame& frame) {
+    const wire::WaitingCopy copy{copies_given_++,
+                                 static_cast<uint16_t>(std::clamp<Duration>(age, 0s, 1min) / 1ms)};
+    Writer out(
+        sink.add(wire::RecordKind::granted, frame.port, wire::WaitingCopy::kBytes + frame.bytes.size()));
+    wire::write(out, copy);
+    out.bytes(frame.bytes);
+    return copy.ticket();
+  });
 }
 
 void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
@@ -111,6 +129,7 @@ void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
   if (config && config->revision > holding_.latest_outline().revision)
     bfd_silence_ = config::bfd_silence(*config);
+  fsm_.set_bfd_silence(bfd_silence_);
   if (config) holding_.assign(*std::move(config));
 
   const ownership::Term term = ownership::from_proto(order.term());

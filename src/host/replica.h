@@ -61,7 +61,7 @@ class Replica final : public ownership::ReplicaControl {
   // After the HostFsm has had it.
   void on_signal(Time now, const ownership::Process& from, const ownership::Signal& signal);
   void on_silent_gateway(Time now, const node::Link& gate, Epoch epoch, Ipv4Address gateway);
-  void on_granted(wire::Original original);
+  void on_granted(Time now, wire::Original original);
   void on_table_message(Time now, const node::Link& from, const fib::Message& message);
   // False if the gate has no route that the sandbox lacks.
   bool ask_gate(const fib::LookupRequest& request);
@@ -171,6 +171,7 @@ class Replica final : public ownership::ReplicaControl {
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
   void scrap_last_copy();
+  void give_copies(Time now);
   void apply_config(Time now);
   Time serve(Time now);
   Time publish(Time now, bool hears_gate);
@@ -203,6 +204,8 @@ class Replica final : public ownership::ReplicaControl {
   std::vector<node::Watch> gates_;
   uint64_t watched_version_ = 0;
   Duration bfd_silence_ = Duration::max();
+  bool gate_takes_copies_ = false;
+  uint16_t copies_given_ = 0;
   std::optional<Time> deaf_since_;
   Hold hold_;
   Time term_assigned_at_{};  // the latest

@@ -60,6 +60,8 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
   hold_ = {};
   list_sessions_at_ = {};
   list_sessions(now);
+  gate_takes_copies_ = serve.takes_copies;
+  give_copies(now);
   if (serve.new_gate) announce(now);
   apply_config(now);
   write_journal(now, /*with_counters=*/true);

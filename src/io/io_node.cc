@@ -13,6 +13,7 @@
 #include "config/bfd_timers.h"
 #include "io/capacity_meter.h"
 #include "io/datapath/inbound.h"
+#include "io/datapath/neighbour_proxy.h"
 #include "io/datapath/outbound.h"
 #include "io/datapath/policer_debts.h"
 #include "io/datapath/station_hints.h"
@@ -99,6 +100,7 @@ class IoNode final : public node::Member {
   bool update_paths(Customer& customer);
   void watch_peers(Time now, Customer& customer);
   void follow_steering(Time now, Customer& customer);
+  Time prolong_bfd(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
 
   Drops drops_;
@@ -572,12 +574,21 @@ void IoNode::attend(Time now, Customer& customer) {
                                         clock_.unix_ms(now));
 
   agenda_.set(customer.id, std::min({gate_at, table_at, data_at, evpn_at, forget_at, retire_at, crashes_at,
-                                     starvation_at, bypass_at}));
+                                     starvation_at, bypass_at, prolong_bfd(now, customer)}));
 
   if (std::string news = report_of(customer).SerializeAsString(); news != customer.reported) {
     customer.reported = std::move(news);
     report_soon(customer.id);
   }
+}
+
+// Without its lease the gate may have been replaced, and would draw the switches from its successor.
+Time IoNode::prolong_bfd(Time now, Customer& customer) {
+  if (!customer.gate.awaits_leader() || !customer.has_table_in_force(now)) return kNever;
+  const Time again_at = customer.bfd_grace.poll(
+      now, [&](const wire::Frame& frame) { send_for_sandbox(now, egress_, customer, frame); });
+  egress_.flush();
+  return again_at;
 }
 
 // After any change of the customer's config, term or epoch.

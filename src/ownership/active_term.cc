@@ -201,6 +201,12 @@ Time ActiveTerm::repeat_serve(Time now) {
   return next;
 }
 
+bool ActiveTerm::awaits_leader() const {
+  return !may_use_shadow() && port_.liveness(owner()) >= Liveness::silent &&
+         port_.liveness(*members_.standby) >= Liveness::silent && shadow_liveness() == Liveness::up &&
+         has_ready_shadow();
+}
+
 bool ActiveTerm::is_quiescent() const {
   if (port_.liveness(owner()) != Liveness::up || state_ == shadow_stands_in) return false;
   return !stood_in_until_ || shadow_liveness() >= Liveness::down ||

@@ -64,6 +64,9 @@ class ActiveTerm {
   // The shadow would be promoted, but no pledge is to be had. Only a new term can give it the customer.
   [[nodiscard]] bool lacks_pledge() const { return lacks_pledge_; }
 
+  // The same is to be expected: owner and standby are both silent, and the shadow could resume the sessions.
+  [[nodiscard]] bool awaits_leader() const;
+
   // The owner is up, and no frame that was sent to a stand-in is still on its way back.
   [[nodiscard]] bool is_quiescent() const;
 

@@ -156,6 +156,7 @@ class GateFsm {
   [[nodiscard]] bool awaits_expiry() const { return awaits_expiry_; }
   [[nodiscard]] Epoch pledged_term() const { return pledge_.term(); }
   [[nodiscard]] bool lacks_pledge() const { return active_ && active_->lacks_pledge(); }
+  [[nodiscard]] bool awaits_leader() const { return active_ && active_->awaits_leader(); }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool all_hosts_are(Liveness least) const { return active_ && active_->all_hosts_are(least); }

@@ -59,8 +59,9 @@ bool GateFsm::has_worse_paths(Time now) const {
 void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   if (pending && !may_start(pending->members())) pending.reset();
   if (!pending) return;
-  const auto epoch = pending->poll(now, {revision_, own_revision_, active_.has_value(), awaits_table_},
-                                   paths_, has_worse_paths(now), pledge_);
+  const auto epoch =
+      pending->poll(now, {revision_, own_revision_, active_.has_value(), awaits_table_, bfd_silence_}, paths_,
+                    has_worse_paths(now), pledge_);
   if (!epoch) return;
   // Any host but the holder may have nothing but the config that it was assigned.
   const Process& owner = *pending->members().host_at(*epoch);
@@ -90,7 +91,8 @@ void GateFsm::start(Time now, Members members, Epoch epoch, Inheritance inherite
               .high_water_mark = std::max(inheritance_.high_water_mark, inherited.high_water_mark),
               .handed_over = inherited.handed_over && inherited.holder == owner,
               .new_gate = !was_gate,
-              .noted = revision_};
+              .noted = revision_,
+              .takes_copies = true};
 
   // A standby term was assigned long ago, so only its parent's members know when the fault was.
   const Members* parent = latest_->find_parent(members.epoch);

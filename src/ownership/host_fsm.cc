@@ -195,7 +195,10 @@ Time HostFsm::poll(Time now) {
   if (state_ == deposed && !port_.is_self(owner_) && status.in_step) enter(following);
   check_old_gate(now);
   const Time status_at = report_status(now, status);
-  const Ready ready{.in_step = status.in_step, .assigned = status.assigned, .served = wrote_.position.epoch};
+  const Ready ready{.in_step = status.in_step,
+                    .assigned = status.assigned,
+                    .served = wrote_.position.epoch,
+                    .bfd_silence = bfd_silence_};
   return std::min({status_at, report_stop(now), report_loss(now), ask_for_latest(now, ready),
                    ask_for_failover(now, ready)});
 }
@@ -246,6 +249,11 @@ Time HostFsm::ask_for_latest(Time now, Ready ready) {
     // The first Ready may outrun the gate's copy of the term.
     repeat_ready_at_ = now + (repeat_ready_at_ == Time{} ? kRepeatUrgent : kRepeat);
     ready.term = next.epoch;
+    if (current_) {
+      current_->for_each_io_node([&](const Process& node) {
+        if (port_.observed_silence(node) >= kDownAfter) ready.lost_gates.push_back(node.incarnation);
+      });
+    }
     port_.send(next.gate, ready);
   }
   return repeat_ready_at_;

@@ -51,6 +51,9 @@ class HostFsm {
 
   void assign(const Term& term);
 
+  // The silence that the customer's fastest BFD session allows.
+  void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
+
   // Anyone may tell this host that `owner` has been let out at `epoch`. That can depose it, but never start
   // it.
   void learn_of_owner(Time now, Epoch epoch, const Process& owner);
@@ -156,6 +159,7 @@ class HostFsm {
   Process owner_;
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;
+  Duration bfd_silence_ = Duration::max();
 
   std::pair<Epoch, Incarnation> noticed_;  // the latest term and its owner, by the gate's word
 

@@ -25,6 +25,7 @@ void PendingTerm::on_ready(Time now, const Process& from, const Ready& ready) {
   ready_[from.incarnation] = ready;
   assigned_[from.incarnation] = ready.assigned;
   served_ = std::max(served_, ready.served);
+  if (ready.bfd_silence) hosts_bfd_silence_ = std::min(hosts_bfd_silence_, *ready.bfd_silence);
   const bool is_owner = from.incarnation == members_.owner.incarnation;
   if (is_owner || kind_ == Kind::standby) note_wanted(now);
 }
@@ -84,7 +85,8 @@ TermFencing::Approach PendingTerm::approach(Time now) const {
   return {.in_step = owner != nullptr && owner->in_step && is_ready_or_down(members_.shadow) &&
                      is_ready_or_down(members_.standby),
           .assigned = assigned_to(members_.owner),
-          .likely_owner = members_.owner.incarnation};
+          .likely_owner = members_.owner.incarnation,
+          .lost_gates = owner != nullptr ? owner->lost_gates : std::vector<Incarnation>()};
 }
 
 void PendingTerm::check_standby(Time now) {
@@ -101,7 +103,8 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   if (kind_ == Kind::committed && !reaches_owner && !fencing_.is_committed()) return std::nullopt;
   // A gate with old config would undo a change. It is better than no gate, but never than one that works.
   const bool is_stale = lacks_config(revisions) && !fencing_.has_begun();
-  if (is_stale && now < wanted_since_ + kStaleGateWait) return std::nullopt;
+  const Duration wait = stale_gate_wait(std::min(revisions.bfd_silence, hosts_bfd_silence_));
+  if (is_stale && now < wanted_since_ + wait) return std::nullopt;
   // Nothing fails back, so a standby that has lost a switch does not act on what may be a false alarm.
   if (kind_ == Kind::standby && has_worse_paths && !fencing_.has_begun()) {
     const bool may_return =

@@ -30,6 +30,7 @@ class PendingTerm {
     Revision own{};
     bool is_in_use = false;  // it is the customer's gate already
     bool awaits_table = false;
+    Duration bfd_silence = Duration::max();  // that `own` allows
   };
 
   // The epoch at which the term may start now, if it may. `has_worse_paths` than the gate of a standby term's
@@ -66,6 +67,7 @@ class PendingTerm {
   std::map<Incarnation, Revision> assigned_;
   Revision noted_by_gate_{};  // of the parent
   Epoch served_{};            // the latest epoch at which a member says that a host was the owner
+  Duration hosts_bfd_silence_ = Duration::max();
   Time wanted_since_{};
   Time wanted_until_{};
   Time gate_wants_to_leave_until_{};

@@ -64,8 +64,10 @@ struct SwitchPaths {
 struct Ready {
   Epoch term{};
   bool in_step = false;
-  Revision assigned{};  // the config that the host would apply on taking over
-  Epoch served{};       // the latest epoch at which the host was the owner
+  Revision assigned{};                  // the config that the host would apply on taking over
+  Epoch served{};                       // the latest epoch at which the host was the owner
+  std::optional<Duration> bfd_silence;  // that `assigned` allows
+  std::vector<Incarnation> lost_gates;  // the I/O nodes that the host has not heard for kDownAfter
 };
 
 // To a member of `term`: leave it, in favour of `next`. The gate of `next` asks this, and so does the gate of
@@ -145,6 +147,7 @@ struct Serve {
   std::optional<Duration> outage;  // nothing if the customer has never been served
   Revision noted{};                // the owner may act on config up to this one (rule 7)
   Buffer promotion_proof;          // if `epoch` is the shadow's; see promotion_proof.h
+  bool takes_copies = false;       // see wire/waiting_copy.h; a gate of the last release does not
 };
 
 // What a host's replica is good for.

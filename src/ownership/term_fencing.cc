@@ -363,11 +363,19 @@ void TermFencing::ask_for_consent(const Members& parent, const Approach& approac
 
 void TermFencing::ask_members(const Members& term, const Approach& approach) {
   send(term, term.gate, approach);
-  if (may_ask_hosts(term)) ask_hosts(term, approach);
+  if (may_ask_hosts(term, approach)) ask_hosts(term, approach);
 }
 
-bool TermFencing::may_ask_hosts(const Members& term) const {
-  if (answer(term, term.gate) != nullptr || parent_ != Epoch{}) return true;
+// This node may only just have begun to listen for that gate, and BFD leaves no time to find its silence
+// twice.
+bool TermFencing::is_said_to_be_lost(const Process& gate, const Approach& approach) const {
+  return port_.liveness(gate) != Liveness::up &&
+         std::ranges::count(approach.lost_gates, gate.incarnation) != 0;
+}
+
+bool TermFencing::may_ask_hosts(const Members& term, const Approach& approach) const {
+  if (answer(term, term.gate) != nullptr || parent_ != Epoch{} || is_said_to_be_lost(term.gate, approach))
+    return true;
   if (port_.liveness(term.gate) < Liveness::down) return false;
   // A hint that the gate has ended does not take the standby's turn away.
   const bool has_standby = term.standby && port_.liveness(*term.standby) == Liveness::up;

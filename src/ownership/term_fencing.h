@@ -46,9 +46,10 @@ class TermFencing {
     Incarnation owner{};
     Incarnation likely_owner{};  // is asked after the other host
     bool gate_wants_to_leave = false;
-    bool is_for_paths = false;  // as in LeaveRequest
-    Epoch served{};             // the latest at which a host says that it was the owner
-    bool is_unpledged = false;  // this node, as a standby, to the gate that it is to replace
+    bool is_for_paths = false;            // as in LeaveRequest
+    Epoch served{};                       // the latest at which a host says that it was the owner
+    bool is_unpledged = false;            // this node, as a standby, to the gate that it is to replace
+    std::vector<Incarnation> lost_gates;  // by the next owner's word
   };
 
   // Asks whoever has still to answer. Returns true once every earlier term is dead.
@@ -111,7 +112,8 @@ class TermFencing {
   void ask_for_consent(const Members& parent, const Approach& approach);
   void ask_members(const Members& term, const Approach& approach);
   void ask_hosts(const Members& term, const Approach& approach);
-  [[nodiscard]] bool may_ask_hosts(const Members& term) const;
+  [[nodiscard]] bool is_said_to_be_lost(const Process& gate, const Approach& approach) const;
+  [[nodiscard]] bool may_ask_hosts(const Members& term, const Approach& approach) const;
   void send(const Members& term, const Process& member, const Approach& approach);
 
   SignalPort port_;

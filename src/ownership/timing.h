@@ -56,6 +56,12 @@ constexpr Duration promote_after(Duration bfd_silence) {
   return std::min(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, kDownAfter);
 }
 
+// Nor does a gate with older config wait for so long that BFD ends the sessions which it could carry. Another
+// third of the silence may have passed before the fault, and the last is left for the failover.
+constexpr Duration stale_gate_wait(Duration bfd_silence) {
+  return std::clamp(bfd_silence / 3 - kFailOverAfter, Duration{}, kStaleGateWait);
+}
+
 // Heavy loss on the owner's link is borne for as long as BFD allows, as a handover would cost no copy.
 constexpr Duration promote_after_loss(Duration bfd_silence) {
   return std::min<Duration>(std::max(bfd_silence, kShortestBfdSilence) / 3 * 2, 24h);

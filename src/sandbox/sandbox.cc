@@ -194,6 +194,10 @@ void Sandbox::pass_on_waiting_packets(Time now) {
 
 void Sandbox::on_granted(wire::Original original) { state_->forwarder.on_granted(original); }
 
+void Sandbox::give_copies(Time now, Incarnation gate, const forwarding::Forwarder::GiveCopy& give) {
+  state_->forwarder.give_copies(state_->clock(now), gate, give);
+}
+
 void Sandbox::end_hold(Time now, Duration held, bool takes_over, Output out) {
   state_->has_packets_passed_on = false;
   state_->forwarder.expect_late_frames(state_->clock(now), takes_over ? 2 * held : held);

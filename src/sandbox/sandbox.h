@@ -111,6 +111,8 @@ class Sandbox {
 
   // See io/datapath/parking.h. This is no input, as waiting packets are no part of the state.
   void on_granted(wire::Original original);
+  void give_copies(Time now, Incarnation gate,
+                   const std::function<wire::Ticket(Duration age, const wire::Frame&)>& give);
 
   // The gate forwards to these from before a restart. We take over those that we do not know, and check them.
   void inherit_neighbours(Time now, std::vector<fib::Neighbour> neighbours, Output out);

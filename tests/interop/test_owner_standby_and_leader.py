@@ -38,7 +38,6 @@ def assert_the_session_goes_on(world, with_the_leader):
         assert office.router.connections() == connections
 
 
-@pytest.mark.known_bug("RC11", r"office\.router\.connections\(\) == connections")
 def test_the_lost_controller_is_the_leader(world):
     assert_the_session_goes_on(world, with_the_leader=True)
 

@@ -248,6 +248,15 @@ TEST_F(Standby, WithOldConfigGivesABetterGateTimeToAppear) {
   EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
 }
 
+TEST_F(Standby, WithOldConfigGoesByTheBfdOfTheConfigThatItLacks) {
+  gate.set_revision(Revision{4});
+  const Ready ready{.term = Epoch{4}, .assigned = Revision{5}, .served = Epoch{2}, .bfd_silence = 900ms};
+  for (const Time until = now + 250ms; now < until; now += kRepeat) tell(kOwner, ready);
+  EXPECT_FALSE(peers.take<LeaveRequest>(kShadow));
+  tell(kOwner, ready);
+  EXPECT_TRUE(peers.take<LeaveRequest>(kShadow));
+}
+
 TEST_F(Standby, TakesNoMarkThatIsNotBelowItsOwnTerm) {
   tell(kOwner, Ready{.term = Epoch{4}, .served = Epoch{2}});
   LeaveAck forged = left_as_owner(kShadow, {Epoch{1000}, 1}, 4);

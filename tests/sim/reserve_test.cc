@@ -7,6 +7,7 @@
 #include "wire/arp.h"
 #include "wire/icmp.h"
 #include "wire/ip_frame.h"
+#include "wire/mpls.h"
 #include "wire/neighbour_reply.h"
 #include "wire/udp.h"
 #include "wire/vxlan.h"
@@ -89,6 +90,12 @@ TEST_F(LostHosts, LeaveTheLastRoutesForwarding) { EXPECT_TRUE(forwards_after_los
 TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyFallSilent) {
   lose_power = true;
   EXPECT_TRUE(forwards_after_losing_both_hosts(6s));
+}
+
+TEST_F(LostHosts, ThatFallSilentLeaveNoGapBeforeTheirReserve) {
+  const KnownBug bug("G310", "forwards_after_losing_both_hosts");
+  lose_power = true;
+  EXPECT_TRUE(forwards_after_losing_both_hosts(500ms));
 }
 
 TEST_F(LostHosts, LeaveTheLastRoutesForwardingAfterAMove) {
@@ -322,11 +329,55 @@ wire::IpHeader LastRoutes::expect_large_packets_to_be_fragmented_or_refused() {
 }
 
 TEST_F(LastRoutes, CarryLargePacketsWithNoHostToo) {
-  const KnownBug bug("KN20", "fragmented_bytes|errors");
   for (Machine* host : site.hosts()) {
     if (host->is_up()) host->kill();
   }
   expect_large_packets_to_be_fragmented_or_refused();
+}
+
+TEST_F(LostHostsOfAGatesTable, LeaveItToTheGateToRefuseALargePacketFromTheBackbone) {
+  constexpr size_t kPayloadBytes = 8000;
+  Machine& gate = holder_of("gate");
+  for (Machine* host : site.hosts()) host->kill();
+  timeline.run_for(1s);
+  Buffer large;  // as the first IPv4 packet from the backbone
+  Endpoint its_switch;
+  std::optional<IpAddress> remote;  // to which there is a route
+  wire::IpHeader sender;
+  std::vector<std::pair<IpAddress, uint32_t>> errors;
+  gate.set_tap([&](const Machine& /*gate*/, runtime::Socket socket, bool sent, const Datagram& datagram) {
+    if (socket != runtime::Socket::outside) return;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni on, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto tunnel = wire::parse_ip(ethernet);
+      const auto udp =
+          tunnel && tunnel->protocol == wire::Protocol::udp ? wire::parse_udp(tunnel->payload) : std::nullopt;
+      if (!udp || udp->destination_port != wire::kMplsInUdpPort) return;
+      const auto mpls = wire::parse_mpls(udp->payload).value();
+      const wire::IpPacket packet = wire::parse_ip(mpls.payload).value();
+      if (const auto error = wire::parse_icmp(packet); sent && error && error->kind == wire::kTooBig.ipv4)
+        errors.emplace_back(packet.destination, error->parameter);
+      if (packet.family() != Family::ipv4) return;
+      if (sent) remote = packet.destination;
+      if (sent || !remote || !large.empty()) return;
+      sender = {*remote, packet.destination, wire::Protocol{253}};
+      its_switch = datagram.peer;
+      large.resize(wire::kVxlanHeaderBytes + wire::kEthernetHeaderBytes + wire::kMplsInUdpBytes +
+                   wire::kIpv4HeaderBytes + kPayloadBytes);
+      Writer out(large);
+      wire::write_vxlan(out, on);
+      wire::write_ethernet(out, {ethernet.destination, ethernet.source, wire::EtherType::ipv4});
+      wire::write_mpls_in_udp(out, {tunnel->source.v4(), tunnel->destination.v4(), 0, {mpls.label, 255}},
+                              wire::kIpv4HeaderBytes + kPayloadBytes);
+      wire::write_ip(out, sender, kPayloadBytes);
+    });
+  });
+  EXPECT_TRUE(timeline.run_until(1s, [&] { return !large.empty(); }));
+  underlay.send(its_switch, {{gate.address(), kOutsidePort}, large});
+  timeline.run_for(1s);
+  gate.set_tap({});
+  ASSERT_EQ(errors.size(), 1u);
+  EXPECT_EQ(errors[0], std::pair(sender.source, 1500U));
 }
 
 TEST_F(LastRoutes, CarryThePacketsThatMustBeFragmentedOrRefused) {

@@ -21,6 +21,13 @@ bool is_arp_for_owner(const auto& ethernet) {
                                                      : arp->sender != arp->target;
 }
 
+// Under that lease too, it may have the routers wait for up to 3 s.
+bool is_bfd_grace(const wire::IpPacket& packet) {
+  const auto bfd = wire::parse_bfd(packet);
+  return bfd && bfd->state == wire::BfdState::up && !bfd->final &&
+         bfd->multiplier * (bfd->desired_tx_us * 1us) <= 3s;
+}
+
 }  // namespace
 
 TableCheck::Gate& TableCheck::at(Customer& customer, const Machine& gate) {
@@ -110,12 +117,14 @@ bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
   const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
-  if (!ethernet || (!is_data && !is_arp_for_owner(*ethernet)) || gate.kernel() == nullptr ||
+  const bool is_grace = packet && is_bfd_grace(*packet);
+  if (!ethernet || (!is_data && !is_grace && !is_arp_for_owner(*ethernet)) || gate.kernel() == nullptr ||
       !gate.kernel()->has_table(ethernet->source))
     return false;
   for (auto& [id, customer] : customers_) {
     if (customer.mac != ethernet->source) continue;
     check_that_alone(gate, id, customer);
+    if (is_grace) check_forwarder(gate, id, customer);
     if (!forwards(gate, customer) && gate.true_time() >= at(customer, gate).fenced_at)
       complain(gate, id, "after it had left its term");
   }

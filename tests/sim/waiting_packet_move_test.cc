@@ -1,6 +1,5 @@
 // A packet waits at the owner for a host that is slow to answer ARP, and the customer moves meanwhile.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 #include "wire/arp.h"
 #include "wire/ip_frame.h"
@@ -316,7 +315,6 @@ TEST_F(GrantedPacket, OutlivesAMoveAndThenTheNewOwner) {
 }
 
 TEST_F(GrantedPacket, OutlivesAMoveOfTheGateAndThenTheOwner) {
-  const KnownBug bug("G301", "delivered");
   timeline.run_for(3s);
   const std::string standby = holder_of("standby").name();
   send_packet();
@@ -327,6 +325,34 @@ TEST_F(GrantedPacket, OutlivesAMoveOfTheGateAndThenTheOwner) {
   holder_of("owner").power_off();
   timeline.run_for(1s);
   answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, OutlivesItsGateAndThenItsOwner) {
+  timeline.run_for(3s);
+  Machine& owner = holder_of("owner");
+  send_packet();
+  timeline.run_for(50ms);
+  holder_of("gate").power_off();
+  timeline.run_for(1s);
+  owner.power_off();
+  timeline.run_for(1s);
+  answer_arp();
+  timeline.run_for(4s);
+  EXPECT_EQ(delivered, 1);
+}
+
+TEST_F(GrantedPacket, IsNotSentAgainByTheNextGateIfItLeftThere) {
+  timeline.run_for(3s);
+  const std::string standby = holder_of("standby").name();
+  send_packet();
+  timeline.run_for(50ms);
+  call("POST", customer + "/move", {{"to", standby}});
+  ASSERT_TRUE(becomes(customer, "/gate", standby));
+  answer_arp();
+  timeline.run_for(500ms);
+  holder_of("owner").power_off();
   timeline.run_for(4s);
   EXPECT_EQ(delivered, 1);
 }

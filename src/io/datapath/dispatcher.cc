@@ -4,6 +4,7 @@
 #include "io/tables/lookups.h"
 #include "io/tables/orphaned_table.h"
 #include "ownership/timing.h"
+#include "wire/waiting_copy.h"
 
 namespace perch::io {
 namespace {
@@ -369,6 +370,16 @@ bool Dispatcher::can_hold(const Customer& customer) const {
 void Dispatcher::repeat_grants(Customer& customer, node::Link& next_owner) {
   for (const wire::Ticket ticket : std::exchange(customer.granted_in_hold, {}))
     send_grant(customer, next_owner, ticket);
+}
+
+[[gnu::noinline]] void Dispatcher::take_copy(Time now, const Customer& customer, const wire::Record& record) {
+  Reader in(record.payload);
+  const wire::WaitingCopy copy = wire::read_waiting_copy(in);
+  const wire::Frame frame{record.header.port, in.rest()};
+  if (!in.ok() || !wire::parse_ethernet(frame.bytes) || frame.bytes.size() > wire::kMaxFrameBytes ||
+      record.header.epoch != customer.gate.epoch())
+    return drop(Drop::malformed);
+  granted_.keep(now - copy.age_ms * 1ms, customer.id, record.header.epoch, copy.ticket(), frame);
 }
 
 void Dispatcher::send_grant(const Customer& customer, node::Link& host, wire::Ticket ticket) {

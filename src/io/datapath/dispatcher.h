@@ -93,6 +93,9 @@ class Dispatcher final : private TableForwarder::Listener {
   // A hold has ended. Its grants came too late for the packets that the old owner has passed on.
   void repeat_grants(Customer& customer, node::Link& next_owner);
 
+  // The owner keeps a packet that an earlier gate has granted it.
+  void take_copy(Time now, const Customer& customer, const wire::Record& record);
+
   // The owner has refused that head, and needs its frame and all later ones whole.
   void recall(Time now, Customer& customer, wire::Ticket from);
 

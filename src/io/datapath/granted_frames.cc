@@ -1,5 +1,7 @@
 #include "io/datapath/granted_frames.h"
 
+#include "wire/waiting_copy.h"
+
 namespace perch::io {
 namespace {
 
@@ -24,8 +26,10 @@ void GrantedFrames::keep(Time now, CustomerId customer, Epoch owner, wire::Ticke
 
 bool GrantedFrames::on_sequel(Time now, CustomerId customer, Epoch owner, wire::Ticket ticket,
                               bool is_early) {
-  if (is_early) add(customer, owner, ticket, {now});
   const auto found = by_customer_.find(customer);
+  if (wire::WaitingCopy::has(ticket))
+    is_early = found == by_customer_.end() || !found->second.by_ticket.contains(ticket);
+  if (is_early) add(customer, owner, ticket, {now});
   if (is_early || found == by_customer_.end()) return true;
   Copies& copies = found->second;
   const auto copy = copies.by_ticket.find(ticket);

@@ -36,8 +36,8 @@ void KnownSessions::set_bgp_sessions(Bytes digests) {
   std::ranges::sort(bgp_);
 }
 
-void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& frame) {
-  if (frame.bytes.size() > kLongestFrameBytes) return;
+bool KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& frame) {
+  if (frame.bytes.size() > kLongestFrameBytes) return false;
   const auto ethernet = wire::parse_ethernet(frame.bytes);
   if (const auto target = ethernet ? wire::target_of_request(*ethernet) : std::nullopt) {
     if (requests_.size() == kMostRequests) requests_.clear();
@@ -47,8 +47,9 @@ void KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& f
   const auto bfd =
       packet ? bfd_in(*packet, attachment.is_border() || attachment.is_multihop_address(packet->source))
              : std::nullopt;
-  if (bfd && attachment.is_peer(packet->destination))
-    discriminators_[bfd_key(frame.port.vni, packet->destination, *packet)] = bfd->my_discriminator;
+  if (!bfd || !attachment.is_peer(packet->destination)) return false;
+  discriminators_[bfd_key(frame.port.vni, packet->destination, *packet)] = bfd->my_discriminator;
+  return true;
 }
 
 void KnownSessions::note_border_segment(const wire::Frame& frame) {

@@ -24,7 +24,8 @@ class KnownSessions {
   void set_bgp_sessions(Bytes digests);
 
   // Learns the sandbox's discriminator from a BFD packet, and notes an ARP request or neighbour solicitation.
-  void note_sent(const Attachment& attachment, const wire::Frame& frame);
+  // Returns whether it is a BFD packet.
+  bool note_sent(const Attachment& attachment, const wire::Frame& frame);
 
   // A border has too many clients to list. It sends data only to those that have signed their segments, so
   // the gate learns their sessions from that.

@@ -111,13 +111,18 @@ std::optional<Binding> binding_in(Bytes frame) {
 
 }  // namespace
 
+void send_for_sandbox(Time now, Egress& egress, ForwardingState& customer, const wire::Frame& frame) {
+  const Circuit* circuit = customer.attachment.find_circuit(frame.port.vni);
+  const Endpoint* its_switch = circuit != nullptr ? circuit->find_switch(frame.port.via) : nullptr;
+  if (its_switch == nullptr) return;
+  customer.counters.count_sent(circuit->index, frame.bytes.size());
+  send(now, egress, customer, *circuit, *its_switch, frame.bytes);
+}
+
 void answer_neighbour_request(Time now, Egress& egress, ForwardingState& customer, const Circuit& circuit,
                               const wire::Frame& frame) {
   const Buffer reply = reply_to(frame, circuit, customer.attachment.mac());
-  const Endpoint* its_switch = circuit.find_switch(frame.port.via);
-  if (reply.empty() || its_switch == nullptr) return;
-  customer.counters.count_sent(circuit.index, reply.size());
-  send(now, egress, customer, circuit, *its_switch, reply);
+  if (!reply.empty()) send_for_sandbox(now, egress, customer, {frame.port, reply});
 }
 
 void ask_for_neighbour(Time now, Egress& egress, Customer& customer, const Circuit& circuit,

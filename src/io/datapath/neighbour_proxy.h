@@ -7,6 +7,9 @@
 
 namespace perch::io {
 
+// Does nothing if the customer lacks the frame's circuit or its switch. The gate must have its lease.
+void send_for_sandbox(Time now, Egress& egress, ForwardingState& customer, const wire::Frame& frame);
+
 // Does nothing unless the frame asks for one of the sandbox's addresses on that circuit, or is another
 // PE's question whether the sandbox forwards.
 void answer_neighbour_request(Time now, Egress& egress, ForwardingState& customer, const Circuit& circuit,

@@ -101,6 +101,7 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   if (header.kind == wire::RecordKind::splice) return splice(now, bundle, leaver);
   if (header.kind == wire::RecordKind::verdict) return count_verdict(leaver);
   if (header.kind == wire::RecordKind::sessions) return customer.sessions.set_bgp_sessions(record.payload);
+  if (header.kind == wire::RecordKind::granted) return dispatcher_.take_copy(now, customer, record);
   if (header.kind == wire::RecordKind::head) return drop(Drop::malformed);
   if (header.kind == wire::RecordKind::refusal) {
     const wire::Ticket ticket{in.u32()};
@@ -114,8 +115,9 @@ void Outbound::let_out(Time now, const node::Bundle& bundle, const Leaver& leave
   }
   if (in.empty()) return;
   const Bytes frame = in.rest();
-  if (header.kind == wire::RecordKind::frame)
-    customer.sessions.note_sent(customer.attachment, {header.port, frame});
+  if (header.kind == wire::RecordKind::frame &&
+      customer.sessions.note_sent(customer.attachment, {header.port, frame}))
+    customer.bfd_grace.note_sent(now, {header.port, frame});
   if (wire::is_segment(header.kind) && customer.attachment.is_border())
     customer.sessions.note_border_segment({header.port, frame});
   if (const Circuit* removed = may_use_removed_way(leaver, frame) ? removed_way(leaver) : nullptr)

@@ -51,6 +51,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
     const wire::Frame frame{{Vni{packet.vni}, {packet.via}}, frames_[i].bytes};
     if (packet.verdict == fib::Verdict::punt) [[unlikely]] {
       if (packet.drop == fib::Drop::unresolved && may_amend_table(customer)) resolve(now, customer, packet);
+      if (packet.drop == fib::Drop::too_big && take_oversize(now, customer, frame, packet)) continue;
       Buffer remarked;
       listener_.on_punted(now, customer, {frame.port, as_policed(frame.bytes, packet, remarked)});
       continue;

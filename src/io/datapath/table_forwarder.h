@@ -31,6 +31,12 @@ class TableForwarder {
   void send(Time now, Customer& customer, fib::UserFrame frame, const fib::Packet& packet);
   void resolve(Time now, Customer& customer, const fib::Packet& packet);
 
+  // table_forwarder_oversize.cc
+  bool take_oversize(Time now, Customer& customer, const wire::Frame& frame, const fib::Packet& punted);
+  void refuse(Time now, Customer& customer, const wire::Frame& frame, const fib::Packet& punted,
+              const wire::IpPacket& packet, size_t mtu);
+  void send_made(Time now, Customer& customer, Bytes ip, fib::Packet way);
+
   fib::Memory memory_;
   Egress& egress_;
   Listener& listener_;

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "io/handover/bfd_grace.h"
 #include "io/handover/mac_sequence.h"
 #include "io/handover/merge.h"
 #include "wire/head.h"
@@ -23,6 +24,7 @@ struct HandoverState {
 
   std::vector<wire::Ticket> granted_in_hold;
   std::unique_ptr<Merge> merge;
+  BfdGrace bfd_grace;
   Epoch opened_in{};       // the term in which this node last became its gate
   uint32_t turns = 0;      // how often it has begun to collect the customer's frames
   Epoch inherited_term{};  // the latest that another gate has handed over to this node
