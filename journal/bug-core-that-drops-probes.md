@@ -1,6 +1,6 @@
 # If the backbone drops probes, a living sandbox is taken for dead for 112 s
 
-Bug W5. Limit. Effect: routing.
+Bug W5. Open. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -16,7 +16,9 @@ crash. To trust the probes only once some PE has answered brings T11 back for a 
 since T11 was worse: on a sound backbone it sent packets to a dead sandbox in spite of a living path, and kept its routes for over 120 s.
 This one needs a backbone that does not meet [the requirements](../docs/sandbox.md#neighbours-and-bfd), and ends by itself.
 
+That holds only for this probe. One inside MPLS in UDP, which the backbone must pass anyway, would tell the two apart, if it were answered for any PE. It was not built.
+
 **Test.** Expected to fail: `tests/forwarding/pe_watch_test.cc`: `UnheardPe.IsNotSilentIfTheCoreDropsAllProbes`; `tests/bgp/dead_reflector_test.cc`:
 `SeldomHeardReflector.KeepsTheRouteOfALivingSandboxIfTheCoreDropsAllProbes`. The attempt failed its neighbour, `DoesNotProlongTheRouteOfAPeThatWasNeverHeard`.
 
-**What to do.** Let the backbone pass ICMP types 42 and 43 between sandboxes. If it cannot, keep `hold_s` toward the reflectors under 15.
+**Until it is fixed.** Let the backbone pass ICMP types 42 and 43 between sandboxes. If it cannot, keep `hold_s` toward the reflectors under 15.

@@ -1,6 +1,6 @@
 # A customer that crashes two hosts resets innocent ones
 
-Bug M9. Limit. Effect: outage.
+Bug M9. Open. Effect: outage.
 
 **Found by** a review from outside, at d166386.
 
@@ -29,6 +29,8 @@ Three other designs were weighed. To catch the fault and carry on without the cu
 sandboxes replicate that. A process for each shadow multiplies the heartbeats, sockets and memory of a host by its customers, and leaves nothing to
 bundle. A third member would change every rule of ownership. [A reserve](bug-no-copy-drops-packets.md) now keeps the others' routes where there is room, but not their sessions.
 
+So this is no limit of every design: a blamed customer could be promoted in a process of its own, which is started for that. It was not built.
+
 **Test.** `tests/cli/test_quarantine.py`: `test_the_two_hosts_that_it_kills_cost_no_other_customer_a_session`; `tests/io/crash_watch_test.cc`;
 `tests/node/fabric_busy_test.cc`: `ThatIsStuckNamesItsCustomerAndIsNotExcused`; `tests/sim/crashed_hosts_test.cc`: `CostNoOtherCustomerASession`,
 `ACustomerThatIsBlamedByMistakeKeepsItsSessions`, `ThatIsBlamedByMistakeResetsNoSession`, and `OfACustomerThatCannotWaitCostNoOtherCustomerASession`, which is expected to fail.
@@ -36,4 +38,4 @@ bundle. A third member would change every rule of ownership. [A reserve](bug-no-
 **Cost.** A customer that is blamed for a crash or a hang, rightly or not, loses its packets for up to 3 s. A peer that has negotiated a hold time under 5 s, where the config says more, resets.
 A busy notice may now hold a record, and a gate's report has a new field.
 
-**What to do.** Keep room for new shadows. Sessions that are lost all the same restart gracefully.
+**Until it is fixed.** Keep room for new shadows. Sessions that are lost all the same restart gracefully.

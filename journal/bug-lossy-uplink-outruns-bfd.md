@@ -22,8 +22,11 @@ A standby that is not yet clean now vouches against a gate that loses half, or h
 Those rules have since given way to [a comparison probe for probe](probes-on-a-budget.md), which ignores earlier losses. The second cause remains: to leave a path that loses half each way takes 250 ms on average.
 The gate now [sends BFD twice](bug-one-dead-link-of-many.md) from the first lost probe, which helps on the way out. What the router sends it cannot repeat, and to wait longer for that would break the agreed detection time.
 
+No design can remove that. A path that loses at random may lose three of the router's packets in a row, and before them nothing else. Until the detection time ends, the site
+has then received just what it would have if the router's BFD had died, and in that case RFC 5880, 6.8.4, has it end the session. The router sends each packet once, by the path that its switch chooses.
+
 **Test.** `tests/sim/lossy_link_test.cc`: `LossyLink.ToASwitchIsGivenUpBeforeBfdNoticesThoughTheOtherNodesHaveJustBeenLossy`, `ASwitchThatLosesMuchForEveryNodeAgainAndAgainMovesNoGate`.
-The first of those also runs under `LossyLinkUnderFastBfd`.
+The first of those also runs under `LossyLinkUnderFastBfd`, whose `ThatLosesOnlyTheRoutersBfdPacketsHarmsOnlyWhileItDoes` bounds the harm.
 
 **Cost.** None.
 

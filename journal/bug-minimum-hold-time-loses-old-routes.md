@@ -1,6 +1,6 @@
 # A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds
 
-Bug R42. Limit. Effect: routing.
+Bug R42. Open. Effect: routing.
 
 **Found by** a developer.
 
@@ -12,8 +12,10 @@ and for up to 5 s for a peer that is missing. With FRR and a small table the gap
 **Tried.** Only R40's fix, which shortened the gap from 60 s. Two other ways were argued. With the F bits set and a hold time of 90 s, the loss of the replacement at 80 s would leave dead routes until 170 s. A hold time of 30 s with no restart time keeps the bound,
 but a router may want more, and that session would drop its routes at the next restart.
 
+The first of those fails only for a late replacement. One that can send that router's End-of-RIB by 110 s less its hold time could set the F bits. That was not built.
+
 **Test.** Expected to fail: `tests/bgp/restart_test.cc`: `Offer.LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes`.
 
 **Cost.** None.
 
-**What to do.** Let the router accept a hold time of 15 s.
+**Until it is fixed.** Let the router accept a hold time of 15 s.

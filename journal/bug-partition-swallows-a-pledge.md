@@ -12,12 +12,12 @@ Bug C4. Limit. Effect: outage.
 of its own silence. The same goes for the owner's pledge, when the standby is lost first.
 
 No protocol can close that window. Before the pledge the owner's side can go on alone, and after it the gate's. They never both can, and no event is on both sides, so in between neither can. That is the
-argument for [a handover](bug-partition-inside-handover.md).
+argument for [a handover](bug-partition-inside-handover.md), and like that it needs a partition of [every path](bug-no-signals-over-the-core.md).
 
 Only undoing rule 8 would end it, and the old bug was worse. Then any loss of a gate with its shadow, at any time, kept the customer down until somebody fenced them. With two racks the
 loss of one can do that. This needs three cuts in a set order within a tenth of a second, and ends with the partition.
 
-**Test.** Expected to fail: `tests/sim/two_members_lost_test.cc`: `APartitionThatSwallowsAPledgeStopsNoForwarding`.
+**Test.** Expected to fail: `tests/sim/two_members_lost_test.cc`: `APartitionThatSwallowsAPledgeStopsNoForwarding`. `APartitionThatSwallowsAPledgeHarmsOnlyUntilItHeals` bounds the harm.
 
 **Cost.** None known.
 

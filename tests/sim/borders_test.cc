@@ -82,6 +82,18 @@ TEST_F(BehindBorders, ACustomerThatLosesBothHostsTellsTheBackboneNothing) {
   EXPECT_EQ(total.backbone_updates, 0U);
 }
 
+TEST_F(BehindBorders, ACustomerWhoseGateAndOwnerStaySilentIsWithdrawnByTheDeadline) {
+  const Names lost = nodes_of("c-0", {"gate", "owner"});
+  for (const std::string& node : lost) machine(node).power_off();
+  timeline.run_for(118s);
+  ASSERT_NE(call("GET", customer).at("state"), "serving");
+  outside.shard().stop_load(timeline.now());
+  const lab::Figures total = outside.shard().finish(timeline.now()).total();
+  EXPECT_GT(total.backbone_withdrawals, 0U);
+  EXPECT_GT(total.longest_stale, 0s);
+  EXPECT_LT(total.longest_stale, 110s) << "until the reflectors held none of its routes";
+}
+
 TEST_F(BehindBorders, BordersThatLoseBothHostsCostNoRouteAndNoPacket) {
   reboot(nodes_of("border:a"));
   Names all = nodes_of("border:a");
