@@ -112,8 +112,8 @@ void BfdSession::allow_for_slow_peer(Time now) {
 }
 
 // Section 6.8.4.
-BfdSession::Change BfdSession::expire(Time now) {
-  if (now < detect_at_) return Change::none;
+BfdSession::Change BfdSession::expire(Time now, Duration grace) {
+  if (!is_overdue(now - grace)) return Change::none;
   detect_at_ = kNever;
   peer_ = {};
   const bool was_up = state_ == BfdState::up;
@@ -152,9 +152,10 @@ wire::BfdPacket BfdSession::packet() const {
           .required_rx_us = offered_.required_rx_us};
 }
 
-Time BfdSession::next_deadline() const {
+Time BfdSession::next_deadline(Duration grace) const {
   if (owes_final_) return Time{};
-  return may_transmit() ? std::min(transmit_at_, detect_at_) : detect_at_;
+  const Time expire_at = detect_at_ == kNever ? kNever : detect_at_ + grace;
+  return may_transmit() ? std::min(transmit_at_, expire_at) : expire_at;
 }
 
 Duration BfdSession::transmit_interval() const {

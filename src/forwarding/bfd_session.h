@@ -31,11 +31,13 @@ class BfdSession {
   // After an outage in which the peer's session may have gone down, so that it now speaks slowly.
   void allow_for_slow_peer(Time now);
 
-  Change expire(Time now);
+  // With `grace`, that long after the detection time.
+  Change expire(Time now, Duration grace = {});
+  [[nodiscard]] bool is_overdue(Time now) const { return now >= detect_at_; }
   // Call it until there is none. If the handshake `is_awaited`, the peer is told to answer at once, however
   // slow its own timers are.
   std::optional<wire::BfdPacket> poll_output(Time now, bool is_awaited = false);
-  [[nodiscard]] Time next_deadline() const;
+  [[nodiscard]] Time next_deadline(Duration grace = {}) const;
 
   [[nodiscard]] bool is_finished() const { return state_ == wire::BfdState::admin_down && farewells_ == 0; }
   [[nodiscard]] wire::BfdState state() const { return state_; }

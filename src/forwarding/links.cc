@@ -21,6 +21,8 @@ constexpr Duration kBfdStartsWithin = 5s;
 
 // For a session that is kept up only for the router's sake. No move, failover or stall outlasts it.
 constexpr config::Bfd kIdleBfd{.interval_ms = 1000, .multiplier = UINT8_MAX};
+// We bear the router's silence for as long, since it would take our Down for a failure too.
+constexpr Duration kIdleBfdGrace = kIdleBfd.multiplier * kIdleBfd.interval_ms * 1ms;
 
 const MultihopPeer* as_multihop(const Interfaces& interfaces, const routing::Adjacency& neighbour) {
   return neighbour.circuit == interfaces.core_vni() ? nullptr : interfaces.multihop_peer(neighbour.address);
@@ -93,6 +95,10 @@ void Links::configure_bfd(Time now) {
   peers.reserve(uses.size());
   for (const auto& [key, use] : uses) {
     const BfdPeer* running = find_bfd(key);
+    const bool is_wanted = use.by_bgp || use.by_routes;
+    // The router has left the idle session, which would now fail at once.
+    if (is_wanted && running != nullptr && !running->is_wanted && running->session.is_overdue(now))
+      running = nullptr;
     BfdPeer& peer =
         peers.emplace_back(running != nullptr ? *running
                                               : BfdPeer{.neighbour = key.first,
@@ -103,7 +109,7 @@ void Links::configure_bfd(Time now) {
     if (use.by_routes && !peer.is_for_routes && !has_failed && !peer.is_awaited() &&
         peer.session.state() != wire::BfdState::up)
       set_verdict(now, peer, BfdPeer::Verdict::starting);
-    peer.is_wanted = use.by_bgp || use.by_routes;
+    peer.is_wanted = is_wanted;
     peer.is_for_bgp = use.by_bgp.has_value();
     peer.is_for_routes = use.by_routes.has_value();
     if (peer.is_wanted) peer.session.configure(now, config::faster_of(use.by_bgp, use.by_routes));
@@ -270,8 +276,8 @@ void Links::poll_bfd(Time now, wire::FrameSink& out, LinkListener& listener) {
     run_bfd_timers(now, peer, listener);
     while (const auto packet = peer.session.poll_output(now, peer.is_awaited()))
       send_bfd(peer, *packet, out, listener);
-    bfd_at_ =
-        std::min({bfd_at_, peer.session.next_deadline(), peer.is_awaited() ? peer.starts_until : kNever});
+    bfd_at_ = std::min({bfd_at_, peer.session.next_deadline(peer.is_wanted ? 0s : kIdleBfdGrace),
+                        peer.is_awaited() ? peer.starts_until : kNever});
   }
   std::erase_if(bfd_, [](const BfdPeer& peer) { return peer.session.is_finished(); });
 }
@@ -289,7 +295,7 @@ void Links::run_bfd_timers(Time now, BfdPeer& peer, LinkListener& listener) {
   }
   const Time silent_since = session.silent_since();
   const Duration detection_time = session.detection_time();
-  if (session.expire(now) == BfdSession::Change::failed) {
+  if (session.expire(now, peer.is_wanted ? 0s : kIdleBfdGrace) == BfdSession::Change::failed) {
     // A router may drop its BFD session with the BGP session, and without a word. If BGP has come up again
     // since, the path has worked during this silence.
     const BgpStanding bgp = listener.bgp_with(peer.neighbour);

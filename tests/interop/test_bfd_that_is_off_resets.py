@@ -31,7 +31,6 @@ def resets_by_a_short_outage(world, had_bfd):
         return acme.peer(link)["resets"] - before["resets"]
 
 
-@pytest.mark.known_bug("YF2", "resets_by_a_short_outage")
 def test_a_session_whose_bfd_was_taken_off_outlasts_it(world):
     assert resets_by_a_short_outage(world, had_bfd=True) == 0
 

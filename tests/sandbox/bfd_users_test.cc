@@ -132,6 +132,34 @@ TEST_F(BfdUsers, AdminDownWaitsForTheEndOfTheBgpSession) {
   EXPECT_FALSE(peer().contains("bfd"));
 }
 
+TEST_F(BfdUsers, AnIdleSessionOutlastsAnOutageButNotARouterThatHasLeftIt) {
+  peer_with_bfd();
+  edit_neighbour(vpn.west, [](config::Neighbour& neighbour) { neighbour.bfd.reset(); });
+  vpn.run_for(10s);
+  const auto silence_router = [](const Sent& frame) { return bfd_from(kRouter, frame).has_value(); };
+  vpn.drops = silence_router;
+  vpn.run_for(60s);
+  vpn.drops = {};
+  vpn.run_for(5s);
+  EXPECT_EQ(peer()["bfd"]["state"], "up");
+  EXPECT_EQ(peer()["resets"], 0);
+  vpn.drops = silence_router;
+  vpn.run_for(270s);
+  EXPECT_FALSE(peer().contains("bfd"));
+}
+
+TEST_F(BfdUsers, TurningItOnAgainAfterTheRouterHasLeftResetsNothing) {
+  peer_with_bfd();
+  for (Router* each : {&vpn.west, &vpn.branch(1)})
+    edit_neighbour(*each, [](config::Neighbour& neighbour) { neighbour.bfd.reset(); });
+  vpn.run_for(10s);
+  vpn.drops = [](const Sent& frame) { return bfd_from(kRouter, frame) || bfd_from(kOurs, frame); };
+  vpn.run_for(30s);
+  edit_neighbour(vpn.west, [](config::Neighbour& neighbour) { neighbour.bfd.emplace(); });
+  vpn.run_for(300s);
+  EXPECT_EQ(peer()["resets"], 0);
+}
+
 TEST_F(BfdUsers, AMultihopNeighbourLeavesARoutesSessionAlone) {
   run_routers_bfd();
   set_route(config::Bfd{});
