@@ -88,15 +88,27 @@ PERCH_FIB_INLINE Verdict drop(const Memory& memory, Packet& p, Drop reason) {
   return drop_at(memory, p, p.in, reason);
 }
 
+template <class Memory>
+PERCH_FIB_INLINE bool take_from_share_of_pe(const Memory& memory, const Packet& p, PuntRate rate) {
+  if (p.is_from_backbone == 0) return false;
+  for (u32 digit = 0; digit < kSourceDigits; ++digit) {
+    const Ref bucket = p.vrf + __builtin_offsetof(VrfRecord, by_source) +
+                       source_bucket(p.tunnel_source, digit) * sizeof(PuntBucket);
+    if (take(memory.template at<PuntBucket>(bucket), p, rate, kSourceShares)) return true;
+  }
+  return false;
+}
+
 // The sandbox gets as many of these as it might answer with an ICMP error, and counts those itself. Each
-// circuit is guaranteed an equal share of that rate, and may borrow the customer's.
+// circuit is guaranteed an equal share of that rate, and may borrow the customer's. Each PE has a share too.
 template <class Memory>
 PERCH_FIB_INLINE Verdict refuse(const Memory& memory, Packet& p, Drop reason) {
   VrfRecord& vrf = memory.template at<VrfRecord>(p.vrf);
   PuntBuckets& own = memory.template at<CircuitRecord>(p.in).punts;
   const bool is_too_big = reason == Drop::too_big;
   if (take(is_too_big ? vrf.punts.too_big : vrf.punts.errors, p, kErrorPunts) ||
-      take(is_too_big ? own.too_big : own.errors, p, kErrorPunts, once(vrf.circuits)))
+      take(is_too_big ? own.too_big : own.errors, p, kErrorPunts, once(vrf.circuits)) ||
+      take_from_share_of_pe(memory, p, kErrorPunts))
     return Verdict::punt;
   return drop(memory, p, reason);
 }

@@ -13,6 +13,7 @@
 #include "base/circuit_key.h"
 
 #define PERCH_FIB_INLINE inline __attribute__((always_inline))
+#include "fib/source_buckets.h"
 
 namespace perch::fib {
 
@@ -329,6 +330,7 @@ struct alignas(64) VrfRecord {
   alignas(64) Bucket data;
   PuntBuckets punts;                           // what the circuits borrow from
   PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
+  PuntBucket by_source[kSourceBuckets];        // of packets from the backbone
 };
 
 }  // namespace perch::fib

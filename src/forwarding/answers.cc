@@ -11,6 +11,11 @@ constexpr Rate kProbeRate{20'000, 1s};
 
 }  // namespace
 
+bool Passage::may_answer(TokenBucket Forwarder::Guarantees::*bucket, Rate rate, TokenBucket& common) {
+  return forwarder_.guarantee_of(*in_, bucket, rate, &common).take(now_) ||
+         (tunnelled_ && forwarder_.take_from_share_of(now_, tunnel_source_, bucket, rate));
+}
+
 Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
   auto message = wire::parse_icmp(packet);
   if (!message) return Drop::malformed;
@@ -26,8 +31,7 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
     message->body = body = forwarder_.links_.pes().body_of_reply(now_);
   } else {
     if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
-    if (!forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::echoes, kEchoRate, &meters_.echoes).take(now_))
-      return Drop::echo_limit;
+    if (!may_answer(&Forwarder::Guarantees::echoes, kEchoRate, meters_.echoes)) return Drop::echo_limit;
     message->kind = wire::kEchoReply.in(packet.family());
   }
   return answer({.source = packet.destination,
@@ -41,12 +45,11 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
 // place of the packet, which the owner will never get.
 Drop Passage::refuse(const wire::IpPacket& packet, Drop reason, const wire::IcmpMeaning& error, size_t mtu) {
   if (!wire::deserves_error(packet)) return reason;
-  const SharedRate rate =
+  const bool is_within_rate =
       reason == Drop::too_big
-          ? forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::too_big_errors, kErrorRate,
-                                    &meters_.too_big_errors)
-          : forwarder_.guarantee_of(*in_, &Forwarder::Guarantees::errors, kErrorRate, &meters_.errors);
-  if (!rate.take(now_)) return reason;
+          ? may_answer(&Forwarder::Guarantees::too_big_errors, kErrorRate, meters_.too_big_errors)
+          : may_answer(&Forwarder::Guarantees::errors, kErrorRate, meters_.errors);
+  if (!is_within_rate) return reason;
   const Family family = packet.family();
   // Traceroute knows that it has arrived by an answer from the address that it asked for.
   const auto source = reason == Drop::closed_port ? packet.destination : error_source(packet, reason);

@@ -1,5 +1,6 @@
 #include "forwarding/forwarder.h"
 
+#include "fib/source_buckets.h"
 #include "forwarding/passage.h"
 
 namespace perch::forwarding {
@@ -218,6 +219,15 @@ SharedRate Forwarder::guarantee_of(const Interface& in, TokenBucket Guarantees::
                                    TokenBucket* common) {
   guarantees_.resize(meters_.circuits.size());
   return {rate, guarantees_.size(), guarantees_[in.index].*bucket, common};
+}
+
+bool Forwarder::take_from_share_of(Time now, Ipv4Address pe, TokenBucket Guarantees::*bucket, Rate rate) {
+  pe_guarantees_.resize(fib::kSourceBuckets);
+  for (uint32_t digit = 0; digit < fib::kSourceDigits; ++digit) {
+    if ((pe_guarantees_[fib::source_bucket(pe.value, digit)].*bucket).take(now, rate, fib::kSourceShares))
+      return true;
+  }
+  return false;
 }
 
 }  // namespace perch::forwarding

@@ -171,6 +171,8 @@ class Forwarder {
   SharedRate share_of(const Interface& interface, TokenBucket ControlBuckets::*bucket, Rate rate);
   SharedRate guarantee_of(const Interface& in, TokenBucket Guarantees::*bucket, Rate rate,
                           TokenBucket* common);
+  // What one PE is guaranteed of the answers, though all come by the core circuit. See fib::source_bucket().
+  bool take_from_share_of(Time now, Ipv4Address pe, TokenBucket Guarantees::*bucket, Rate rate);
 
   void prefetch(const Interface& interface) const {
     prefetch_object(interface);
@@ -189,7 +191,8 @@ class Forwarder {
   Time check_switches_at_{};
   std::bitset<64> stations_checked_;  // until then; those that share a bit differ in each interval
   Meters meters_;
-  std::vector<Guarantees> guarantees_;  // beside Interfaces::all(), once one is needed
+  std::vector<Guarantees> guarantees_;     // beside Interfaces::all(), once one is needed
+  std::vector<Guarantees> pe_guarantees_;  // likewise, by fib::source_bucket()
   Guarantees shared_;  // what the circuits borrow from, where the meters have no bucket for it
   std::vector<WaitingPacket> waiting_;  // oldest first
   uint64_t neighbours_version_ = 0;     // when they were last gone through

@@ -85,6 +85,7 @@ class Passage {
                                    Exit& exit) const;
   [[nodiscard]] Outcome route_onward(const wire::IpPacket& packet, Exit& exit) const;
   Outcome wait_for(const Exit& exit);
+  bool may_answer(TokenBucket Forwarder::Guarantees::*bucket, Rate rate, TokenBucket& common);
   bool may_send_copies(TokenBucket Forwarder::Guarantees::*bucket, size_t copies);
   MutableBytes add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header, size_t size);
   void send_in_fragments(const Exit& exit, const wire::Hop& hop, const wire::IpPacket& packet);

@@ -202,6 +202,19 @@ TEST_F(Tables, PuntOnlyASampleOfAFloodThatCannotBeForwarded) {
       << "a stream to a dead host does not keep others from being asked for";
 }
 
+TEST_F(Tables, PuntOnePesLongPacketDuringAnothersFlood) {
+  config.site.core.remote_subnets = {prefix("203.0.113.0/24")};
+  ASSERT_TRUE(vrf->configure(config));
+  const auto from = [](const char* pe) {
+    return test::frame_of({{Vni{1}, kSwitch}, test::mac(0xc0), test::mac(1)},
+                          test::labelled(pe, "100.64.1.1", 100,
+                                         test::udp({.from = "10.9.0.1", .to = "10.2.0.1", .size = 1501})));
+  };
+  EXPECT_GT(fates(from("203.0.113.9"), 20'000)["too_big"], 19'000U);
+  EXPECT_EQ(fate(from("203.0.113.8")), "punt");
+  EXPECT_EQ(fate(from("203.0.113.25")), "punt");
+}
+
 TEST_F(Tables, ChargeAPacketThatTheSandboxMustFragmentToTheSameRateOnce) {
   config.customer.circuits[0].rate_kbps = 3'200;  // a burst of 100 frames of 2,000 bytes, and one on credit
   ASSERT_TRUE(vrf->configure(config));

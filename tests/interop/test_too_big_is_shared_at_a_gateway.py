@@ -64,7 +64,6 @@ def answers_to_the_bank(world, floods):
             return sum(packet[20:22] == b"\3\4" for packet in drain(listener))
 
 
-@pytest.mark.known_bug("GD16", "answers_to_the_bank")
 def test_one_customers_long_packets_cost_another_no_path_mtu_discovery(world):
     assert answers_to_the_bank(world, floods=True) == 40
 
