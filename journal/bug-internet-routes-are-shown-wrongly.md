@@ -1,6 +1,6 @@
 # `perch explain` and `show routes --advertised` give the wrong targets for a gateway, and leave out a public prefix's export
 
-Bug BD18. Open. Effect: status.
+Bug BD18. Fixed. Effect: status.
 
 **Found by** an independent test of the borders, BD18.
 
@@ -8,6 +8,8 @@ Bug BD18. Open. Effect: status.
 
 **Cause.** The views render the VPN's copy of a route. The public copy is made only as it is sent.
 
-**Until it is fixed.** Look at the route at a border.
+**Fix.** Both views ask `PublicRoutes`, which judges and retargets a route by the functions that send it. A gateway's route is shown as its one copy, and a public prefix has both. A route that is too long for the Internet, or a blackhole beyond the 100, says so.
 
-**Test.** `tests/interop/test_internet_routes_are_shown_wrongly.py`. No fix has been tried.
+**Test.** `tests/interop/test_internet_routes_are_shown_wrongly.py`.
+
+**Cost.** None.

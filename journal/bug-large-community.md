@@ -1,6 +1,6 @@
 # Large communities that begin with 0 vanish between a customer's offices, and nothing says so
 
-Bug RC5. Open. Effect: routing.
+Bug RC5. Fixed. Effect: routing.
 
 **Found by** an independent record of a whole site, RC5.
 
@@ -8,6 +8,8 @@ Bug RC5. Open. Effect: routing.
 
 **Cause.** Every large community that begins with 0 is taken for one of Perch's own.
 
-**Until it is fixed.** Begin large communities with an AS number.
+**Fix.** The removal stays: the reflectors' configs act on such communities, so a customer could forge a tenant's mark with one, and no AS has the number 0 (RFC 7607). `perch explain` now names each that is removed, by the predicate that removes it, and the manual says so.
 
-**Test.** `tests/interop/test_large_community.py`. No fix has been tried.
+**Test.** `tests/interop/test_large_community.py`.
+
+**Cost.** None.

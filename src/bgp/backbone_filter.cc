@@ -98,6 +98,9 @@ std::string describe_unknown(const BackboneFilter& filter, const routing::Attrib
     if (!passes(filter, community))
       names.insert("extended community type " + config::to_string(config::type_of(community)));
   }
+  for (const config::LargeCommunity& community : attributes.large_communities) {
+    if (is_reflector_note(community)) names.insert("large community " + config::to_string(community));
+  }
   const size_t named = std::min(names.size(), kMostNamed);
   const std::string more = named < names.size() ? fmt::format(" and {} more", names.size() - named) : "";
   return fmt::format("{}{}", fmt::join(names.begin(), std::next(names.begin(), named), ", "), more);

@@ -200,6 +200,7 @@ class Peer {
   void update_memberships(Time now, std::span<const config::ExtendedCommunity> before);
   void update_vpn_imports(PeerContext& context, const config::Router& before);
   void leave_configured_rd();
+  [[nodiscard]] bool is_sent_only_public_routes() const;
   [[nodiscard]] config::RouteDistinguisher configured_rd() const;
   [[nodiscard]] config::RouteDistinguisher advertised_rd() const;
 

@@ -74,6 +74,11 @@ void Peer::leave_configured_rd() {
   refreshes_ = {true, true};
 }
 
+// An Internet gateway has no VPN of its own.
+bool Peer::is_sent_only_public_routes() const {
+  return is_reflector() && config_.router().customer.internet == config::Internet::gateway;
+}
+
 Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const PublicRoutes& sibling) {
   start_refreshes(context.table);
   const VpnTag tag{advertised_rd(), config_.router().customer.identity.label.value_or(config::Label{})};
@@ -91,7 +96,7 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
     UpdateWriter writer(messages, is_reflector() ? vpn(batch.family) : unicast(batch.family),
                         next_hops[batch.family], tag);
     if (config_.is_border()) public_routes_.write(config_.router(), batch, sibling, messages);
-    if (is_reflector() && config_.router().customer.internet == config::Internet::gateway) {
+    if (is_sent_only_public_routes()) {
       if (public_routes_.has_left_its_vpn()) writer.withdraw(batch.prefixes);
     } else if (batch.attributes.empty()) {
       writer.withdraw(batch.prefixes);

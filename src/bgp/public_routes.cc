@@ -1,5 +1,7 @@
 #include "bgp/public_routes.h"
 
+#include <fmt/format.h>
+
 #include "bgp/attribute.h"
 #include "bgp/render.h"
 #include "bgp/sandbox_mark.h"
@@ -41,12 +43,27 @@ bool is_short_enough(std::span<const Prefix> space, const Prefix& prefix) {
   });
 }
 
+ExtendedCommunity target_for(const config::Router& config, bool is_default_route) {
+  const config::InternetTargets targets = targets_of(config).value_or(config::InternetTargets{});
+  if (!is_gateway(config)) return targets.customers;
+  return is_default_route ? targets.defaults : targets.table;
+}
+
 bool is_blackholed_host(const Prefix& prefix, Bytes attributes) {
   if (prefix.length != address_bits(prefix.family())) return false;
   for (Reader list(find_attribute(attributes, AttributeType::communities)); !list.empty();) {
     if (list.u32() == raw(routing::kBlackhole)) return true;
   }
   return false;
+}
+
+enum class Standing : uint8_t { not_public, allowed, blackhole, too_long };
+
+Standing standing_of(const config::Router& config, std::span<const Prefix> space, const Prefix& prefix,
+                     Bytes attributes) {
+  if (!covers(space, prefix)) return Standing::not_public;
+  if (is_gateway(config) || is_short_enough(space, prefix)) return Standing::allowed;
+  return is_blackholed_host(prefix, attributes) ? Standing::blackhole : Standing::too_long;
 }
 
 // With the targets in `communities` in place of the VPN's, and no tenant, as any may import them. A
@@ -153,12 +170,11 @@ void PublicRoutes::write(const config::Router& config, const routing::Batch& bat
   Buffer withdrawn;
   batch.for_each_prefix([&](const Prefix& prefix) {
     const bool was_blackholed = std::erase(blackholes_, prefix) != 0;
-    const bool is_allowed = covers(space, prefix) && (is_gateway(config) || is_short_enough(space, prefix));
-    const bool is_blackhole = !is_allowed && covers(space, prefix) &&
-                              is_blackholed_host(prefix, batch.attributes) &&
-                              (was_blackholed || admit_blackhole(prefix, sibling));
+    const Standing standing = standing_of(config, space, prefix, batch.attributes);
+    const bool is_blackhole =
+        standing == Standing::blackhole && (was_blackholed || admit_blackhole(prefix, sibling));
     if (is_blackhole) blackholes_.push_back(prefix);
-    const bool is_exported = is_allowed || is_blackhole;
+    const bool is_exported = standing == Standing::allowed || is_blackhole;
     std::erase(whole_, prefix);
     if (is_exported && !batch.attributes.empty()) {
       if (std::ranges::count(space, prefix) != 0) whole_.push_back(prefix);
@@ -172,14 +188,35 @@ void PublicRoutes::write(const config::Router& config, const routing::Batch& bat
 
   UpdateWriter writer = public_writer(config, batch.family, out);
   writer.withdraw(withdrawn);
-  const config::InternetTargets targets = targets_of(config).value_or(config::InternetTargets{});
-  if (!announced.empty()) {
-    writer.announce(
-        retarget(config, batch.attributes, {is_gateway(config) ? targets.table : targets.customers}),
-        announced);
+  for (const Buffer* prefixes : {&announced, &default_route}) {
+    if (prefixes->empty()) continue;
+    const ExtendedCommunity target = target_for(config, prefixes == &default_route);
+    writer.announce(retarget(config, batch.attributes, {target}), *prefixes);
   }
-  if (!default_route.empty())
-    writer.announce(retarget(config, batch.attributes, {targets.defaults}), default_route);
+}
+
+void PublicRoutes::explain(const config::Router& config, const Prefix& prefix, Advertisement& row) const {
+  const std::span<const Prefix> space = exported_space(config);
+  if (!row.attributes || !covers(space, prefix)) return;
+  Buffer encoded;
+  encode_attributes(encoded, *row.attributes, /*four_byte_as=*/true);
+  const Standing standing = standing_of(config, space, prefix, encoded);
+  if (standing == Standing::too_long) {
+    row.reason += fmt::format("; not to the Internet, as it is over {} bits longer than its public prefix",
+                              kMostExtraBits);
+    return;
+  }
+  if (standing == Standing::blackhole && has_withheld_blackhole_ &&
+      std::ranges::count(blackholes_, prefix) == 0) {
+    row.reason +=
+        fmt::format("; not to the Internet, which is sent {} blackhole routes at most", kMostBlackholes);
+    return;
+  }
+  const Buffer sent = retarget(config, encoded, {target_for(config, prefix.length == 0)});
+  auto& communities = row.public_copy.emplace(*row.attributes).extended_communities;
+  communities.clear();
+  for (Reader list(find_attribute(sent, AttributeType::extended_communities)); !list.empty();)
+    communities.push_back(ExtendedCommunity{list.u64()});
 }
 
 }  // namespace perch::bgp

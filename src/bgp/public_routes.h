@@ -6,6 +6,7 @@
 // They are copies of the UPDATEs that a border is sent anyway, under another RD, label and target. So they
 // need no export view of their own, and `vpn.export_policy` applies to them.
 
+#include "bgp/advertisement.h"
 #include "config/internet.h"
 #include "routing/export_view.h"
 
@@ -31,6 +32,8 @@ class PublicRoutes {
   // Appends the UPDATEs that follow from `batch`.
   void write(const config::Router& config, const routing::Batch& batch, const PublicRoutes& sibling,
              Buffer& out);
+  // Amends a `row` that has a route's attributes for its VPN by what write() makes of them.
+  void explain(const config::Router& config, const Prefix& prefix, Advertisement& row) const;
   // Whether config::presence_prefix() is to be announced or withdrawn. It stands in while none of the listed
   // prefixes, or of a gateway's default routes, is exported.
   [[nodiscard]] bool is_presence_outdated(const config::Router& config) const;

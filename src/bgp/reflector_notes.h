@@ -17,6 +17,8 @@ constexpr config::LargeCommunity reflector_note(uint64_t bits) {
   return {0, static_cast<uint32_t>(bits >> 32), static_cast<uint32_t>(bits)};
 }
 
+constexpr bool is_reflector_note(const config::LargeCommunity& community) { return community.global == 0; }
+
 void remove_reflector_notes(routing::Attributes& attributes);
 
 // The same, but those that stand for marks become marks again.

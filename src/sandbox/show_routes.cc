@@ -41,6 +41,12 @@ json attributes_json(const routing::Attributes& attributes) {
   return row;
 }
 
+json public_copy_json(const routing::Attributes& attributes) {
+  json row = attributes_json(attributes);
+  row["reason"] = "it is public, so this copy goes to the Internet";
+  return row;
+}
+
 json advertisement_json(const bgp::Advertisement& advertisement) {
   json row = advertisement.attributes ? attributes_json(*advertisement.attributes) : json::object();
   row.update({{"peer", to_string(advertisement.peer)},
@@ -49,6 +55,7 @@ json advertisement_json(const bgp::Advertisement& advertisement) {
               {"reason", advertisement.reason},
               {"terms", advertisement.terms},
               {"in_step", advertisement.in_step}});
+  if (advertisement.public_copy) row["public_copy"] = public_copy_json(*advertisement.public_copy);
   return row;
 }
 
@@ -206,10 +213,11 @@ Result<json> show_advertised(const routing::Table& table, const bgp::Speaker& sp
     answer["in_step"] = advertisement.in_step;
     cost += kPrefixCost + advertisement.cost;
     if (advertisement.attributes) {
-      json path = attributes_json(*advertisement.attributes);
-      path["reason"] = advertisement.reason;
-      cost += kCommunityCost * path["communities"].size();
-      answer["routes"].push_back({{"prefix", to_string(*prefix)}, {"paths", json::array({std::move(path)})}});
+      json paths = json::array({attributes_json(*advertisement.attributes)});
+      paths[0]["reason"] = advertisement.reason;
+      if (advertisement.public_copy) paths.push_back(public_copy_json(*advertisement.public_copy));
+      cost += kCommunityCost * paths[0]["communities"].size() * paths.size();
+      answer["routes"].push_back({{"prefix", to_string(*prefix)}, {"paths", std::move(paths)}});
     }
     prefix = next_to_advertise(table, *prefix);
   }

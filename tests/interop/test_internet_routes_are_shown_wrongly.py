@@ -32,12 +32,10 @@ def assert_shown_as_sent(net, name, prefix):
     assert sent and shown == (sent, sent)
 
 
-@pytest.mark.known_bug("BD18", r"sent and shown == \(sent, sent\)")
 def test_a_gateways_route_is_shown_as_it_is_sent(net):
     assert_shown_as_sent(net, "north", "0.0.0.0/0")
 
 
-@pytest.mark.known_bug("BD18", r"sent and shown == \(sent, sent\)")
 def test_so_is_a_public_prefix(net):
     assert_shown_as_sent(net, "acme", PUBLIC)
 

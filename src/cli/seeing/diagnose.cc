@@ -106,9 +106,14 @@ void explain(const Arguments& arguments) {
     return text_at(peer, "advertised") + (peer.at("in_step") ? "" : " (catching up)");
   };
   const auto sent = [](const Json& peer) { return peer.at("advertised") ? attributes_of(peer) : "-"; };
+  Json rows = Json::array();
+  for (const Json& peer : answer.at("peers")) {
+    rows.push_back(peer);
+    if (peer.contains("public_copy")) rows.emplace_back(peer).update(peer.at("public_copy"));
+  }
   Table(
       {{"PEER", "peer"}, {"ROLE", "role"}, {"ADVERTISED", advertised}, {"WHY", "reason"}, {"AS-SENT", sent}})
-      .print(answer.at("peers"));
+      .print(rows);
 }
 
 void trace(const Arguments& arguments) {
