@@ -372,7 +372,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     }
     keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
-    customer.counters.configure(*config, clock_.unix_ms(now));
+    customer.counters.configure(*config, clock_.unix_ms(now), order.disabled_circuits());
     configure_vrf(fib_, customer, *config);
     customer.lease->follow_vrf(customer.gate);
     customer.table.is_wanted = config->site.forwarding == config::Forwarding::gate;
@@ -399,6 +399,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   });
   held_.insert(customer.id);
   dropped_.remove(customer.id);
+  customer.counter_transfer.on_assign(term, settings().self.incarnation);
   customer.gate.keep_pledge(order.keeps_pledge());
   customer.crashes.set_short_hold(order.short_hold_s());
   evpn_routes_.on_order(now, customer, order);
@@ -572,6 +573,7 @@ void IoNode::attend(Time now, Customer& customer) {
   customer.counter_transfer.follow_gate(now, customer.gate.epoch(),
                                         customer.steering == Kind::hold && customer.state == State::assigned,
                                         clock_.unix_ms(now));
+  customer.counter_transfer.doubt_silent_terms(fabric());
 
   agenda_.set(customer.id, std::min({gate_at, table_at, data_at, evpn_at, forget_at, retire_at, crashes_at,
                                      starvation_at, bypass_at, prolong_bfd(now, customer)}));

@@ -39,4 +39,6 @@ def test_counters_outlive_hosts_and_mark_a_gates_crash(tmp_path):
             assert after["discontinuity_time_ms"] == before["discontinuity_time_ms"]
 
         before, after = send_and_crash("gate")
-        assert after["discontinuity_time_ms"] > before["discontinuity_time_ms"]
+        assert after["discontinuity_time_ms"] == before["discontinuity_time_ms"]
+        assert 0 <= after["received_packets"] - before["received_packets"] < PACKETS + 50
+        assert site.json("show circuits acme")["gap_time_ms"] > before["discontinuity_time_ms"]

@@ -166,10 +166,23 @@ TEST_F(CircuitCounters, HaveNoDiscontinuityWhenAStalledGateIsReplaced) {
   expect_exact_counts(/*lost=*/100);
 }
 
-TEST_F(CircuitCounters, HaveOneDiscontinuityAtAGatesCrash) {
+TEST_F(CircuitCounters, GoOnWithAGapAtAGatesCrash) {
   const Json before = last_rows.at("core");
   holder_of("gate").power_off();
   poll_for(5s);
+  move_to(holder_of("standby"), "gate");
+  EXPECT_EQ(discontinuities, 0U);
+  EXPECT_GT(get(customer + "/show/circuits").value("gap_time_ms", Json()),
+            before.at("discontinuity_time_ms"));
+  EXPECT_GT(last_rows.at("core")["sent_packets"], before.at("sent_packets"));
+}
+
+TEST_F(CircuitCounters, HaveOneDiscontinuityIfAGateCrashesWithTheLeader) {
+  const Json before = last_rows.at("core");
+  holder_of("gate").power_off();
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  poll_for(15s);
   move_to(holder_of("standby"), "gate");
   EXPECT_EQ(discontinuities, last_rows.size());
   EXPECT_GT(last_rows.at("core").at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));

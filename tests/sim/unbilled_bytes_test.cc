@@ -1,6 +1,5 @@
 // A billing system reads the counters now and then, and adds up what has grown.
 
-#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -9,10 +8,19 @@ namespace {
 class BilledBytes : public SeatsTest {
  protected:
   Json first_circuit() { return get(customer + "/show/circuits").at("circuits").at(0); }
+
+  // Empty if the scrape lacks it.
+  std::optional<uint64_t> scraped_bytes(const std::string& circuit) {
+    const std::string text = get("metrics/circuits");
+    const std::string series =
+        fmt::format(R"(received_bytes_total{{customer="c-0",circuit="{}"}} )", circuit);
+    const size_t at = text.find(series);
+    return at == std::string::npos ? std::nullopt
+                                   : std::optional(std::stoull(text.substr(at + series.size())));
+  }
 };
 
 TEST_F(BilledBytes, IncludeThoseOfTheHalfMinuteBeforeAGatesCrash) {
-  const KnownBug bug("KN5", "never billed");
   start_customers();
   timeline.run_for(30s);
   const uint64_t carried = first_circuit().at("received_bytes");
@@ -22,6 +30,56 @@ TEST_F(BilledBytes, IncludeThoseOfTheHalfMinuteBeforeAGatesCrash) {
   holder_of("gate").power_off();
   timeline.run_for(5s);
   EXPECT_GE(first_circuit().at("received_bytes").get<uint64_t>(), carried) << "the rest is never billed";
+}
+
+TEST_F(BilledBytes, IncludeThoseThatNobodyHadReadBeforeAGatesCrash) {
+  start_customers();
+  const Json before = get(customer + "/show/circuits");
+  timeline.run_for(30s);
+  const lab::Figures total = finish();
+  timeline.run_for(3s);
+  holder_of("gate").power_off();
+  timeline.run_for(5s);
+  const Json after = get(customer + "/show/circuits");
+  EXPECT_EQ(after.at("forwarded_packets"), total.packets_sent);
+  EXPECT_EQ(after.at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+  EXPECT_FALSE(before.contains("gap_time_ms"));
+  EXPECT_TRUE(after.contains("gap_time_ms"));
+}
+
+TEST_F(BilledBytes, IncludeThoseBeforeACircuitWasDisabled) {
+  start_customers();
+  timeline.run_for(5s);
+  const Json before = first_circuit();
+  const std::string name = before.at("name");
+  ASSERT_NE(name, "core");
+  call("POST", customer + "/disable", {{"circuit", name}});
+  call("POST", customer + "/move", {{"to", spare(site.io_nodes()).name()}});
+  timeline.run_for(5s);
+  EXPECT_GE(scraped_bytes(name), before.at("received_bytes").get<uint64_t>());
+  call("POST", customer + "/enable", {{"circuit", name}});
+  timeline.run_for(1s);
+  EXPECT_GE(first_circuit().at("received_bytes"), before.at("received_bytes"));
+  EXPECT_EQ(first_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+}
+
+TEST_F(BilledBytes, HaveAGapIfAStandbyAndTheOwnerDieBeforeALeaderHearsOfTheirTerm) {
+  start_customers();
+  Machine& gate = holder_of("gate");
+  Machine& standby = holder_of("standby");
+  Machine& owner = holder_of("owner");
+  Machine& shadow = holder_of("shadow");
+  switch_off_controllers();
+  stall_briefly(gate);
+  timeline.run_for(5s);
+  for (Machine* each : {&standby, &owner, &shadow}) each->kill();
+  for (Machine* each : {&standby, &owner, &shadow}) each->start();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(20s);
+  const lab::Figures total = finish();
+  const Json after = get(customer + "/show/circuits");
+  ASSERT_LT(after.at("forwarded_packets"), total.packets_sent - total.packets_lost - 4000);
+  EXPECT_TRUE(after.contains("gap_time_ms")) << after;
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ Json circuits_view(const std::string& owners_page, const std::string& gates_coun
   page["forwarded_packets"] = counts.forwarded_packets();
   page["drops"] = drops_view(counts.drops());
   page["discontinuity_time_ms"] = counts.discontinuity_ms();
+  if (counts.gap_ms() != 0) page["gap_time_ms"] = counts.gap_ms();
   return page;
 }
 

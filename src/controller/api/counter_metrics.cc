@@ -42,17 +42,21 @@ std::string label_of(const proto::Counts::Circuit& circuit) {
   return circuit.name() == "core" ? "customer:core" : escaped(circuit.name());
 }
 
+std::string seconds_in(uint64_t ms) {
+  return absl::StrCat(ms / 1000, ".", absl::Dec(ms % 1000, absl::kZeroPad3));
+}
+
 class CircuitFamilies {
  public:
-  void add(const std::string& customer, const proto::Counts::Circuit& circuit) {
+  void add(const std::string& customer, const proto::Counts::Circuit& circuit, uint64_t gap_ms) {
     const std::string labels =
         absl::StrCat("customer=\"", customer, "\",circuit=\"", label_of(circuit), "\"");
     received_bytes_.add(labels, circuit.received_bytes());
     received_packets_.add(labels, circuit.received_packets());
     sent_bytes_.add(labels, circuit.sent_bytes());
     sent_packets_.add(labels, circuit.sent_packets());
-    since_.add(labels, absl::StrCat(circuit.discontinuity_ms() / 1000, ".",
-                                    absl::Dec(circuit.discontinuity_ms() % 1000, absl::kZeroPad3)));
+    since_.add(labels, seconds_in(circuit.discontinuity_ms()));
+    if (gap_ms != 0) gap_.add(labels, seconds_in(gap_ms));
     for (const auto& [reason, count] : circuit.drops()) {
       const std::string name(to_string(static_cast<forwarding::Drop>(reason)));
       dropped_.add(absl::StrCat(labels, ",reason=\"", name, "\""), count);
@@ -61,7 +65,7 @@ class CircuitFamilies {
 
   void move_to(std::string& text) {
     for (Family* family :
-         {&received_bytes_, &received_packets_, &sent_bytes_, &sent_packets_, &dropped_, &since_})
+         {&received_bytes_, &received_packets_, &sent_bytes_, &sent_packets_, &dropped_, &since_, &gap_})
       family->move_to(text);
   }
 
@@ -72,6 +76,7 @@ class CircuitFamilies {
   Family sent_packets_{"circuit_sent_packets_total", "Frames to the circuit."};
   Family dropped_{"circuit_dropped_packets_total", "Frames that were dropped."};
   Family since_{"circuit_discontinuity_time_seconds", "When the circuit's counters last started from zero."};
+  Family gap_{"circuit_gap_time_seconds", "When they last went on without some packets, or may have."};
 };
 
 class PeerFamilies {
@@ -116,7 +121,8 @@ std::string metrics_text(const ScrapedCounters& counters) {
       // One that moved during the scrape may be in the pages of two nodes.
       const auto named = unseen.extract(CustomerId{customer.id()});
       if (!named) continue;
-      for (const auto& [key, circuit] : customer.counts().circuits()) circuits.add(named.mapped(), circuit);
+      for (const auto& [key, circuit] : customer.counts().circuits())
+        circuits.add(named.mapped(), circuit, customer.counts().gap_ms());
       for (const proto::CounterPage::Peer& peer : customer.peers()) peers.add(named.mapped(), peer);
     }
   }

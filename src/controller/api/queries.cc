@@ -134,6 +134,11 @@ void Queries::on_answer(runtime::StreamId stream, const proto::Answer& answer) {
   const Node* node = found == open_.end() ? nullptr : cell_.fleet.find(found->second.node);
   if (node == nullptr || node->stream != stream) return;
   if (found->second.is_for_counters && !answer.has_counts()) return found->second.node.clear();
+  if (found->second.is_for_counters && found->second.part.empty()) {
+    Customer* customer = cell_.find(found->second.customer);
+    if (customer != nullptr && !note_read_counts(*customer, node->name(), answer.counts()))
+      return found->second.node.clear();
+  }
   if (found->second.command && answer.is_not_owner()) return found->second.node.clear();
   const Open query = std::move(open_.extract(found).mapped());
   if (query.is_for_counters) {

@@ -1,11 +1,13 @@
 #include "controller/api/scrapes.h"
 
+#include "controller/site/counter_relay.h"
 #include "controller/site/dispatch.h"
 
 namespace perch::controller {
 namespace {
 
 constexpr Duration kPageTimeout = 3s;
+constexpr Duration kReadInterval = 5s;
 constexpr size_t kMaxOpenOfAToken = 8;
 constexpr size_t kMaxOpen = 2 * kMaxOpenOfAToken;
 constexpr size_t kMaxBytes = 128 << 20;  // of one scrape; a row takes some 50
@@ -13,7 +15,9 @@ constexpr size_t kMaxBytes = 128 << 20;  // of one scrape; a row takes some 50
 }  // namespace
 
 Scrapes::~Scrapes() {
-  for (const Scrape& scrape : open_) scrape.reply(refused("the leader is changing; try again"));
+  for (const Scrape& scrape : open_) {
+    if (scrape.reply) scrape.reply(refused("the leader is changing; try again"));
+  }
 }
 
 void Scrapes::start(const Request& request, Role counted_by, const Customer* only, Reply reply) {
@@ -21,16 +25,28 @@ void Scrapes::start(const Request& request, Role counted_by, const Customer* onl
     return reply(rate_limited(fmt::format("token {} may have {} scrapes under way; try again",
                                           request.caller.name, kMaxOpenOfAToken)));
   }
-  if (open_.size() == kMaxOpen) return reply(refused("too many scrapes are under way; try again"));
+  if (open_.size() >= kMaxOpen) return reply(refused("too many scrapes are under way; try again"));
   Scrape& scrape = open_.emplace_back(Scrape{{}, request.caller, request.abandoned, std::move(reply)});
-  scrape.question.set_id(queries_.next_id());
-  scrape.question.set_is_only_customer(only != nullptr);
   if (only != nullptr) {
     scrape.counters->names.emplace_back(only->id, only->name());
   } else {
     for (const auto& [id, customer] : cell_.customers)
       scrape.counters->names.emplace_back(id, customer.name());
   }
+  ask_all(scrape, counted_by, only);
+  finish_complete();
+}
+
+void Scrapes::read_unasked() {
+  if (cell_.now() < read_at_ || cell_.fleet.warming(cell_.now())) return;
+  if (std::ranges::any_of(open_, [](const Scrape& each) { return !each.reply; })) return;
+  read_at_ = cell_.now() + kReadInterval;
+  ask_all(open_.emplace_back(), Role::io, nullptr);
+}
+
+void Scrapes::ask_all(Scrape& scrape, Role counted_by, const Customer* only) {
+  scrape.question.set_id(queries_.next_id());
+  scrape.question.set_is_only_customer(only != nullptr);
   for (const auto& [name, node] : cell_.fleet.nodes()) {
     const bool holds_any = only != nullptr ? node.customers.contains(only->id) : !node.customers.empty();
     if (node.record.role != counted_by || !holds_any || !node.up || node.stream == runtime::StreamId{})
@@ -38,7 +54,6 @@ void Scrapes::start(const Request& request, Role counted_by, const Customer* onl
     scrape.awaited[node.stream].node = name;
     ask(scrape, node.stream, only != nullptr ? raw(only->id) : 0);
   }
-  finish_complete();
 }
 
 void Scrapes::ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer) {
@@ -50,12 +65,31 @@ void Scrapes::ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_custo
   scrape.awaited[stream].first_customer = first_customer;
 }
 
+// A node that has been replaced may not know it yet. Its figures between two of its successor's would be
+// billed again, so they are left out.
+void Scrapes::review(const std::string& node, std::string& page) {
+  proto::CounterPageOutline outline;
+  if (!outline.ParseFromString(page)) return page.clear();
+  const auto is_void = [&](const proto::CounterPageOutline::Customer& entry) {
+    Customer* customer = cell_.find(CustomerId{entry.id()});
+    if (customer == nullptr) return true;
+    if (entry.has_counts()) return !note_read_counts(*customer, node, entry.counts());
+    return customer->serving() == nullptr || customer->serving()->node != node;
+  };
+  auto& entries = *outline.mutable_customers();
+  const auto end = std::remove_if(entries.begin(), entries.end(), is_void);
+  if (end == entries.end()) return;
+  entries.erase(end, entries.end());
+  page = outline.SerializeAsString();
+}
+
 void Scrapes::on_answer(runtime::StreamId stream, proto::Answer& answer) {
   const auto scrape =
       std::ranges::find(open_, answer.id(), [](const Scrape& each) { return each.question.id(); });
   if (scrape == open_.end() || !scrape->awaited.contains(stream)) return;
   scrape->bytes += sizeof(std::string) + answer.counter_page().size();
-  scrape->counters->pages.push_back(std::move(*answer.mutable_counter_page()));
+  review(scrape->awaited[stream].node, *answer.mutable_counter_page());
+  if (scrape->reply) scrape->counters->pages.push_back(std::move(*answer.mutable_counter_page()));
   if (answer.next_customer() > scrape->awaited[stream].first_customer && scrape->bytes < kMaxBytes)
     return ask(*scrape, stream, answer.next_customer());
   scrape->awaited.erase(stream);
@@ -71,12 +105,14 @@ void Scrapes::tick() {
              cell_.now() >= entry.second.deadline || (scrape.abandoned && *scrape.abandoned);
     });
   }
+  read_unasked();
   finish_complete();
 }
 
 void Scrapes::finish_complete() {
   open_.remove_if([&](const Scrape& scrape) {
     if (!scrape.awaited.empty()) return false;
+    if (!scrape.reply) return true;
     rate_limits_.charge(cell_.now(), scrape.caller, scrape.bytes);
     scrape.reply(
         {.render = [counters = scrape.counters] { return metrics_text(*counters); }, .is_bulky = true});

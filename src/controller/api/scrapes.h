@@ -2,9 +2,11 @@
 
 // Gathers the counters of all circuits from the gates, or of all peers from the owners, when a client asks.
 //
-// Each node is asked for one short page after another. The leader's thread does not read the pages: the
-// client's own thread turns them into text. So between scrapes the counters cost the leader nothing. See
-// journal/customer-counters.md.
+// Each node is asked for one short page after another. The leader's thread only sees whose counters a page
+// has: the client's own thread turns them into text. See journal/customer-counters.md.
+//
+// The leader also reads the circuits' counters unasked, which bounds what a gate's crash can lose; see
+// site/counter_relay.h.
 
 #include <list>
 
@@ -39,12 +41,15 @@ class Scrapes {
     proto::ScrapeCounters question;
     Principal caller;
     std::shared_ptr<const std::atomic<bool>> abandoned;
-    Reply reply;
+    Reply reply;  // none for the leader's own
     std::map<runtime::StreamId, Source> awaited;
     std::shared_ptr<ScrapedCounters> counters = std::make_shared<ScrapedCounters>();
     size_t bytes = 0;
   };
 
+  void ask_all(Scrape& scrape, Role counted_by, const Customer* only);
+  void read_unasked();
+  void review(const std::string& node, std::string& page);
   void ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer);
   void finish_complete();
 
@@ -52,6 +57,7 @@ class Scrapes {
   RateLimits& rate_limits_;
   Queries& queries_;
   std::list<Scrape> open_;
+  Time read_at_{};
 };
 
 }  // namespace perch::controller

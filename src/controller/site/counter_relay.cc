@@ -1,6 +1,7 @@
 #include "controller/site/counter_relay.h"
 
 #include "controller/site/dispatch.h"
+#include "controller/store/election.h"
 
 namespace perch::controller {
 namespace {
@@ -27,6 +28,10 @@ void pass_on(Cell& cell, const Customer& customer, const Link& gate) {
   std::sort(order.mutable_counts()->begin(), order.mutable_counts()->end(),
             [](const proto::Counts& a, const proto::Counts& b) { return a.last_term() > b.last_term(); });
   order.set_are_others_lost(!may_get_more);
+  // A successor may have shown higher ones, and a counter that falls is billed again from zero.
+  const bool surely_leads = cell.now() < cell.ledger.confirmed_at() + Election::kTakeover;
+  if (!may_get_more && customer.last_read_counts && surely_leads)
+    order.set_last_read(*customer.last_read_counts);
   send_to(cell, gate, order);
 }
 
@@ -46,6 +51,12 @@ const Link* counting_gate(const Customer& customer) {
   const bool counts = link != nullptr && link->gate &&
                       Epoch{link->gate->counts_to_term()} >= ownership::term_of(customer.active);
   return counts ? link : nullptr;
+}
+
+bool note_read_counts(Customer& customer, const std::string& node, const std::string& counts) {
+  if (customer.running() == nullptr || customer.running()->gate.node != node) return false;
+  customer.last_read_counts = counts;
+  return true;
 }
 
 void relay_counters(Cell& cell, const Customer& customer) {

@@ -4,6 +4,9 @@
 //
 // The leader stores none of them. A former gate reports its counts until it is told to forget them, so an
 // election only delays this.
+//
+// A gate that has crashed reports nothing, and its successor goes on from the last counts that this leader
+// has read. Every client's reading passes through here, so none has seen higher ones.
 
 #include "controller/site/cell.h"
 
@@ -14,5 +17,8 @@ void relay_counters(Cell& cell, const Customer& customer);
 
 // Of the I/O node that counts for the customer's latest term, by its own report. May be null.
 const Link* counting_gate(const Customer& customer);
+
+// Call before a reading is shown to anybody. False if it must not be, as `node` is no longer the gate.
+[[nodiscard]] bool note_read_counts(Customer& customer, const std::string& node, const std::string& counts);
 
 }  // namespace perch::controller

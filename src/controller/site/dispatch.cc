@@ -193,6 +193,9 @@ class Dispatcher {
     }
     for (const uint32_t age : customer_.mac_moves.ms_ago(cell_.now())) assign.add_mac_moves_ms_ago(age);
     add_earlier_leases(cell_, term_, assign);
+    for (const config::Circuit& circuit : customer_.committed.stored->config.circuits) {
+      if (circuit.shutdown) (*assign.mutable_disabled_circuits())[raw(circuit.vni)] = circuit.name;
+    }
     assign.set_captured(cell_.now() < customer_.captured_until);
     // Any term but the first may follow one that served unseen.
     if (term_.members.epoch == ownership::kFirstEpoch && customer_.committed.started == Epoch{}) return;

@@ -74,6 +74,7 @@ struct ObservedState {
   std::optional<Failover> untold_failover;
   std::string down_cause;
   Time captured_until = Time::min();
+  std::optional<std::string> last_read_counts;  // serialized proto::Counts; see counter_relay.h
 };
 
 }  // namespace perch::controller

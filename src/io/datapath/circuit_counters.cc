@@ -2,11 +2,13 @@
 
 namespace perch::io {
 
-void CircuitCounters::configure(const config::Router& config, uint64_t unix_ms) {
+void CircuitCounters::configure(const config::Router& config, uint64_t unix_ms,
+                                const google::protobuf::Map<uint64_t, std::string>& disabled) {
   // In the order of Circuit::index.
   std::vector<std::pair<Vni, std::string>> circuits{{config.site.core.vni, ""}};
   for (const config::Circuit& each : config.customer.circuits) circuits.emplace_back(each.vni, each.name);
   std::sort(circuits.begin() + 1, circuits.end());
+  for (const auto& [key, name] : disabled) circuits.emplace_back(Vni{key}, name);
 
   absl::flat_hash_map<Vni, size_t> old_index;
   for (size_t i = 0; i < details_.size(); ++i) old_index[details_[i].vni] = i;
@@ -67,10 +69,12 @@ void CircuitCounters::clear(uint64_t unix_ms) {
   forwarded_ = 0;
   drops_.clear();
   discontinuity_ms_ = unix_ms;
+  gap_ms_ = 0;
 }
 
 void CircuitCounters::add(const proto::Counts& earlier) {
   discontinuity_ms_ = earlier.discontinuity_ms();
+  note_gap(earlier.gap_ms());
   forwarded_ += earlier.forwarded_packets();
   for (const auto& [reason, count] : earlier.drops()) drops_[reason] += count;
   for (size_t i = 0; i < details_.size(); ++i) {
@@ -87,6 +91,7 @@ void CircuitCounters::add(const proto::Counts& earlier) {
 
 void CircuitCounters::write(proto::Counts& counts) const {
   counts.set_discontinuity_ms(discontinuity_ms_);
+  counts.set_gap_ms(gap_ms_);
   counts.set_forwarded_packets(forwarded_);
   for (const auto& [reason, count] : drops_) (*counts.mutable_drops())[reason] = count;
   for (size_t i = 0; i < details_.size(); ++i) {

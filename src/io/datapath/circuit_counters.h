@@ -14,9 +14,10 @@ namespace perch::io {
 
 class CircuitCounters {
  public:
-  // A circuit keeps its counts for as long as it keeps its VNI and its name. Any other starts from zero at
-  // `unix_ms`.
-  void configure(const config::Router& config, uint64_t unix_ms);
+  // A circuit keeps its counts for as long as it keeps its VNI and its name, also while it is among the
+  // `disabled`, which `config` lacks. Any other starts from zero at `unix_ms`.
+  void configure(const config::Router& config, uint64_t unix_ms,
+                 const google::protobuf::Map<uint64_t, std::string>& disabled = {});
 
   // `circuit` is a Circuit::index.
   void count_received(size_t circuit, size_t bytes) { traffic_[circuit].received.add(1, bytes); }
@@ -30,6 +31,7 @@ class CircuitCounters {
   void discount_received(size_t circuit, size_t bytes);
 
   void clear(uint64_t unix_ms);
+  void note_gap(uint64_t unix_ms) { gap_ms_ = std::max(gap_ms_, unix_ms); }
 
   // Adds what earlier gates counted, and takes over their times of discontinuity.
   void add(const proto::Counts& earlier);
@@ -69,6 +71,7 @@ class CircuitCounters {
   std::vector<Details> details_;   // in step with traffic_
   DropCounts drops_;               // of all circuits, past ones too
   uint64_t discontinuity_ms_ = 0;  // of those drops, and of forwarded_
+  uint64_t gap_ms_ = 0;            // as in proto::Counts
 };
 
 }  // namespace perch::io

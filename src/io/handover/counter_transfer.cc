@@ -30,6 +30,26 @@ void CounterTransfer::follow_gate(Time now, Epoch epoch, bool holds_frames, uint
   }
   state_ = State::counting;
   ran_ = last_term_ = term;
+  last_term_unix_ms_ = unix_ms;
+}
+
+void CounterTransfer::on_assign(const ownership::Term& term, Incarnation self) {
+  if (std::exchange(assigned_term_, term.members.epoch) == term.members.epoch) return;
+  witnesses_.clear();
+  for (const ownership::Members& each : term.earlier) {
+    if (each.standby && each.standby->incarnation != self)
+      witnesses_.push_back({each.standby->incarnation, each.owner.incarnation});
+  }
+}
+
+void CounterTransfer::doubt_silent_terms(const ownership::Peers& peers) {
+  if (last_term_ < assigned_term_) return;
+  const auto is_silent = [&](Incarnation each) {
+    return peers.liveness(each) >= ownership::Liveness::silent;
+  };
+  for (const auto& both : std::exchange(witnesses_, {})) {
+    if (std::ranges::all_of(both, is_silent)) counters_.note_gap(last_term_unix_ms_);
+  }
 }
 
 bool CounterTransfer::follows(const proto::Counts& counts) const {
@@ -49,7 +69,13 @@ void CounterTransfer::on_order(const proto::EarlierCounts& order) {
     first_term_ = Epoch{counts.first_term()};
     lacks_term_ = counts.has_lacks_term() ? std::optional(Epoch{counts.lacks_term()}) : std::nullopt;
   }
-  if (order.are_others_lost()) lacks_term_.reset();
+  if (!order.are_others_lost() || !lacks_term_) return;
+  lacks_term_.reset();
+  // No counts that lacked earlier ones have ever been read, so these have none of ours.
+  if (proto::Counts last_read; order.has_last_read() && last_read.ParseFromString(order.last_read())) {
+    counters_.add(last_read);
+    counters_.note_gap(last_term_unix_ms_);
+  }
 }
 
 proto::Counts CounterTransfer::final_counts() const {

@@ -5,10 +5,13 @@
 // A new gate counts from zero. A gate that has left reports its final counts, with the terms that they cover,
 // and the leader passes them on (controller/site/counter_relay.h). The new gate adds them if they reach up to
 // the last term that ran before its own, so nothing is added twice and no gap goes unnoticed. Until then, or
-// until the leader says that they are lost, its counters cannot be read.
+// until the leader says that they are lost, its counters cannot be read. It then goes on from what the leader
+// last read, if anything, and notes the gap.
 
 #include "io/datapath/circuit_counters.h"
+#include "ownership/signal_port.h"
 #include "ownership/signals.h"
+#include "ownership/term.h"
 
 namespace perch::io {
 
@@ -22,6 +25,11 @@ class CounterTransfer {
   // `epoch` is the one that the gate lets out, if any. A gate that `holds_frames` is between two terms, of
   // which the next may be its own too.
   void follow_gate(Time now, Epoch epoch, bool holds_frames, uint64_t unix_ms);
+
+  // A standby may have taken over and died with the owner, and nobody else need know that their term ran. So
+  // a term that begins without a word from either has a gap. Call the second after follow_gate().
+  void on_assign(const ownership::Term& term, Incarnation self);
+  void doubt_silent_terms(const ownership::Peers& peers);
 
   void on_order(const proto::EarlierCounts& order);
   void discard();
@@ -48,7 +56,10 @@ class CounterTransfer {
   Epoch last_term_{};
   std::optional<Epoch> lacks_term_;  // as in proto::Counts
   Time began_at_{};
-  Epoch ran_{};                         // the latest term known to have run
+  uint64_t last_term_unix_ms_ = 0;  // when it began
+  Epoch assigned_term_{};
+  std::vector<std::array<Incarnation, 2>> witnesses_;  // the standby and the owner of each term before that
+  Epoch ran_{};                                        // the latest term known to have run
   std::vector<proto::Counts> earlier_;  // from earlier times as the gate, and not yet passed on
 };
 
