@@ -143,8 +143,7 @@ class Controller::State {
     if (auto victory = election_.take_victory()) take_over(*victory);
     if (ledger_ && leaving_) ledger_->resign({.generation = generation_});
     if (ledger_ && (ledger_->broken() || election_.generation() > generation_)) {
-      spdlog::warn("event=stepping_down cause=\"{}\"",
-                   ledger_->broken().value_or("another controller leads"));
+      spdlog::warn("event=stepping_down cause={:?}", ledger_->broken().value_or("another controller leads"));
       step_down();
     }
     const Time now = network_.now();
@@ -313,7 +312,7 @@ class Controller::State {
   void on_loaded(Result<Listing> listing, std::optional<uint64_t> recorded_digest) {
     const auto stored = listing ? load(std::move(*listing), recorded_digest) : listing.error();
     if (!stored) {
-      spdlog::error("event=cannot_lead cause=\"{}\"", stored.error().message);
+      spdlog::error("event=cannot_lead cause={:?}", stored.error().message);
       if (listing) {  // another release may know better, and another member's disk be sound
         rest_until_ = network_.now() + kRestAfterBadState;
         bad_state_ = stored.error().message;

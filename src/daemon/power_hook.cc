@@ -59,7 +59,7 @@ bool PowerHook::is_off(const std::string& node) const {
   const auto output = output_of(
       {.program = "/bin/sh", .arguments = {"-c", command_, "power-status", node}, .own_group = true},
       stop_.get_token());
-  if (!output) spdlog::warn("event=power_status_failed about={} reason=\"{}\"", node, output.error().message);
+  if (!output) spdlog::warn("event=power_status_failed about={} reason={:?}", node, output.error().message);
   return output && *output == "off";
 }
 

@@ -26,7 +26,7 @@ void look(const NodeConfig& config, std::string& seen) {
   if (std::error_code error; !text && !exists(config.revoked_file, error)) return;
   const std::string& news = text ? *text : text.error().message;
   if (std::exchange(seen, news) == news) return;
-  if (!text) return spdlog::error("event=revocations_ignored cause=\"{}\"", news);
+  if (!text) return spdlog::error("event=revocations_ignored cause={:?}", news);
   take_up(config, news);
 }
 

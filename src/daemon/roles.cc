@@ -224,7 +224,7 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   node::Settings settings = settings_for(config, incarnation);
   settings.fast_path = name_of(offloaded->hook());
   settings.fast_path_reason = offloaded->reason();
-  spdlog::info("event=fast_path hook={} cause=\"{}\"", settings.fast_path, settings.fast_path_reason);
+  spdlog::info("event=fast_path hook={} cause={:?}", settings.fast_path, settings.fast_path_reason);
 
   std::function<void()> on_control_round;
   settings.take_busy_share = meter_of_busy_share();

@@ -74,7 +74,7 @@ class Connection {
 
 void log_change(const rpki::Snapshot& before, const rpki::Snapshot& after, std::optional<Endpoint> cache) {
   if (after.problem != before.problem && !after.problem.empty())
-    spdlog::warn("event=rpki_caches_lost cause=\"{}\"", after.problem);
+    spdlog::warn("event=rpki_caches_lost cause={:?}", after.problem);
   if (before.vrps && !after.vrps) spdlog::warn("event=rpki_data_dropped");
   if (cache && after.vrps && after.problem.empty() && (!before.vrps || !before.problem.empty()))
     spdlog::info("event=rpki_loaded cache={} vrps={}", *cache, after.vrps->size());

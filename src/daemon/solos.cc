@@ -37,7 +37,7 @@ void Solos::reconcile(Slots& slots, const std::set<CustomerId>& wanted) const {
     if (child) {
       *slot = {customer, *std::move(child)};
     } else {
-      spdlog::error("event=solo_failed customer={} cause=\"{}\"", raw(customer), child.error().message);
+      spdlog::error("event=solo_failed customer={} cause={:?}", raw(customer), child.error().message);
     }
   }
 }

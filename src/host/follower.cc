@@ -197,7 +197,7 @@ bool Follower::replay_one(Time now) {
   const Cost spent_before = replayed ? holding_.sandbox()->spent() : 0;
   if (replayed && !batch.is_checkpoint) replayed = holding_.sandbox()->replay(now, batch.bytes);
   if (!replayed) {
-    spdlog::error("event=replay_failed customer={} epoch={} index={} cause=\"{}\"", raw(customer_),
+    spdlog::error("event=replay_failed customer={} epoch={} index={} cause={:?}", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
     note_divergence(batch.is_checkpoint ? replayed.error().message : "");
     holding_.mark_astray();
@@ -224,7 +224,7 @@ void Follower::add_chunk(Time now) {
   if (built && !built->sandbox) return;
   download_.reset();
   if (!built) {
-    spdlog::error("event=copy_failed customer={} cause=\"{}\"", raw(customer_), built.error().message);
+    spdlog::error("event=copy_failed customer={} cause={:?}", raw(customer_), built.error().message);
     if (downloads_from_other_build_) note_divergence(built.error().message);
     return retry(now, kRetryAfterError);
   }
@@ -238,7 +238,7 @@ void Follower::finish(Time now) {
   if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
   while (!queue_.empty()) replay_one(now);
   if (const Result<> settled = holding_.settle(now); !settled) {
-    spdlog::error("event=replay_failed customer={} cause=\"{}\"", raw(customer_), settled.error().message);
+    spdlog::error("event=replay_failed customer={} cause={:?}", raw(customer_), settled.error().message);
     note_divergence(settled.error().message);
   }
   unsubscribe();

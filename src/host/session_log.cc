@@ -13,13 +13,6 @@ constexpr Rate kLinesOfACustomer{5, 400s};
 constexpr Duration kReportInterval = 1s;
 constexpr int kCustomersInReport = 32;
 
-// A peer chooses part of the reason, which must not end the quotation.
-std::string quotable(std::string text) {
-  std::ranges::replace(text, '"', '\'');
-  std::ranges::replace(text, '\\', '/');
-  return text;
-}
-
 }  // namespace
 
 void SessionLog::follow(Time now, CustomerId customer, const Replica& replica) {
@@ -52,7 +45,7 @@ void SessionLog::log_changes(Time now, const sandbox::Sandbox& sandbox, Cursor& 
     }
     std::string rest;
     if (change->initiator != bgp::Initiator::none)
-      rest = fmt::format(" by={} cause=\"{}\"", name_of(change->initiator), quotable(*change->reason));
+      rest = fmt::format(" by={} cause={:?}", name_of(change->initiator), *change->reason);
     if (cursor.unlogged_count != 0) rest += fmt::format(" left_out_before={}", cursor.unlogged_count);
     cursor.unlogged_count = 0;
     spdlog::info("event={} customer={} peer={}{}", name_of(change->kind), customer, change->peer, rest);

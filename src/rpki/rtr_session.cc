@@ -1,5 +1,6 @@
 #include "rpki/rtr_session.h"
 
+#include "base/legible.h"
 #include "base/writer.h"
 
 namespace perch::rpki {
@@ -192,10 +193,7 @@ Error RtrSession::on_error_report(const Pdu& pdu) {
   Reader in = pdu.body();
   in.skip(in.u32());
   const Bytes text = in.take(in.u32());
-  std::string quote;
-  for (const uint8_t c : text.first(std::min(text.size(), kLongestQuote)))
-    quote += c >= ' ' && c <= '~' && c != '"' ? static_cast<char>(c) : '?';
-  return fail("it reports error {}: {}", pdu.field, quote);
+  return fail("it reports error {}: {}", pdu.field, legible(text_of(text), kLongestQuote));
 }
 
 Error RtrSession::refuse(const Pdu& pdu, ErrorCode code, std::string_view what) {

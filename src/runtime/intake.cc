@@ -205,8 +205,7 @@ void Intake::sort() {
   const auto& port = sources_[kData].port;
   diversions_ = senders_.diversions();
   if (port && !port->sort_with(is_overloaded() ? queue_sorter(diversions_) : no_sorter()))
-    spdlog::warn("event=sorter_refused cause=\"{}\"",
-                 system_failure("net.core.optmem_max may be low").message);
+    spdlog::warn("event=sorter_refused cause={:?}", system_failure("net.core.optmem_max may be low").message);
 }
 
 bool Intake::is_behind() const {

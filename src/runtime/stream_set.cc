@@ -227,7 +227,7 @@ std::optional<Bytes> StreamSet::read_message(StreamId id, Connection& connection
   if (!may_read(stream) || !stream.read(scratch_)) {
     end(id, connection, CloseReason::lost);
     if (!stream.tls_failure().empty() && complaints_.take(monotonic_now(), kComplaints))
-      spdlog::warn("event=tls_failed peer={} cause=\"{}\"", stream.peer_address(), stream.tls_failure());
+      spdlog::warn("event=tls_failed peer={} cause={:?}", stream.peer_address(), stream.tls_failure());
   } else if (tls_ && stream.has_output() && !connection.awaits_room) {
     unflushed_.push_back(id);
   }

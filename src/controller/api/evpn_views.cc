@@ -1,7 +1,5 @@
 #include "controller/api/evpn_views.h"
 
-#include <absl/strings/escaping.h>
-
 #include "controller/api/responses.h"
 
 namespace perch::controller {
@@ -9,12 +7,6 @@ namespace {
 
 bool is_vtep(const Cell& cell, const Node& node) {
   return cell.site && cell.site->evpn && node.record.role == Role::io && node.up;
-}
-
-// The words of a node, or of its peer, end up on operators' terminals.
-std::string escaped(const std::string& words) {
-  constexpr size_t kLongest = 160;
-  return absl::CHexEscape(words.substr(0, kLongest));
 }
 
 const proto::GateReport* report_of_gate(const Cell& cell, const Customer& customer) {
@@ -54,8 +46,8 @@ Json vtep_view(const Cell& cell, const Node& node) {
   for (const proto::Vtep::Session& session : node.paths.vtep.sessions()) {
     established += session.is_established() ? 1 : 0;
     peers.push_back(
-        {{"address", to_string(Ipv4Address{session.peer()})}, {"state", escaped(session.state())}});
-    if (!session.last_error().empty()) peers.back()["last_error"] = escaped(session.last_error());
+        {{"address", to_string(Ipv4Address{session.peer()})}, {"state", printable(session.state())}});
+    if (!session.last_error().empty()) peers.back()["last_error"] = printable(session.last_error());
   }
   return {{"sessions", peers.size()},
           {"established", established},
@@ -74,7 +66,7 @@ std::string evpn_fault_of(const Cell& cell, const Node& node) {
   for (const proto::Vtep::Session& session : node.paths.vtep.sessions()) {
     const std::string& cause = session.last_error().empty() ? session.state() : session.last_error();
     if (!session.is_established())
-      down.push_back(fmt::format("{} ({})", Ipv4Address{session.peer()}, escaped(cause)));
+      down.push_back(fmt::format("{} ({})", Ipv4Address{session.peer()}, printable(cause)));
   }
   return down.empty() ? "" : "has no EVPN session with " + list_some(std::move(down));
 }

@@ -109,7 +109,7 @@ void Tokens::consult_files(const Options& options, const Stored& stored) {
 void Tokens::mint_if_no_admin_works() {
   if (!files_ || working_admins() > 0) return;
   const Result<std::string> hash = files_->mint();
-  if (!hash) return spdlog::error("event=no_admin_token cause=\"{}\"", hash.error().message);
+  if (!hash) return spdlog::error("event=no_admin_token cause={:?}", hash.error().message);
   for (auto token = records_.begin(); token != records_.end(); ++token) {
     if (is_minted(token->second)) mark_revoked(token);
   }

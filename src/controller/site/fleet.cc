@@ -4,6 +4,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include "base/legible.h"
 #include "controller/site/groups.h"
 #include "controller/site/memory_shares.h"
 #include "ownership/solo.h"
@@ -315,10 +316,7 @@ std::string build_in(const proto::Hello& hello) {
 
 std::string printable(std::string_view words) {
   constexpr size_t kLongest = 160;
-  std::string text(words.substr(0, kLongest));
-  std::ranges::replace_if(
-      text, [](char c) { return c < ' ' || c > '~'; }, '?');
-  return text;
+  return legible(words, kLongest);
 }
 
 Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now) {

@@ -278,7 +278,7 @@ void EtcdStore::note_failure_of(Member& member, const std::string& reason) {
   if (chosen_ == &member) {
     chosen_ = nullptr;
     member.lost_at = loop_.now();
-    spdlog::info("event=etcd_member_lost member={} reason=\"{}\"", member.endpoint, reason);
+    spdlog::info("event=etcd_member_lost member={} reason={:?}", member.endpoint, reason);
     for (Member& other : members_) probe(other);
   }
   abandon_lost_calls();

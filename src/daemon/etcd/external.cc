@@ -307,7 +307,7 @@ void ExternalCheck::run(const NodeConfig& config, const std::stop_token& stop) {
 void ExternalCheck::report(const std::string& problem) {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(problem_, problem) != problem && !problem.empty())
-    spdlog::error("event=etcd_unusable cause=\"{}\"", problem);
+    spdlog::error("event=etcd_unusable cause={:?}", problem);
 }
 
 ClusterIdentity ExternalCheck::identity() const {

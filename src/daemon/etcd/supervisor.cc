@@ -579,7 +579,7 @@ void Supervisor::publish(State state, std::string reason) {
     published_ = std::move(latest);
   }
   const Standing shown = standing();
-  const std::string line = fmt::format("state={} reason=\"{}\"", to_string(shown.state), shown.reason);
+  const std::string line = fmt::format("state={} reason={:?}", to_string(shown.state), shown.reason);
   if (std::exchange(logged_, line) != line) spdlog::info("event=etcd_member {}", line);
 }
 

@@ -176,7 +176,7 @@ bool TableReceiver::may_fit(const Customer& customer, const Stream& offered) con
 void TableReceiver::refuse(Customer& customer, const Error& cause) {
   ReceivedTable& table = customer.table;
   const Stream& stream = *table.stream;
-  spdlog::warn("event=table_refused customer={} epoch={} cause=\"{}\"", raw(customer.id), raw(stream.epoch),
+  spdlog::warn("event=table_refused customer={} epoch={} cause={:?}", raw(customer.id), raw(stream.epoch),
                cause.message);
   const bool had_two = customer.vrf->has_table() && !table.is_complete() && !table.is_overlaid;
   if (!had_two)
