@@ -1154,6 +1154,7 @@ components:
         circuits: {type: array, items: {$ref: "#/components/schemas/Circuit"}}
         forwarded_packets: *count
         discontinuity_time_ms: *count
+        gap_time_ms: {type: integer, description: "When the counters last went on without some packets, or may have"}
         drops: *counts
         next: *text
     Circuit:

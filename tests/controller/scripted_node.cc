@@ -62,6 +62,19 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
     report_at_ = machine_.now();
     report(link_.take_new_leader());
   }
+  if (order->has_scrape_counters() && link_.can_send()) {
+    // For all that it holds, like a gate that does not know that it has been replaced. The circuit has its name.
+    proto::CounterPage page;
+    for (const auto& [id, holding] : held_) {
+      proto::CounterPage::Customer& entry = *page.add_customers();
+      entry.set_id(raw(id));
+      (*entry.mutable_counts()->mutable_circuits())[1].set_name(self_.node);
+    }
+    proto::FromNode answer;
+    answer.mutable_answer()->set_id(order->scrape_counters().id());
+    answer.mutable_answer()->set_counter_page(page.SerializeAsString());
+    link_.send(answer);
+  }
   if (order->has_cancel()) stage_.cancelled_queries.push_back(order->cancel().query());
   if (order->has_query()) {
     proto::FromNode answer;
