@@ -66,7 +66,7 @@ void set_local_filter(VrfRecord& vrf, const config::Customer& customer) {
 Circuits::Circuits(Fib& fib, CustomerId customer)
     : fib_(fib),
       account_(fib.arena_),
-      vrf_(account_.add(VrfRecord{.customer = raw(customer), .shares = fib.add_traffic()})) {}
+      vrf_(account_.add(VrfBlock{.vrf = {.customer = raw(customer), .shares = fib.add_traffic()}})) {}
 
 Circuits::~Circuits() {
   remove_circuits([](Vni) { return true; });
@@ -78,7 +78,7 @@ Circuits::~Circuits() {
   for (const Ref acl : acls_) account_.retire_list<AclRule>(acl);
   fib_.arena_.wait_for_lanes();  // which charge the shares even without a table
   fib_.remove_traffic(vrf.shares);
-  account_.retire(vrf_, sizeof(VrfRecord));
+  account_.retire(vrf_, sizeof(VrfBlock));
 }
 
 bool Circuits::configure(const config::Router& config) {

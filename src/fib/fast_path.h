@@ -92,7 +92,7 @@ template <class Memory>
 PERCH_FIB_INLINE bool take_from_share_of_pe(const Memory& memory, const Packet& p, PuntRate rate) {
   if (p.is_from_backbone == 0) return false;
   for (u32 digit = 0; digit < kSourceDigits; ++digit) {
-    const Ref bucket = p.vrf + __builtin_offsetof(VrfRecord, by_source) +
+    const Ref bucket = p.vrf + __builtin_offsetof(VrfBlock, by_source) +
                        source_bucket(p.tunnel_source, digit) * sizeof(PuntBucket);
     if (take(memory.template at<PuntBucket>(bucket), p, rate, kSourceShares)) return true;
   }

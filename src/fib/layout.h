@@ -330,7 +330,12 @@ struct alignas(64) VrfRecord {
   alignas(64) Bucket data;
   PuntBuckets punts;                           // what the circuits borrow from
   PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
-  PuntBucket by_source[kSourceBuckets];        // of packets from the backbone
+};
+
+// What is allocated for a VrfRecord. It is too long for the kernel to take as one record.
+struct VrfBlock {
+  VrfRecord vrf;
+  PuntBucket by_source[kSourceBuckets];  // of packets from the backbone
 };
 
 }  // namespace perch::fib

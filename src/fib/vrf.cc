@@ -6,7 +6,7 @@
 namespace perch::fib {
 
 std::unique_ptr<Vrf> Vrf::create(Fib& fib, const config::Router& config) {
-  if (!fib.has_room_to_add(sizeof(VrfRecord) + size_t{fib.arena_.lanes()} * kLaneStride)) return nullptr;
+  if (!fib.has_room_to_add(sizeof(VrfBlock) + size_t{fib.arena_.lanes()} * kLaneStride)) return nullptr;
   std::unique_ptr<Vrf> vrf(new Vrf(fib, config.id));
   if (!vrf->configure(config)) vrf.reset();
   return vrf;

@@ -13,11 +13,13 @@ TEST(Scrapes, TakeACustomersCountersOnlyFromItsPresentGate) {
   std::string text;
   site.machine(leader).post([&] {
     dynamic_cast<Controller&>(site.process(leader))
-        .handle({.method = "GET", .path = "/v1/metrics/circuits"}, [&](const Response& page) { text = page.render(); });
+        .handle({.method = "GET", .path = "/v1/metrics/circuits"},
+                [&](const Response& page) { text = page.render(); });
   });
   site.run_for(1s);
   for (const Json& customer : site.customers()) {
-    EXPECT_THAT(text, testing::HasSubstr(fmt::format("customer={},circuit={}", customer.at("name").dump(), customer.at("gate").dump())));
+    EXPECT_THAT(text, testing::HasSubstr(fmt::format("customer={},circuit={}", customer.at("name").dump(),
+                                                     customer.at("gate").dump())));
   }
 }
 

@@ -63,7 +63,8 @@ void ScriptedNode::on_message(runtime::StreamId stream, Bytes message) {
     report(link_.take_new_leader());
   }
   if (order->has_scrape_counters() && link_.can_send()) {
-    // For all that it holds, like a gate that does not know that it has been replaced. The circuit has its name.
+    // For all that it holds, like a gate that does not know that it has been replaced. The circuit has its
+    // name.
     proto::CounterPage page;
     for (const auto& [id, holding] : held_) {
       proto::CounterPage::Customer& entry = *page.add_customers();
