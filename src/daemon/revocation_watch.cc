@@ -13,8 +13,8 @@ constexpr Duration kInterval = 1s;
 void take_up(const NodeConfig& config, const std::string& text) {
   const security::Credentials& credentials = *config.credentials;
   if (const Result<> added = credentials.revoke(text); !added)
-    return spdlog::error("event=revocations_ignored cause=\"{} {}\"", config.revoked_file.string(),
-                         added.error().message);
+    return spdlog::error("event=revocations_ignored cause={:?}",
+                         config.revoked_file.string() + " " + added.error().message);
   spdlog::info("event=revocations count={}", credentials.revocations().count());
   if (credentials.is_revoked())
     spdlog::error("event=revoked cause=\"this node's own certificate is on the list\"");

@@ -33,8 +33,9 @@ class LocalTokenFiles final : public controller::TokenFiles {
     };
     const Result<> noted = note();
     if (noted) return;
-    spdlog::error("event=revocation_not_noted cause=\"{}; mend that, or delete admin_token_sha256 from {}\"",
-                  noted.error().message, config_.file.string());
+    spdlog::error("event=revocation_not_noted cause={:?}",
+                  fmt::format("{}; mend that, or delete admin_token_sha256 from {}", noted.error().message,
+                              config_.file.string()));
     retries_ = std::jthread([note](const std::stop_token& stop) {
       while (pause(stop, kRetryInterval)) {
         if (note()) return spdlog::info("event=revocation_noted");
