@@ -81,6 +81,9 @@ class Border {
 
   [[nodiscard]] nlohmann::json describe_peers(Time now, const bgp::PeerSelection& selection) const;
   [[nodiscard]] const Rib& rib() const { return rib_; }
+  void visit_peers_outside(const auto& visit) const {
+    for (const Ipv4Address address : outside_) visit(peers_.at(address).peer);
+  }
 
   // All that grows with the routes and the peers (bulk.cc). It is copied in constant time, and a copy stays
   // as it is while the border works on. A slice of it is a Bulk too.

@@ -281,6 +281,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
       has_stale_routes() && (rib.counts(address()).stale != 0 || rib.has_walks(address()));
   helper_.note_loss(channel, has_older_routes);
   helper_.on_down();
+  unusable_ = {};
   forget_dead_routes(channel.last_heard());
   end_of_rib_by_ = std::min(end_of_rib_by_, std::exchange(due_withdrawals_, {}).due_by());
   held_until_ = targets_awaited_until_ = kNever;

@@ -9,6 +9,7 @@
 #include "border/due_withdrawals.h"
 #include "border/restart.h"
 #include "border/rib.h"
+#include "border/unusable_routes.h"
 #include "config/site.h"
 
 namespace perch::border {
@@ -101,6 +102,7 @@ class Peer {
 
   [[nodiscard]] Ipv4Address address() const { return session_.settings().remote.v4(); }
   [[nodiscard]] const bgp::Session& session() const { return session_; }
+  [[nodiscard]] const UnusableRoutes& unusable_routes() const { return unusable_; }
   [[nodiscard]] bool is_client() const { return !role_; }
   [[nodiscard]] bool is_reflector() const { return role_ == config::PeerRole::reflector; }
   // It is up, and has sent its whole table.
@@ -147,6 +149,7 @@ class Peer {
     archive.advisory(stale_pes_from_, helper_.last_update, helper_.late_clients_until, due_withdrawals_,
                      targets_awaited_until_, held_until_, ask_at_, stale_outside_since_, keep_inside_at_,
                      apart_at_, dead_routes_, is_apart_, is_doubted_, is_told_);
+    archive.advisory(unusable_);
     archive.require(session_.established() != nullptr ||
                     (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ &&
                      !is_held() && due_withdrawals_.next_deadline() == kNever));
@@ -201,6 +204,7 @@ class Peer {
   bgp::Session session_;
   bgp::RestartHelper helper_;
   DueWithdrawals due_withdrawals_;
+  UnusableRoutes unusable_;
   PagedMap<Membership, bool> memberships_;  // and whether each is from an earlier session
   bgp::PeerCounters counters_;
   Time end_of_rib_by_ = kNever;   // while a peer outside may hold routes from an earlier session

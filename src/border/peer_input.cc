@@ -105,6 +105,7 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
 
   const auto withdraw = [&](TableKey key, bgp::VpnTag /*tag*/, std::span<const Prefix> prefixes) {
     rib.withdraw(address(), key, prefixes);
+    unusable_.remove(key.rd, prefixes);
   };
   bgp::BasicUpdateSlice<Rib> slice(rib, channel.prefixes_read(), until);
   take_runs(slice, rib, update.withdrawn[kMultiprotocol], withdraw);
@@ -118,7 +119,14 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
   const bool external = path && is_client() && take_external_mark(*path);
   take_runs(slice, rib, announced, [&](TableKey key, bgp::VpnTag tag, std::span<const Prefix> prefixes) {
     // No sandbox can use a stack, and its first label alone would lead elsewhere.
-    if (!path || tag.has_label_stack) return withdraw(key, tag, prefixes);
+    if (!path || tag.has_label_stack) {
+      withdraw(key, tag, prefixes);
+      const IpAddress& next_hop = update.announced[kMultiprotocol].next_hop;
+      if (!is_client() && (tag.has_label_stack || next_hop.family != Family::ipv4))
+        unusable_.add(tag, next_hop, prefixes);
+      return;
+    }
+    unusable_.remove(key.rd, prefixes);
     path->label = tag.label;
     rib.announce(address(), key, *path, prefixes, external, held_until);
   });

@@ -4,6 +4,7 @@
 #include "bgp/tenant_mark.h"
 #include "bgp/update.h"
 #include "bgp/update_writer.h"
+#include "border/border.h"
 
 namespace perch::border {
 namespace {
@@ -101,6 +102,27 @@ ClaimListing list_claims(const Rib& rib, RoutePosition from, size_t most_claims,
     });
   });
   return listing;
+}
+
+std::vector<routing::RouteReport> list_unusable_routes(const Border& border, size_t skipped,
+                                                       size_t most_routes, std::optional<IpAddress> peer,
+                                                       absl::FunctionRef<bool(const Prefix&)> is_wanted) {
+  std::vector<routing::RouteReport> routes;
+  size_t matches = 0;
+  border.visit_peers_outside([&](const Peer& sender) {
+    const IpAddress address = IpAddress::from(sender.address());
+    if (peer && peer != address) return;
+    sender.unusable_routes().visit([&](const Prefix& prefix, const routing::Via& via) {
+      if (routes.size() == most_routes || !is_wanted(prefix) || ++matches <= skipped) return;
+      routes.push_back({prefix,
+                        {{.status = routing::PathReport::Status::filtered,
+                          .reason = why_unusable(via),
+                          .protocol = routing::Protocol::ibgp,
+                          .peer = address,
+                          .via = via}}});
+    });
+  });
+  return routes;
 }
 
 }  // namespace perch::border

@@ -39,4 +39,11 @@ struct ClaimListing {
 // One slice, of those that overlap `space`.
 ClaimListing list_claims(const Rib& rib, RoutePosition from, size_t most_claims, const Prefix& space);
 
+class Border;
+
+// Those that are not in the RIB; see unusable_routes.h. It skips the first `skipped`.
+std::vector<routing::RouteReport> list_unusable_routes(const Border& border, size_t skipped,
+                                                       size_t most_routes, std::optional<IpAddress> peer,
+                                                       absl::FunctionRef<bool(const Prefix&)> is_wanted);
+
 }  // namespace perch::border

@@ -32,22 +32,6 @@ std::string_view name_of(Step step) {
   return kNames[raw(step)];
 }
 
-std::string why_unusable(const Via& via) {
-  switch (via.unusable) {
-    case Unusable::label_stack:
-      return "it has a stack of labels, and Perch sends only one";
-    case Unusable::reserved_label:
-      return fmt::format("its label, {}, is reserved and names no VPN", raw(via.next_hop.label));
-    case Unusable::unsupported_tunnel:
-      return "none of the tunnels that it names is MPLS in UDP to its next hop";
-    case Unusable::unresolved:
-      return fmt::format("no static route in use leads to its next hop, {}",
-                         via.indirect.value_or(IpAddress{}));
-    default:
-      return "its next hop is not the IPv4 address of another PE";
-  }
-}
-
 std::string why_filtered(Verdict verdict, const Via& via, const Peer& peer) {
   const auto& terms = peer.rules->policy.definition().terms;
   switch (verdict.kind) {
@@ -175,6 +159,22 @@ RoutePart report_route(TableState& table, const Prefix& prefix, Entry entry, con
 }
 
 }  // namespace
+
+std::string why_unusable(const Via& via) {
+  switch (via.unusable) {
+    case Unusable::label_stack:
+      return "it has a stack of labels, and Perch sends only one";
+    case Unusable::reserved_label:
+      return fmt::format("its label, {}, is reserved and names no VPN", raw(via.next_hop.label));
+    case Unusable::unsupported_tunnel:
+      return "none of the tunnels that it names is MPLS in UDP to its next hop";
+    case Unusable::unresolved:
+      return fmt::format("no static route in use leads to its next hop, {}",
+                         via.indirect.value_or(IpAddress{}));
+    default:
+      return "its next hop is not the IPv4 address of another PE";
+  }
+}
 
 RoutePage Table::read(const Prefix& from, size_t limit) const {
   const PrefixMap::Slice slice = state_->entries.read(from, std::nullopt, limit);

@@ -74,4 +74,6 @@ struct ExportReport {
   Cost cost = 0;                   // of running the policy
 };
 
+std::string why_unusable(const Via& via);
+
 }  // namespace perch::routing

@@ -114,7 +114,7 @@ Result<json> Sandbox::query(Time now, std::string_view what, const json& argumen
   if (what == "peers") return show_peers(state_->clock(now), control, *question);
   if (what == "history") return show_history(state_->clock(now), control.history(), *question);
   if (const border::Border* border = control.border()) {
-    if (what == "routes") return show_routes(border->rib(), interfaces, *question);
+    if (what == "routes") return show_routes(*border, interfaces, *question);
     if (what == "claims") return show_claims(border->rib(), *question);
     if (what == "explain")
       return fail("a border has no policies to explain; show its routes, or ask a customer");

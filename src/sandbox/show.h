@@ -9,7 +9,7 @@
 
 #include "base/result.h"
 #include "bgp/speaker.h"
-#include "border/rib.h"
+#include "border/border.h"
 #include "forwarding/forwarder.h"
 
 namespace perch::sandbox {
@@ -44,7 +44,7 @@ Result<nlohmann::json> show_advertised(const routing::Table& table, const bgp::S
                                        const Question& question);
 Result<nlohmann::json> show_routes(const routing::Table& table, const forwarding::Interfaces& interfaces,
                                    const Question& question);
-Result<nlohmann::json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
+Result<nlohmann::json> show_routes(const border::Border& border, const forwarding::Interfaces& interfaces,
                                    const Question& question);
 Result<nlohmann::json> show_claims(const border::Rib& rib, const Question& question);  // for the leader
 Result<nlohmann::json> show_fib(const routing::Table& table, const forwarding::Interfaces& interfaces,

@@ -14,6 +14,8 @@ using routing::NextHop;
 
 constexpr size_t kSliceBytes = 4096;  // counted as routing::RoutePart::bytes
 
+constexpr size_t kUnusableRoutesInASlice = 16;
+
 constexpr Cost kSliceCost = 200 * kMicrosecond;
 constexpr Cost kPrefixCost = 2 * kMicrosecond;  // to find it, and its best path
 constexpr Cost kCommunityCost = 200;            // to print one
@@ -225,24 +227,42 @@ Result<json> show_advertised(const routing::Table& table, const bgp::Speaker& sp
   return answer;
 }
 
-// An address selects every prefix that holds it, as each RD has a longest match of its own.
-Result<json> show_routes(const border::Rib& rib, const forwarding::Interfaces& interfaces,
+// An address selects every prefix that holds it, as each RD has a longest match of its own. The unusable
+// routes come last, and there the cursor counts those that have been shown.
+Result<json> show_routes(const border::Border& border, const forwarding::Interfaces& interfaces,
                          const Question& question) {
-  const auto from = first_position(question);
-  if (!from) return from.error();
-  const auto [routes, next] =
-      border::list_routes(rib, *from, question.limit, question.peer,
-                          question.view == Question::View::advertised, [&](const Prefix& prefix) {
-                            return question.address ? prefix.contains(*question.address)
-                                                    : !question.within || question.within->contains(prefix);
-                          });
-  json answer{{"routes", json::array()}};
-  for (const routing::RouteReport& route : routes) {
-    json paths = json::array();
-    for (const routing::PathReport& path : route.paths) paths.push_back(path_json(interfaces, path, false));
-    answer["routes"].push_back({{"prefix", to_string(route.prefix)}, {"paths", std::move(paths)}});
+  const bool as_advertised = question.view == Question::View::advertised;
+  const auto is_wanted = [&](const Prefix& prefix) {
+    return question.address ? prefix.contains(*question.address)
+                            : !question.within || question.within->contains(prefix);
+  };
+  const auto page_of = [&](std::span<const routing::RouteReport> routes) {
+    json page{{"routes", json::array()}};
+    for (const routing::RouteReport& route : routes) {
+      json paths = json::array();
+      for (const routing::PathReport& path : route.paths) paths.push_back(path_json(interfaces, path, false));
+      page["routes"].push_back({{"prefix", to_string(route.prefix)}, {"paths", std::move(paths)}});
+    }
+    return page;
+  };
+  const auto unusable = [&](size_t skipped, size_t most) {
+    return border::list_unusable_routes(border, skipped, as_advertised ? 0 : most, question.peer, is_wanted);
+  };
+  json answer;
+  size_t shown = 0;
+  if (absl::SimpleAtoi(question.after, &shown)) {
+    answer = page_of(unusable(shown, std::min<size_t>(question.limit, kUnusableRoutesInASlice)));
+    shown += answer["routes"].size();
+  } else {
+    const auto from = first_position(question);
+    if (!from) return from.error();
+    const auto [routes, next] =
+        border::list_routes(border.rib(), *from, question.limit, question.peer, as_advertised, is_wanted);
+    answer = page_of(routes);
+    if (next) answer["next"] = cursor_at(*next);
+    shown = 0;
   }
-  if (next) answer["next"] = cursor_at(*next);
+  if (!answer.contains("next") && !unusable(shown, 1).empty()) answer["next"] = std::to_string(shown);
   return answer;
 }
 

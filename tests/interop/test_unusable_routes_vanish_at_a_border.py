@@ -26,9 +26,30 @@ def listed_as_filtered(world, through_borders):
         return {line.split()[0] for line in lines if "filtered" in line}
 
 
-@pytest.mark.known_bug("BD19", "listed_as_filtered")
 def test_they_are_listed_behind_borders(world):
     assert listed_as_filtered(world, through_borders=True) == {STACKED, BY_IPV6}
+
+
+def test_they_are_listed_after_a_move_and_only_while_they_last(world):
+    with closing(Network(world)) as net:
+        net.borders["ams"]["peers"] = [{"address": PE, "border": "a"}]
+        net.add("acme", vpn=vpn(1))
+        pe, prefixes = net.add_pe(PE), [f"10.1.{number}.0/24" for number in range(40)]
+        pe.offer("stacked", vpn_update(prefixes, 9, [1], PE, labels=(100, 200)))
+        net.apply()
+        net.wait_until_healthy()
+
+        def filtered():
+            routes = net.site.json("show routes border:a")["routes"]
+            return sorted(route["prefix"] for route in routes if route["paths"][0]["status"] == "filtered")
+
+        eventually(lambda: filtered() == sorted(prefixes))
+        net.site.perch("move border:a")
+        assert filtered() == sorted(prefixes)
+        pe.offer("mended", vpn_update(prefixes[1:], 9, [1], PE))
+        eventually(lambda: filtered() == prefixes[:1])
+        net.site.perch(f"disable border:a {PE}")
+        eventually(lambda: filtered() == [])
 
 
 def test_control_they_are_with_direct_peering(world):
