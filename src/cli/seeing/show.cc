@@ -197,8 +197,7 @@ void show_circuits(const Arguments& arguments) {
   if (!arguments.json)
     fmt::print("\nforwarded: {}\ndropped: {}\n", text_at(last, "forwarded_packets"), text_at(last, "drops"));
   if (!arguments.json && last.contains("gap_time_ms"))
-    fmt::print("counts may lack packets from just before {}
-", format_time(last.at("gap_time_ms")));
+    fmt::print("counts may lack packets from just before {}\n", format_time(last.at("gap_time_ms")));
 }
 
 void show_neighbours(const Arguments& arguments) {
