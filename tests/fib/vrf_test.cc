@@ -203,7 +203,7 @@ TEST_F(Tables, PuntOnlyASampleOfAFloodThatCannotBeForwarded) {
 }
 
 TEST_F(Tables, PuntOnePesLongPacketDuringAnothersFlood) {
-  config.site.core.remote_subnets = {prefix("203.0.113.0/24")};
+  config.customer.vpn.tunnel_sources = {prefix("203.0.113.0/24")};
   ASSERT_TRUE(vrf->configure(config));
   const auto from = [](const char* pe) {
     return test::frame_of({{Vni{1}, kSwitch}, test::mac(0xc0), test::mac(1)},

@@ -226,10 +226,12 @@ TEST(Limits, OneCircuitDoesNotUseUpTheErrorsOfAnother) {
 }
 
 TEST(Limits, OnePeDoesNotUseUpTheAnswersOfAnother) {
+  config::Router config = edge_config();
+  config.customer.vpn.tunnel_sources = {prefix("203.0.113.0/24")};
   for (const Buffer& packet : {udp({.from = "10.9.0.1", .to = "10.1.0.1", .size = 1600}),
                                udp({.from = "10.9.0.1", .to = "10.1.0.1", .ttl = 1}),
                                icmp("10.9.0.1", "192.0.2.1", wire::kEchoRequest)}) {
-    Edge edge;
+    Edge edge(config);
     while (!edge.send(kCore, from_backbone(packet)).empty()) continue;
     for (const char* other : {"203.0.113.8", "203.0.113.25"})
       EXPECT_EQ(edge.send(kCore, labelled(other, "100.64.0.10", 100, packet)).size(), 1u) << other;

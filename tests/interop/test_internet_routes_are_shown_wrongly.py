@@ -40,5 +40,13 @@ def test_so_is_a_public_prefix(net):
     assert_shown_as_sent(net, "acme", PUBLIC)
 
 
+def test_a_route_that_is_too_long_for_the_internet_says_so(net):
+    [office] = [customer for customer in net.customers if customer.name == "acme"]
+    office.config["public_prefixes"].append("23.0.0.0/16")
+    office.config["static_routes"] = [{"prefix": "23.0.0.0/25"}]
+    net.apply()
+    eventually(lambda: "not to the Internet, as it is over 8 bits" in net.site.perch("explain acme 23.0.0.0/25"))
+
+
 def test_control_so_is_a_private_one(net):
     assert_shown_as_sent(net, "acme", PRIVATE)

@@ -150,10 +150,10 @@ TEST_F(BfdUsers, AnIdleSessionOutlastsAnOutageButNotARouterThatHasLeftIt) {
 
 TEST_F(BfdUsers, TurningItOnAgainAfterTheRouterHasLeftResetsNothing) {
   peer_with_bfd();
-  for (Router* each : {&vpn.west, &vpn.branch(1)})
-    edit_neighbour(*each, [](config::Neighbour& neighbour) { neighbour.bfd.reset(); });
+  edit_neighbour(vpn.west, [](config::Neighbour& neighbour) { neighbour.bfd.reset(); });
   vpn.run_for(10s);
   vpn.drops = [](const Sent& frame) { return bfd_from(kRouter, frame) || bfd_from(kOurs, frame); };
+  edit_neighbour(vpn.branch(1), [](config::Neighbour& neighbour) { neighbour.bfd.reset(); });
   vpn.run_for(30s);
   edit_neighbour(vpn.west, [](config::Neighbour& neighbour) { neighbour.bfd.emplace(); });
   vpn.run_for(300s);

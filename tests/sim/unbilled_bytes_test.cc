@@ -7,7 +7,8 @@ namespace {
 
 class BilledBytes : public SeatsTest {
  protected:
-  Json first_circuit() { return get(customer + "/show/circuits").at("circuits").at(0); }
+  Json core_circuit() { return get(customer + "/show/circuits").at("circuits").at(0); }
+  Json own_circuit() { return get(customer + "/show/circuits").at("circuits").at(1); }
 
   // Empty if the scrape lacks it.
   std::optional<uint64_t> scraped_bytes(const std::string& circuit) {
@@ -23,13 +24,13 @@ class BilledBytes : public SeatsTest {
 TEST_F(BilledBytes, IncludeThoseOfTheHalfMinuteBeforeAGatesCrash) {
   start_customers();
   timeline.run_for(30s);
-  const uint64_t carried = first_circuit().at("received_bytes");
+  const uint64_t carried = core_circuit().at("received_bytes");
   ASSERT_GT(carried, 0u);
   outside.shard().stop_load(timeline.now());
   timeline.run_for(10s);
   holder_of("gate").power_off();
   timeline.run_for(5s);
-  EXPECT_GE(first_circuit().at("received_bytes").get<uint64_t>(), carried) << "the rest is never billed";
+  EXPECT_GE(core_circuit().at("received_bytes").get<uint64_t>(), carried) << "the rest is never billed";
 }
 
 TEST_F(BilledBytes, IncludeThoseThatNobodyHadReadBeforeAGatesCrash) {
@@ -50,17 +51,16 @@ TEST_F(BilledBytes, IncludeThoseThatNobodyHadReadBeforeAGatesCrash) {
 TEST_F(BilledBytes, IncludeThoseBeforeACircuitWasDisabled) {
   start_customers();
   timeline.run_for(5s);
-  const Json before = first_circuit();
+  const Json before = own_circuit();
   const std::string name = before.at("name");
-  ASSERT_NE(name, "core");
   call("POST", customer + "/disable", {{"circuit", name}});
   call("POST", customer + "/move", {{"to", spare(site.io_nodes()).name()}});
   timeline.run_for(5s);
   EXPECT_GE(scraped_bytes(name), before.at("received_bytes").get<uint64_t>());
   call("POST", customer + "/enable", {{"circuit", name}});
   timeline.run_for(1s);
-  EXPECT_GE(first_circuit().at("received_bytes"), before.at("received_bytes"));
-  EXPECT_EQ(first_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+  EXPECT_GE(own_circuit().at("received_bytes"), before.at("received_bytes"));
+  EXPECT_EQ(own_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
 }
 
 TEST_F(BilledBytes, HaveAGapIfAStandbyAndTheOwnerDieBeforeALeaderHearsOfTheirTerm) {
