@@ -10,4 +10,4 @@ Bug KN26. Open. Effect: status.
 
 **Until it is fixed.** When you set up a circuit, clear the router's ARP entry and ping the sandbox.
 
-**Test.** `tests/sim/empty_flood_list_test.cc`. No fix has been tried.
+**Test.** `tests/sim/empty_flood_list_test.cc`. No fix has been built. To blame every switch from which no probe's reply is flooded would be unsound: one that floods no unknown unicast, with routers that will not reply by broadcast, looks the same, and its site would never be healthy.
