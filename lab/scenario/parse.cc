@@ -10,6 +10,7 @@
 #include "lab/scenario/parse_names.h"
 #include "lab/scenario/parse_steps.h"
 #include "lab/scenario/report_keys.h"
+#include "security/yaml_document.h"
 
 namespace perch::lab {
 namespace {
@@ -177,7 +178,7 @@ template <class T>
 Result<T> read_yaml(const std::string& text, const std::string& file_name,
                     const std::function<T(const Value&)>& read) {
   try {
-    return read(Value(YAML::Load(text), "", 1));
+    return read(Value(security::load_yaml_document(text), "", 1));
   } catch (const FileError& error) {
     return fail("{}:{}: {}{}", file_name, error.line, error.key.empty() ? "" : error.key + ": ",
                 error.problem);

@@ -99,9 +99,11 @@ class Tree::Builder {
       case YAML_ALIAS_EVENT:
         return on_alias(view(event.data.alias.anchor));
       case YAML_SEQUENCE_START_EVENT:
-        return open({Kind::list, line}, view(event.data.sequence_start.anchor));
+        return open({Kind::list, line}, view(event.data.sequence_start.anchor),
+                    view(event.data.sequence_start.tag));
       case YAML_MAPPING_START_EVENT:
-        return open({Kind::map, line}, view(event.data.mapping_start.anchor));
+        return open({Kind::map, line}, view(event.data.mapping_start.anchor),
+                    view(event.data.mapping_start.tag));
       case YAML_SEQUENCE_END_EVENT:
       case YAML_MAPPING_END_EVENT:
         return close();
@@ -147,7 +149,10 @@ class Tree::Builder {
     return add(found->second.node, "", weight_, found->second.weight);
   }
 
-  std::string_view open(Node node, std::string_view anchor) {
+  std::string_view open(Node node, std::string_view anchor, std::string_view tag) {
+    // "match: !not {...}" would otherwise match the opposite of what is meant.
+    if (!tag.empty() && tag != (node.kind == Kind::map ? YAML_MAP_TAG : YAML_SEQ_TAG))
+      return "a tag, which starts with !, has no meaning here";
     open_.push_back({node, std::string(anchor), done_.size(), weight_});
     return open_.size() > kMaxDepth ? "nested too deeply" : "";
   }

@@ -7,6 +7,7 @@
 #include <sys/file.h>
 
 #include "runtime/system.h"
+#include "security/whole_file.h"
 
 namespace perch::daemon {
 namespace {
@@ -63,11 +64,10 @@ Result<> replace_file(const std::filesystem::path& file, std::string_view text) 
 }
 
 Result<> create_file(const std::filesystem::path& file, std::string_view text) {
-  if (!Descriptor(open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600)))
-    return system_failure("cannot write " + file.string());
-  auto written = write_in_place(file, O_NOFOLLOW, text);
-  if (!written) unlink(file.c_str());
-  return written;
+  if (const std::error_code error = write_whole_file(file, text, security::IfThere::refuse))
+    return fail("cannot write {}: {}", file.string(), error.message());
+  if (!sync_folder_of(file)) return system_failure("cannot write " + file.string());
+  return Ok{};
 }
 
 Result<> append_to_file(const std::filesystem::path& file, std::string_view text) {

@@ -7,10 +7,10 @@
 #include <set>
 
 #include <absl/strings/numbers.h>
-#include <yaml-cpp/yaml.h>
 
 #include "daemon/files.h"
 #include "security/token.h"
+#include "security/yaml_document.h"
 
 namespace perch::daemon {
 namespace {
@@ -308,7 +308,7 @@ Result<> load_credentials(NodeConfig& config, Role role) {
 
 Result<NodeConfig> parse_node_config(const std::string& text, std::string_view file, Role role) {
   try {
-    const YAML::Node root = YAML::Load(text);
+    const YAML::Node root = security::load_yaml_document(text);
     return read_config({root, "", root.Mark()}, role);
   } catch (const YAML::Exception& problem) {
     return fail("{}:{}: {}", file, std::max(problem.mark.line, 0) + 1, problem.msg);

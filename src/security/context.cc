@@ -7,9 +7,8 @@
 #include <set>
 #include <sstream>
 
-#include <yaml-cpp/yaml.h>
-
 #include "security/revocations.h"
+#include "security/yaml_document.h"
 
 namespace perch::security {
 namespace {
@@ -44,17 +43,30 @@ Result<SiteContext> read_site(const YAML::Node& node) {
   if (site.ca.empty() || site.token.empty()) return fail("a site needs ca and token");
   const Certificate authority = read_certificate(site.ca);
   if (!authority) return fail("ca: must be a certificate in PEM form");
-  if (!site.revoked.empty() && !Revocations().add(site.revoked, *authority))
+  const bool is_no_text = node["revoked"] && node["revoked"].size() != 0;
+  if (is_no_text || (!site.revoked.empty() && !Revocations().add(site.revoked, *authority)))
     return fail("revoked: must be a revocation list that ca has signed");
   if (!std::ranges::all_of(site.token, [](char c) { return c > ' ' && c <= '~'; }))
     return fail("token: must be one word");
   return site;
 }
 
+// Whether a site takes the value by an alias.
+bool is_shared(const YAML::Node& value, const YAML::Node& sites) {
+  return std::any_of(sites.begin(), sites.end(), [&](const YAML::Node& site) {
+    return site.IsMap() &&
+           std::any_of(site.begin(), site.end(), [&](const auto& entry) { return entry.second.is(value); });
+  });
+}
+
 Result<std::vector<SiteContext>> read_sites(const YAML::Node& root) {
   if (!root.IsMap() || !root["sites"] || !root["sites"].IsSequence() || root["sites"].size() == 0)
     return fail("1: expected a list under `sites`");
   if (repeats_a_key(root)) return fail("1: a key is given twice; join the lists under one `sites`");
+  for (const auto& entry : root) {
+    if (std::ranges::count(kKeys, entry.first.Scalar()) != 0 && !is_shared(entry.second, root["sites"]))
+      return fail("{}: {}: belongs under a site", entry.first.Mark().line + 1, entry.first.Scalar());
+  }
   std::vector<SiteContext> sites;
   for (const YAML::Node& node : root["sites"]) {
     auto site = read_site(node);
@@ -70,7 +82,9 @@ Result<std::vector<SiteContext>> read_sites(const YAML::Node& root) {
 
 Result<std::vector<SiteContext>> parse_context(const std::string& text) {
   try {
-    return read_sites(YAML::Load(text));
+    return read_sites(load_yaml_document(text));
+  } catch (const RefusedYaml& problem) {
+    return fail("{}: {}", problem.mark.line + 1, problem.msg);
   } catch (const YAML::Exception& problem) {
     return fail("{}: is not well-formed YAML", std::max(problem.mark.line, 0) + 1);
   }

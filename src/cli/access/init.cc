@@ -2,15 +2,15 @@
 
 #include <cstring>
 #include <fstream>
-#include <regex>
+#include <map>
 #include <set>
 #include <sstream>
 
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <sys/file.h>
 
+#include "cli/access/node_file.h"
 #include "cli/access/secret_file.h"
 #include "cli/commands.h"
 #include "security/authority.h"
@@ -21,7 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 using security::Authority;
+using security::IfThere;
 using security::NodeRole;
+using security::Readers;
 
 constexpr char kAuthorityFile[] = "authority.pem";
 constexpr char kAdminFile[] = "admin.yaml";
@@ -29,6 +31,9 @@ constexpr char kControllersFile[] = "controllers.yaml";
 constexpr char kRevokedFile[] = "revoked.pem";
 constexpr char kRetiredFile[] = "retired.pem";  // the certificates that `renew` has replaced
 constexpr char kKeyFile[] = "node.pem";
+constexpr char kCaFile[] = "ca.pem";
+constexpr char kNodeFile[] = "node.yaml";
+constexpr char kUnfinishedFile[] = ".unfinished";  // the names of the nodes that an `init` is making
 constexpr size_t kMaxControllers = 7;
 
 struct NewNode {
@@ -61,12 +66,19 @@ std::string read_text(const fs::path& file) {
 
 std::string read_if_there(const fs::path& file) { return exists(file) ? read_text(file) : ""; }
 
+// A link stays one, as it is its target that the operator uses.
 void replace_private_file(const fs::path& file, std::string_view text) {
-  const fs::path draft = file.string() + ".new";
-  fs::remove(draft);
-  create_private_file(draft, text);
-  rename(draft, file);
-  sync_folder_of(file);
+  write_file(weakly_canonical(file), text, IfThere::replace, Readers::owner);
+}
+
+// `cp` passes the mode on, and a node must be able to read a copy that belongs to root.
+void replace_public_file(const fs::path& file, std::string_view text) {
+  write_file(weakly_canonical(file), text, IfThere::replace, Readers::all);
+}
+
+// A command that was cut short may have left it.
+void create_unless_there(const fs::path& file, const std::string& text) {
+  if (read_if_there(file) != text) create_private_file(file, text);
 }
 
 std::vector<fs::path> node_folders(const fs::path& folder) {
@@ -110,10 +122,9 @@ Authority read_authority(const fs::path& folder) {
   return *std::move(authority);
 }
 
-// Waits for any other command that is changing the folder, and keeps the next out until the result is
+// Waits for any other command that is holding it, and keeps the next out until the result is
 // dropped.
-[[nodiscard]] std::unique_ptr<FILE, int (*)(FILE*)> lock_folder(const fs::path& folder) {
-  const fs::path file = folder / kAuthorityFile;  // which is never replaced
+[[nodiscard]] std::unique_ptr<FILE, int (*)(FILE*)> lock_file(const fs::path& file) {
   // NFS locks only what is open for writing, but the key may have been made read-only.
   std::unique_ptr<FILE, int (*)(FILE*)> lock(std::fopen(file.c_str(), "r+e"), std::fclose);
   if (!lock) lock.reset(std::fopen(file.c_str(), "re"));
@@ -122,16 +133,19 @@ Authority read_authority(const fs::path& folder) {
   return lock;
 }
 
+// The authority's file is never replaced.
+[[nodiscard]] auto lock_folder(const fs::path& folder) { return lock_file(folder / kAuthorityFile); }
+
 void write_node(const fs::path& site_folder, const Authority& authority, const NewNode& node,
                 const std::string& more) {
   const security::Identity& identity = node.identity;
   const fs::path folder = site_folder / identity.name;
   const bool is_new = create_directory(folder);
   try {
-    create_private_file(folder / "ca.pem", authority.certificate_pem());
+    create_unless_there(folder / kCaFile, authority.certificate_pem());
     if (exists(site_folder / kRevokedFile))
-      create_private_file(folder / kRevokedFile, read_text(site_folder / kRevokedFile));
-    create_private_file(folder / "node.yaml",
+      replace_public_file(folder / kRevokedFile, read_text(site_folder / kRevokedFile));
+    create_unless_there(folder / kNodeFile,
                         fmt::format("name: \"{}\"\nrack: \"{}\"\naddress: {}\n{}{}", identity.name, node.rack,
                                     identity.address, read_text(site_folder / kControllersFile), more));
     create_private_file(folder / kKeyFile,
@@ -141,8 +155,50 @@ void write_node(const fs::path& site_folder, const Authority& authority, const N
     if (std::error_code ignored; is_new) remove_all(folder, ignored);
     throw;
   }
+}
+
+void say_how_to_install(const fs::path& site_folder, const security::Identity& node) {
   fmt::print("{}: copy it to /etc/perch on {}, and run there: perchd {} --config /etc/perch/node.yaml\n",
-             folder.string(), identity.address, name_of(identity.role));
+             (site_folder / node.name).string(), node.address, name_of(node.role));
+}
+
+// But for the authority's. `names` has a line for each node.
+std::vector<fs::path> files_of_new_site(const fs::path& folder, const std::string& names) {
+  std::vector<fs::path> files{folder / kAdminFile, folder / kControllersFile};
+  std::istringstream lines(names);
+  for (std::string name; lines >> name && security::is_name(name);) {
+    for (const char* file : {kCaFile, kNodeFile, kKeyFile}) files.push_back(folder / name / file);
+  }
+  return files;
+}
+
+// None of its files was there before that `init`, and without its authority none is of use.
+void remove_unfinished_site(const fs::path& folder) {
+  if (!exists(folder / kUnfinishedFile)) return;
+  if (!exists(folder / kAuthorityFile)) {
+    for (const fs::path& file : files_of_new_site(folder, read_text(folder / kUnfinishedFile)))
+      fs::remove(file);
+  }
+  fs::remove(folder / kUnfinishedFile);
+  sync_folder_of(folder / kUnfinishedFile);
+}
+
+void note_unfinished_site(const fs::path& folder, const std::vector<NewNode>& nodes) {
+  std::string names;
+  for (const NewNode& node : nodes) names += node.identity.name + "\n";
+  for (const fs::path& file : files_of_new_site(folder, names)) {
+    if (exists(symlink_status(file)))
+      give_up(Cause::bad_input, "cannot create {}: File exists", file.string());
+  }
+  create_private_file(folder / kUnfinishedFile, names);
+}
+
+// Also clears away an `init` that was cut short.
+void check_is_no_site(const fs::path& folder) {
+  remove_unfinished_site(folder);
+  if (exists(folder / kAuthorityFile))
+    give_up(Cause::bad_input, "{0} is a site's folder already; to add to it, run: perch add-node {0}",
+            folder.string());
 }
 
 std::vector<security::Certificate> certificates_of(const Arguments& arguments) {
@@ -173,7 +229,12 @@ void retire_certificate(const fs::path& folder, const std::string& name) {
 void tell_admin(const fs::path& file, const Authority& authority,
                 const std::function<void(security::SiteContext&)>& change) {
   auto sites = security::read_context(file);
-  if (!sites) return;  // its owner has moved it
+  if (!sites) {
+    if (exists(file))  // or else its owner has moved it
+      fmt::print(stderr, "perch: {}; that file stays as it is, so change it by hand\n",
+                 sites.error().message);
+    return;
+  }
   for (security::SiteContext& site : *sites) {
     if (site.name == authority.site()) change(site);
   }
@@ -185,40 +246,44 @@ void revoke_everywhere(const fs::path& folder, const Authority& authority,
   const fs::path file = folder / kRevokedFile;
   const Result<std::string> list = authority.revoke(read_if_there(file), certificates);
   if (!list) give_up(Cause::bad_input, "{} {}", file.string(), list.error().message);
-  replace_private_file(file, *list);
-  for (const fs::path& node : node_folders(folder)) replace_private_file(node / kRevokedFile, *list);
+  replace_public_file(file, *list);
+  for (const fs::path& node : node_folders(folder)) replace_public_file(node / kRevokedFile, *list);
   tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) { site.revoked = *list; });
 }
 
-// Gives a key of node.yaml another value, and keeps whatever else the operator has written there.
-void set_key(const fs::path& file, const std::string& key, const std::string& value) {
-  const std::regex line("^" + key + ":.*\n", std::regex::multiline);
-  replace_private_file(file,
-                       fmt::format("{}: {}\n{}", key, value, std::regex_replace(read_text(file), line, "")));
-}
-
-void move_controller(const fs::path& folder, const Authority& authority, const security::Identity& old,
-                     Ipv4Address address) {
-  std::vector<fs::path> files{folder / kControllersFile};
-  for (const fs::path& node : node_folders(folder)) files.push_back(node / "node.yaml");
-  const std::regex mention("(address: )" + absl::StrReplaceAll(to_string(old.address), {{".", "\\."}}) +
-                           "\\b");
-  for (const fs::path& file : files)
-    replace_private_file(file, std::regex_replace(read_text(file), mention, "$01" + to_string(address)));
-  // All earlier addresses, since the machine at the last one may never have started.
-  const fs::path own_file = folder / old.name / "node.yaml";
+// All of them, since the machine at the last one may never have started.
+std::string earlier_addresses(const fs::path& folder, const security::Identity& old, Ipv4Address address) {
   std::set<std::string> earlier{to_string(old.address)};
   for (const auto& certificate : security::read_certificates(read_if_there(folder / kRetiredFile))) {
     const auto holder = security::identity_in(*certificate);
     if (holder && holder->name == old.name) earlier.insert(to_string(holder->address));
   }
   earlier.erase(to_string(address));
-  set_key(own_file, "replaces", fmt::format("[{}]", fmt::join(earlier, ", ")));
-  tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) {
-    for (Endpoint& api : site.api) {
-      if (api.address == old.address) api.address = address;
-    }
-  });
+  return fmt::format("[{}]", fmt::join(earlier, ", "));
+}
+
+// The files that a controller's new address or rack changes. Nothing is written.
+std::map<fs::path, NodeFile> changed_files(const fs::path& folder, const security::Identity& old,
+                                           Ipv4Address address, const std::string& rack) {
+  std::map<fs::path, NodeFile> files;
+  const auto open = [&](const fs::path& file) -> NodeFile& {
+    return files.try_emplace(file, file, read_text(file)).first->second;
+  };
+  const fs::path own_file = folder / old.name / kNodeFile;
+  if (address != old.address) {
+    open(folder / kControllersFile).move_controller(old, address);
+    for (const fs::path& node : node_folders(folder)) open(node / kNodeFile).move_controller(old, address);
+    open(own_file).set("replaces", earlier_addresses(folder, old, address));
+  }
+  if (!rack.empty()) open(own_file).set("rack", '"' + rack + '"');
+  return files;
+}
+
+void rewrite(const fs::path& file, const NodeFile& changed) {
+  if (const auto text = changed.edited()) return replace_private_file(file, *text);
+  replace_private_file(file.string() + ".old", read_text(file));
+  replace_private_file(file, changed.printed());
+  fmt::print(stderr, "perch: {0} had to be laid out anew; its comments are in {0}.old\n", file.string());
 }
 
 }  // namespace
@@ -227,9 +292,10 @@ void init(const Arguments& arguments) {
   const fs::path folder = arguments.file;
   if (arguments.api.sites.empty()) give_up(Cause::bad_input, "name the site with --site");
   check_name("the site", arguments.api.sites);
-  if (exists(folder / kAuthorityFile))
-    give_up(Cause::bad_input, "{0} is a site's folder already; to add to it, run: perch add-node {0}",
-            folder.string());
+  if (exists(folder)) {
+    const auto lock = lock_file(folder);
+    check_is_no_site(folder);
+  }
   const std::vector<NewNode> nodes = new_nodes(arguments);
 
   const auto authority = Authority::create(arguments.api.sites);
@@ -245,12 +311,18 @@ void init(const Arguments& arguments) {
 
   if (create_directories(folder)) permissions(folder, fs::perms::owner_all);
   sync_folder_of(canonical(folder));
-  create_private_file(folder / kAuthorityFile, authority.secret_pem());
+  const auto lock = lock_file(folder);
+  check_is_no_site(folder);  // another `init` may have come first
+  note_unfinished_site(folder, nodes);
   create_private_file(folder / kAdminFile, security::print_context({admin}));
   create_private_file(folder / kControllersFile, controllers);
   const std::string admin_hash = fmt::format("admin_token_sha256: {}\n", security::hash_token(admin.token));
   for (const NewNode& node : nodes)
     write_node(folder, authority, node, node.identity.role == NodeRole::controller ? admin_hash : "");
+  create_private_file(folder / kAuthorityFile,
+                      authority.secret_pem());  // last, as it makes the folder a site's
+  remove_unfinished_site(folder);
+  for (const NewNode& node : nodes) say_how_to_install(folder, node.identity);
   fmt::print(
       "\nKeep {} off the nodes: whoever has it can make more. Once they run:\n\n"
       "  export PERCH_CONFIG={}\n  perch status\n",
@@ -262,7 +334,10 @@ void add_node(const Arguments& arguments) {
   const auto lock = lock_folder(arguments.file);
   const std::vector<NewNode> nodes = new_nodes(arguments);
   if (nodes.empty()) give_up(Cause::bad_input, "name a node with --host or --io");
-  for (const NewNode& node : nodes) write_node(arguments.file, authority, node, "");
+  for (const NewNode& node : nodes) {
+    write_node(arguments.file, authority, node, "");
+    say_how_to_install(arguments.file, node.identity);
+  }
 }
 
 void renew(const Arguments& arguments) {
@@ -296,13 +371,21 @@ Ipv4Address reissue_controller(const Arguments& arguments) {
       give_up(Cause::bad_input, "{}: the site has {} at {} already", arguments.node, other.name,
               other.address);
   }
+  const Ipv4Address address = node.identity.address;
+  const bool has_rack = arguments.node.find('@') != std::string::npos;
+  const auto files = changed_files(folder, old, address, has_rack ? node.rack : "");
   revoke_everywhere(folder, authority, certificates_of({.file = folder, .nodes = {name}}));
-  if (node.identity.address != old.address) move_controller(folder, authority, old, node.identity.address);
-  if (arguments.node.find('@') != std::string::npos)
-    set_key(folder / name / "node.yaml", "rack", '"' + node.rack + '"');
+  for (const auto& [file, changed] : files) rewrite(file, changed);
+  if (address != old.address) {
+    tell_admin(folder / kAdminFile, authority, [&](security::SiteContext& site) {
+      for (Endpoint& api : site.api) {
+        if (api.address == old.address) api.address = address;
+      }
+    });
+  }
   retire_certificate(folder, name);
   replace_private_file(folder / name / kKeyFile, authority.issue(node.identity));
-  return node.identity.address;
+  return address;
 }
 
 void revoke(const Arguments& arguments) {
@@ -318,6 +401,8 @@ void revoke(const Arguments& arguments) {
     return security::identity_in(*certificate)->role == NodeRole::controller;
   };
   if (std::ranges::none_of(certificates, is_controllers)) return;
+  if (!security::read_context(folder / kAdminFile))
+    return fmt::print("Then put it under `revoked` in every context file.\n");
   fmt::print("Then put it under `revoked` in every context file but {}, which has it.\n",
              (folder / kAdminFile).string());
 }

@@ -1,5 +1,7 @@
 #include "cli/access/secret_file.h"
 
+#include <algorithm>
+#include <array>
 #include <cstring>
 
 #include <fcntl.h>
@@ -9,23 +11,19 @@
 
 namespace perch::cli {
 
-void create_private_file(const std::filesystem::path& file, std::string_view text) {
-  const int out = open(file.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
-  if (out < 0) give_up(Cause::bad_input, "cannot create {}: {}", file.string(), std::strerror(errno));
-  int error = 0;
-  // A write that fills the disk is only cut short. It is the next that gives the reason.
-  while (error == 0 && !text.empty()) {
-    const ssize_t written = write(out, text.data(), text.size());
-    if (written < 0) error = errno;
-    if (written > 0) text.remove_prefix(static_cast<size_t>(written));
-  }
-  if (error == 0 && fsync(out) != 0) error = errno;
-  if (close(out) != 0 && error == 0) error = errno;
-  if (error != 0) {
-    unlink(file.c_str());
-    give_up(Cause::failed, "cannot write {}: {}", file.string(), std::strerror(error));
+void write_file(const std::filesystem::path& file, std::string_view text, security::IfThere if_there,
+                security::Readers readers) {
+  if (const std::error_code error = write_whole_file(file, text, if_there, readers)) {
+    if (std::ranges::count(std::array{EEXIST, ENOENT, ENOTDIR, EACCES, EROFS, ENAMETOOLONG}, error.value()) !=
+        0)
+      give_up(Cause::bad_input, "cannot create {}: {}", file.string(), error.message());
+    give_up(Cause::failed, "cannot write {}: {}", file.string(), error.message());
   }
   sync_folder_of(file);
+}
+
+void create_private_file(const std::filesystem::path& file, std::string_view text) {
+  write_file(file, text, security::IfThere::refuse, security::Readers::owner);
 }
 
 void sync_folder_of(const std::filesystem::path& file) {
