@@ -29,8 +29,9 @@ Result<std::string> output_of(Command command, const std::stop_token& stop) {
     if (stop.stop_requested() || runtime::monotonic_now() >= give_up_at) return fail("no answer in time");
   }
   if (*status != 0) return fail("exit status {}", *status);
-  std::array<char, 256> text{};
+  std::array<char, 4096> text{};
   const ssize_t size = std::max<ssize_t>(read(reading.get(), text.data(), text.size()), 0);
+  if (size == std::ssize(text)) return fail("too much output");
   return std::string(absl::StripAsciiWhitespace({text.data(), static_cast<size_t>(size)}));
 }
 

@@ -24,6 +24,12 @@ TEST(PowerHook, OnlyAPlainOffFromACommandThatSucceedsCounts) {
   EXPECT_FALSE(says_off("true"));
 }
 
+TEST(PowerHook, AllOfItsOutputCounts) {
+  for (const int spaces : {300, 5'000, 100'000})
+    EXPECT_FALSE(says_off(fmt::format("printf 'off%{}son' ''; true", spaces))) << spaces;
+  EXPECT_TRUE(says_off("printf 'off%300s' ''"));
+}
+
 TEST(PowerHook, ANodesNameIsNeverRun) { EXPECT_FALSE(says_off("true $1", "x; echo off")); }
 
 }  // namespace
