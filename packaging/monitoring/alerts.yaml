@@ -140,6 +140,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: {{ $value }} customers or borders lack routes that they are sent ({{ $labels.problem }})"}
+      - alert: PerchRpkiLost
+        expr: sum by (site) (perch_rpki_problem) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: no RPKI cache serves {{ $value }} hosts"}
       - alert: PerchPathMtuTooSmall
         expr: max by (site, to) (perch_paths_too_narrow) > 0
         for: 1m

@@ -35,6 +35,11 @@ void RpkiData::report(proto::Report& report) const {
 void RpkiData::measure(Metrics& metrics) const {
   metrics.add({"rpki_vrps", "The entries of the host's RPKI data."},
               snapshot_.vrps ? snapshot_.vrps->size() : 0);
+  constexpr Metrics::Family kProblem{"rpki_problem",
+                                     "Whether none of the site's RPKI caches serves the host."};
+  const bool is_lost = has_caches_ && !is_loading_ && !snapshot_.problem.empty();
+  metrics.add(kProblem, is_lost && snapshot_.vrps, "problem", "rpki_caches_lost");
+  metrics.add(kProblem, is_lost && !snapshot_.vrps, "problem", "no_rpki_data");
 }
 
 }  // namespace perch::host

@@ -44,6 +44,8 @@ SERIES_OF_PROBLEM = {
     "border_down": "perch_borders_down{}",
     "routes_refused": "perch_customers_refusing_routes{}",
     "border_lacks_routes": "perch_borders_lacking_routes{}",
+    "rpki_caches_lost": 'perch_rpki_problem{problem="rpki_caches_lost"}',
+    "no_rpki_data": 'perch_rpki_problem{problem="no_rpki_data"}',
 }
 SETTINGS = {"data_dir", "expected_routes", "mtu", "bundle_bytes"}
 ENTRIES = re.findall(r"^### (\w+)(.*?)(?=^#|\Z)", (ROOT / "docs/runbook.md").read_text(), re.M | re.S)
@@ -78,6 +80,7 @@ FAULTS = [
     ("PerchSwitchSilent", 'perch_switches_silent{switch="192.0.2.1"}', "1x20"),
     ("PerchSessionsDown", 'perch_customers_without_sessions{problem="reflector_down"}', "5x20"),
     ("PerchRoutesDropped", "perch_customers_refusing_routes{}", "1x20"),
+    ("PerchRpkiLost", 'perch_rpki_problem{problem="no_rpki_data"}', "1x20"),
     ("PerchPathMtuTooSmall", 'perch_paths_too_narrow{to="nodes"}', "2x20"),
     ("PerchCertificateExpiring", "perch_certificate_left_seconds{}", "7000000x20"),
     ("PerchNotScraped", "up{}", "0x20"),
