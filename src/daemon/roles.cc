@@ -12,6 +12,7 @@
 
 #include "base/random.h"
 #include "daemon/api_server.h"
+#include "daemon/controllers_watch.h"
 #include "daemon/crash_guard.h"
 #include "daemon/etcd/etcd_store.h"
 #include "daemon/etcd/external.h"
@@ -174,6 +175,7 @@ controller::Options options_for(const NodeConfig& config, Incarnation incarnatio
 
 Result<> run_host(const NodeConfig& config, Incarnation incarnation, EventLoop& loop) {
   node::Settings settings = settings_for(config, incarnation);
+  settings.take_new_controllers = watch_controllers(config.file, Role::host);
   limit_memory(config, settings);
   settings.resident_bytes = runtime::resident_bytes;
   settings.rpki = make_rpki_source();
@@ -222,6 +224,7 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
         std::bind_front(&offload::NextHopWatch::add_switch, offloaded->next_hops()));
   }
   node::Settings settings = settings_for(config, incarnation);
+  settings.take_new_controllers = watch_controllers(config.file, Role::io);
   settings.fast_path = name_of(offloaded->hook());
   settings.fast_path_reason = offloaded->reason();
   spdlog::info("event=fast_path hook={} cause={:?}", settings.fast_path, settings.fast_path_reason);

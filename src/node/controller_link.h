@@ -21,6 +21,7 @@ class ControllerLink {
   std::optional<proto::FromController> on_message(runtime::StreamId stream, Bytes message);
   void on_closed(Time now, runtime::StreamId stream);
   Time poll(Time now);
+  void learn_of(Ipv4Address address);
 
   // Whether the leader knows nothing of this node yet. Asking clears it.
   bool take_new_leader() { return std::exchange(new_leader_, false); }
@@ -45,7 +46,6 @@ class ControllerLink {
   [[nodiscard]] bool is_stale(Time now, const Controller& controller) const;
   Controller& controller_at(runtime::StreamId stream);
   void ask_for_relay(Time now);
-  void learn_of(Ipv4Address address);
   void remember(const proto::Lead& lead);
   void reconnect(Time now, Controller& controller);
 

@@ -142,6 +142,9 @@ Time Member::poll() {
   const Time now = polled_at_ = network_.now();
   if (departure_) departure_->poll(now);
   if (controllers_.has_leader()) led_at_ = now;
+  if (!controllers_.has_leader() && settings_.take_new_controllers) {
+    for (const Ipv4Address address : settings_.take_new_controllers()) controllers_.learn_of(address);
+  }
   fabric_.poll(now);
   const bool liveness_changed = fabric_.take_change();
   report_wanted_ |= fabric_.take_new_verdict();

@@ -53,6 +53,8 @@ struct Settings {
   std::string build;
   uint64_t capacity_pps = 0;           // zero if it is not known; see controller/planning/headroom.h
   std::shared_ptr<Notebook> notebook;  // optional
+  // Optional: those that the operator has listed since the last call. All the others may be gone.
+  std::function<std::vector<Ipv4Address>()> take_new_controllers;
 
   // I/O nodes only: where their fast path runs, and why nowhere faster.
   std::string fast_path;
