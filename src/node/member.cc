@@ -28,6 +28,7 @@ proto::Hello hello_of(const Settings& settings, proto::Role role) {
   hello.set_newest_format(raw(settings.formats.newest));
   hello.set_certificate_ends_at(settings.certificate_ends_at);
   hello.set_build(settings.build);
+  hello.set_has_border_changes(true);
   hello.set_fast_path(settings.fast_path);
   hello.set_fast_path_reason(settings.fast_path_reason);
   hello.set_solo_for(raw(settings.solo_for));

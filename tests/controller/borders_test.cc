@@ -51,6 +51,90 @@ TEST(Borders, GetTheTopOfThePoolAndKeepItWhenThePoolChanges) {
   EXPECT_EQ(site.call("POST", "/v1/apply", grown).body["site"], "unchanged");
 }
 
+void restart(TestSite& site, const std::string& host) {
+  site.machine(host).kill();
+  site.start(host);
+  site.run_for(5s);
+}
+
+void add_borders_on_earlier_hosts(TestSite& site, uint64_t bytes) {
+  for (const std::string& host : site.names("host")) {
+    site.stage.with_whole_borders.insert(host);
+    restart(site, host);
+  }
+  site.stage.border_bytes = bytes;
+  add_borders(site);
+}
+
+void upgrade(TestSite& site, const std::string& host, bool unprotected = false) {
+  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", Names{host}}, {"unprotected", unprotected}}).status,
+            200);
+  site.run_for(10s);
+  site.stage.with_whole_borders.erase(host);
+  restart(site, host);
+  ASSERT_EQ(site.post("undrain", {host}).status, 200);
+  site.run_for(10s);
+}
+
+bool has_mixed_border(TestSite& site) {
+  const Json borders = borders_of(site);
+  return std::ranges::any_of(borders, [&](const Json& border) {
+    const auto is_earlier = [&](const std::string& host) {
+      return site.stage.with_whole_borders.contains(host);
+    };
+    const Json shadow = border.value("shadow", Json());
+    return !shadow.is_null() && is_earlier(border["owner"]) != is_earlier(shadow);
+  });
+}
+
+TEST(Borders, ThatAreSmallMoveLiveFromHostsThatCheckpointThemWhole) {
+  TestSite site;
+  add_borders_on_earlier_hosts(site, 0);
+  for (const std::string& host : site.names("host")) upgrade(site, host);
+  EXPECT_EQ(site.stage.cold_starts, 0);
+}
+
+TEST(Borders, ThatAreLargeRestartOnceAndInTurnInWhateverOrderTheirHostsAreUpgraded) {
+  Names order{"host-0", "host-1", "host-2", "host-3"};
+  do {
+    SCOPED_TRACE(Json(order).dump());
+    TestSite site;
+    add_borders_on_earlier_hosts(site, 20 << 20);
+    const int copies = site.stage.copies;
+    for (const std::string& host : order) {
+      const int before = site.stage.cold_starts;
+      upgrade(site, host, /*unprotected=*/true);
+      ASSERT_FALSE(has_mixed_border(site));
+      ASSERT_LE(site.stage.cold_starts, before + 1);
+      ASSERT_TRUE(site.stage.cold_starts > 0 || site.stage.copies == copies);
+    }
+    ASSERT_EQ(site.stage.cold_starts, 2);
+    ASSERT_TRUE(are_settled(site));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(Borders, ThatAreLargeAreCopiedWhileNoHostIsBeingUpgraded) {
+  TestSite site;
+  add_borders_on_earlier_hosts(site, 20 << 20);
+  ASSERT_EQ(site.post("drain", {"host-0"}).status, 200);
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
+}
+
+TEST(Borders, ThatGrowLargeGetAShadowOfTheirOwnersKind) {
+  TestSite site({.hosts = 3});
+  add_borders_on_earlier_hosts(site, 0);
+  for (const char* host : {"host-0", "host-1"}) upgrade(site, host);
+  ASSERT_EQ(site.post("drain", {"host-1"}).status, 200);
+  ASSERT_TRUE(site.drain_becomes("done", {"host-1"}));
+  for (const char* border : {"border:a", "border:b"}) ASSERT_EQ(site.move(border, "host-0").status, 200);
+  site.run_for(5s);
+  site.stage.border_bytes = 20 << 20;
+  site.run_for(5s);
+  ASSERT_TRUE(has_mixed_border(site));
+  ASSERT_EQ(site.post("undrain", {"host-1"}).status, 200);
+  EXPECT_TRUE(site.within(10s, [&] { return !has_mixed_border(site); }));
+}
+
 Json lone_site() {
   Json document = site_with({});
   document["site"].erase("borders");

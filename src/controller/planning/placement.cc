@@ -40,6 +40,9 @@ constexpr double kShadowSlack = 4;
 // it needs as much CPU as two of them.
 constexpr int64_t kTablesLikeABorder = 2;
 
+// A whole checkpoint of a smaller border takes less than any BFD allows.
+constexpr int64_t kLargeBorderBytes = 4 << 20;
+
 constexpr double kExcessiveShare = 1.15;
 
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
@@ -58,6 +61,7 @@ enum class Misfit : uint8_t {
   overloaded,
   packets,
   memory,
+  stall,
   none
 };
 
@@ -114,6 +118,21 @@ const Node* emptiest_quiet_gate(uint32_t group, const Fleet& fleet) {
   return emptiest;
 }
 
+// One that has restarted is about to be as large as it was.
+bool may_be_large_border(const Customer& customer) {
+  return customer.is_border() &&
+         (customer.footprint() >= kLargeBorderBytes || customer.down_since || customer.recovering());
+}
+
+// An upgrade from 0.2.0 begins with such a drain, before any host has another build.
+bool is_amid_upgrade(const Fleet& fleet) {
+  return std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
+    const Node& node = entry.second;
+    return node.record.role == Role::host &&
+           (node.has_border_changes == true || node.record.drain == DrainMark::allow_unprotected);
+  });
+}
+
 class Search {
  public:
   Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
@@ -157,8 +176,17 @@ class Search {
     if (!vacancy_.may_be_overloaded && node.overloaded) return Misfit::overloaded;
     if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
-    return needs_room && (node.full || node.usage.memory + footprint_ > capacity(node)) ? Misfit::memory
-                                                                                        : Misfit::none;
+    if (needs_room && (node.full || node.usage.memory + footprint_ > capacity(node))) return Misfit::memory;
+    const Process* source = vacancy_.must_be_no_worse ? customer_.serving() : vacancy_.company.owner;
+    const bool stalls =
+        host && (would_stall(customer_, source, node.process(), fleet_) || is_vain_copy(node));
+    return stalls ? Misfit::stall : Misfit::none;
+  }
+
+  // Even a copy between two hosts of 0.2.0 stalls them once, and the border is soon to restart anyway.
+  [[nodiscard]] bool is_vain_copy(const Node& host) const {
+    return vacancy_.must_be_no_worse && host.has_border_changes == false && may_be_large_border(customer_) &&
+           !customer_.has_copy(host.process()) && is_amid_upgrade(fleet_);
   }
 
   [[nodiscard]] std::optional<Overload> overload(const Node& node) const {
@@ -220,6 +248,7 @@ class Search {
   struct Rank {
     bool has_untested_path = false;
     bool is_overloaded = false;
+    bool would_restart_again = false;  // a border, when that host is upgraded
     std::tuple<bool, bool, bool> flaws;
     int failed_turns = 0;
     int grave_rack_risk = 0;
@@ -259,6 +288,8 @@ class Search {
     const bool is_gate = vacancy_.seat == Seat::gate;
     return {.has_untested_path = !node.paths.has_passed_for(customer_.config()),
             .is_overloaded = node.overloaded,
+            .would_restart_again = vacancy_.seat == Seat::owner && may_be_large_border(customer_) &&
+                                   node.has_border_changes == false,
             .flaws = flaws(node),
             .failed_turns = customer_.failed_targets.turns(node.name()),
             .grave_rack_risk = grave_part_of(risk),
@@ -470,6 +501,8 @@ class Search {
     switch (nearest) {
       case Misfit::memory:
         return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
+      case Misfit::stall:
+        return fail("it is too large to be copied from or to a host of 0.2.0; see docs/releases.md");
       case Misfit::unreachable:
         return fail("no other {} can reach the rest of its term", kind);
       case Misfit::paths:
@@ -551,6 +584,14 @@ int rack_risk(const Company& company, const Fleet& fleet) {
          shared(gate, shadow);
 }
 
+bool would_stall(const Customer& customer, const Process* one, const Process& other, const Fleet& fleet) {
+  if (!may_be_large_border(customer) || !one) return false;
+  const Node* first = fleet.running(*one);
+  const Node* second = fleet.running(other);
+  return first && second && first->has_border_changes.has_value() && second->has_border_changes.has_value() &&
+         first->has_border_changes != second->has_border_changes;
+}
+
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
   static constexpr std::array kReasons{"has the wrong role",
                                        "is on the other side of a quarantine",
@@ -565,7 +606,8 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "has worse paths",
                                        "is overloaded",
                                        "cannot carry its packets",
-                                       "has too little memory free"};
+                                       "has too little memory free",
+                                       "cannot take so large a border from or as a host of 0.2.0"};
   const Search search(customer, vacancy, fleet);
   const Misfit misfit = search.misfit(node);
   if (misfit == Misfit::worse) return Error{*search.why_worse(node)};

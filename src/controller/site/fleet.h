@@ -69,10 +69,11 @@ struct Node {
   uint64_t machine = 0;          // by its latest hello to this leader; zero if it is not known
   std::string fast_path;
   std::string fast_path_reason;
-  std::string build;             // by its latest hello to this leader
-  std::optional<Format> writes;  // by its latest report
-  Time heard_at{};               // or when we began to listen
-  Time silent_since{};           // the same, in listening time
+  std::string build;                       // by its latest hello to this leader
+  std::optional<bool> has_border_changes;  // likewise
+  std::optional<Format> writes;            // by its latest report
+  Time heard_at{};                         // or when we began to listen
+  Time silent_since{};                     // the same, in listening time
   Time up_since{};
   Time audible_since{};  // the same, in listening time
   Time taken_for_gone_until = Time::min();
