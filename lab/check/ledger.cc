@@ -104,21 +104,29 @@ void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
   suspects_.push_back(std::move(suspect));
 }
 
-// False if it is too early to tell.
+bool Ledger::has_lapsed(const Suspect& suspect) const {
+  return std::ranges::any_of(suspect.detours, [&](const Detour& detour) {
+    return std::ranges::all_of(detour.unless_lapsed,
+                               [&](Exit exit) { return witness_.lapsed(suspect.packet, exit); });
+  });
+}
+
+// False if it is to be asked again.
 bool Ledger::judge(const Suspect& suspect, bool last_chance) {
   const SentPacket& packet = suspect.packet;
-  const auto holds = [&](const Detour& detour) {
-    return std::ranges::all_of(detour.unless_lapsed,
-                               [&](Exit exit) { return witness_.lapsed(packet, exit); });
-  };
-  const bool missed_unread_change = last_chance && witness_.overtaken(packet, packet.at) &&
-                                    witness_.changes_lead_to(packet, suspect.arrival.exit);
-  if (std::ranges::any_of(suspect.detours, holds) || missed_unread_change) {
-    recorder_.note(packet.customer, packet.at, [](Figures& figures) { ++figures.packets_detoured; });
+  if ((has_lapsed(suspect) && !witness_.is_lapse_in_doubt(packet)) ||
+      (last_chance && witness_.overtaken(packet, packet.at) &&
+       witness_.changes_lead_to(packet, suspect.arrival.exit))) {
+    acquit(suspect);
     return true;
   }
-  if (last_chance) convict(suspect);
+  if (last_chance) has_lapsed(suspect) ? in_doubt_.push_back(suspect) : convict(suspect);
   return last_chance;
+}
+
+void Ledger::acquit(const Suspect& suspect) {
+  recorder_.note(suspect.packet.customer, suspect.packet.at,
+                 [](Figures& figures) { ++figures.packets_detoured; });
 }
 
 void Ledger::convict(const Suspect& suspect) {
@@ -150,6 +158,11 @@ bool Ledger::close(Time now, size_t most) {
   for (; !suspects_.empty(); suspects_.pop_front()) {
     const SentPacket& packet = suspects_.front().packet;
     if (!judge(suspects_.front(), now > packet.at + plan_.customer(packet.customer).slowest_notice())) break;
+  }
+  for (; !in_doubt_.empty(); in_doubt_.pop_front()) {
+    const Suspect& suspect = in_doubt_.front();
+    if (now != kNever && witness_.is_lapse_in_doubt(suspect.packet)) break;
+    has_lapsed(suspect) ? acquit(suspect) : convict(suspect);
   }
   return true;
 }

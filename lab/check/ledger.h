@@ -74,6 +74,8 @@ class Witness {
   [[nodiscard]] virtual std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const = 0;
   // The session that brings that exit's routes was lost about when the packet was sent.
   [[nodiscard]] virtual bool lapsed(const SentPacket& packet, Exit exit) const = 0;
+  // That may yet be taken back, as a session that went unheard about then may survive.
+  [[nodiscard]] virtual bool is_lapse_in_doubt(const SentPacket& packet) const = 0;
   // The routes that hold its destination and their last changes, as evidence.
   [[nodiscard]] virtual std::string describe_routes(const SentPacket& packet) const = 0;
 };
@@ -132,7 +134,9 @@ class Ledger {
   Flow& flow_of(const SentPacket& packet);
   void deliver(Time now, Entry& entry, const Arrival& arrival);
   void went_astray(Time now, Entry& entry, const Arrival& arrival);
+  [[nodiscard]] bool has_lapsed(const Suspect& suspect) const;
   bool judge(const Suspect& suspect, bool last_chance);
+  void acquit(const Suspect& suspect);
   void convict(const Suspect& suspect);
   void close(const Entry& entry);
   bool is_reordered(const Entry& entry);
@@ -144,9 +148,10 @@ class Ledger {
   Recorder& recorder_;
   boost::container::deque<Entry, void, LargeBlocks> open_;
   std::deque<Suspect> suspects_;
-  uint64_t first_open_ = 0;  // the number of the front entry
-  uint64_t unexamined_ = 0;  // the first that has not been asked whether it was overtaken
-  std::vector<bool> seen_;   // by number
+  std::deque<Suspect> in_doubt_;  // whose only excuse is a session that may survive
+  uint64_t first_open_ = 0;       // the number of the front entry
+  uint64_t unexamined_ = 0;       // the first that has not been asked whether it was overtaken
+  std::vector<bool> seen_;        // by number
   std::vector<std::unique_ptr<std::array<Flow, 2>>> flows_;
   std::vector<FlowEnd> flow_ends_;  // a cache
   uint32_t arrivals_ = 0;

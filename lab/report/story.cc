@@ -58,8 +58,10 @@ class Teller {
   void add(const CoveredChange& change) { skipped_.push_back(change); }
 
   // For a border, which has no packets. Its peers may notice a fault as late as their hold time.
-  std::vector<Span> reset_excuses() {
+  std::vector<Span> reset_excuses(PeerIndex its_reflector) {
     for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
+    std::ranges::copy(story_.backbone_reset_excuses.at(its_reflector),
+                      std::back_inserter(story_.reset_excuses));
     for (Span& excuse : story_.reset_excuses) excuse.until += customer_.slowest_notice();
     return story_.reset_excuses;
   }
@@ -223,8 +225,20 @@ class Teller {
       story_.failovers.push_back({span.from, span.until + customer_.slowest_notice()});
       return story_.excuses.push_back({span.from, std::min(span.until, fault.span.from + kLongestFailover)});
     }
+    for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
+      if (!takes_only(fault, {customer_.name.site, Role::reflector, reflector})) continue;
+      story_.backbone_reset_excuses.at(reflector).push_back(span);
+      // A fault of its link takes its switch too, where the lab's own packets enter and leave.
+      if (!fault.stops_nodes()) story_.excuses.push_back(span);
+      return;
+    }
     story_.excuses.push_back(span);
     story_.reset_excuses.push_back(span);
+  }
+
+  [[nodiscard]] bool takes_only(Fault fault, NodeName node) const {
+    for (Nodes& side : fault.sides) std::erase(side, node);
+    return exposure(fault, Harm::backup).empty();
   }
 
   // Counted from the first moment after the fault at which none is in force.
@@ -366,7 +380,7 @@ bool Story::is_excused(Duration moment) const { return any_holds(excuses, moment
 
 bool Story::is_reset_excused(Duration moment, std::optional<PeerIndex> peer) const {
   return any_holds(reset_excuses, moment) ||
-         (peer && is_reflector(*peer) && any_holds(border_reset_excuses.at(*peer), moment));
+         (peer && is_reflector(*peer) && any_holds(backbone_reset_excuses.at(*peer), moment));
 }
 
 bool Story::is_failing_over(Duration moment) const { return any_holds(failovers, moment); }
@@ -391,9 +405,11 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
     for (PeerIndex number = 0; number < kBorders; ++number) {
       const CustomerPlan border{
           .index = plan.border_index(site, number), .name = {.site = site}, .hold_s = plan.scenario().hold_s};
-      const std::vector<Span> excuses = Teller(border, plan.scenario(), evidence.history).reset_excuses();
+      const std::vector<Span> excuses =
+          Teller(border, plan.scenario(), evidence.history).reset_excuses(number);
       for (const CustomerPlan& customer : plan.customers_in(site))
-        stories[customer.index].border_reset_excuses.at(number) = excuses;
+        std::ranges::copy(excuses,
+                          std::back_inserter(stories[customer.index].backbone_reset_excuses.at(number)));
     }
   }
   return stories;

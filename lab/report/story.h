@@ -23,8 +23,9 @@ struct Story {
   std::map<uint32_t, Duration> recoveries;
   std::vector<Span> excuses;  // for lost packets: by faults, and by its own floods
   std::vector<Span> reset_excuses;
-  std::array<std::vector<Span>, kBorders> border_reset_excuses;  // for its sessions through each border alone
-  std::vector<Span> failovers;                                   // in which a reset would be put down to one
+  // For its session to one reflector alone, or through that one's border.
+  std::array<std::vector<Span>, kReflectors> backbone_reset_excuses;
+  std::vector<Span> failovers;                        // in which a reset would be put down to one
   std::map<ConfigVersion, Duration> changes_skipped;  // for no reason; with when each was acknowledged
   std::vector<PlannedMove> moves;
   std::vector<LossRun> other_losses;  // with no excuse, and no move near

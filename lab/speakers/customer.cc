@@ -66,6 +66,7 @@ void Customer::count_reset(Time now, PeerIndex peer, std::string_view why) {
 }
 
 void Customer::on_session_lost(Time now, PeerIndex peer) {
+  for (Lapse& lapse : lapses_) lapse.is_in_doubt &= lapse.peer != peer;
   if (!present_) return;
   context_.recorder.begin_outage(plan_.index, now);
   forget_old_lapses(now);
@@ -75,12 +76,14 @@ void Customer::on_session_lost(Time now, PeerIndex peer) {
   }
 }
 
-// The sandbox's connection repeats its older segments for a while as it closes, and those put off the peer's
-// own hold timer. A packet that was sent before may have waited for the gate until then.
+// A packet that was sent before may have waited for the gate until then.
 void Customer::on_unheard(Time at, PeerIndex peer) {
-  constexpr Duration kClosing = 10s;
   forget_old_lapses(at);
-  lapses_.insert(lapses_.begin(), {peer, at - 1s, at + kClosing});
+  lapses_.insert(lapses_.begin(), {peer, at - 1s, at + kClosing, true});
+}
+
+void Customer::on_survived(PeerIndex peer) {
+  std::erase_if(lapses_, [&](const Lapse& lapse) { return lapse.peer == peer && lapse.is_in_doubt; });
 }
 
 // A slow reader's backlog keeps its session up for longer than any hold time.
@@ -104,6 +107,12 @@ void Customer::forget_old_lapses(Time now) {
 bool Customer::lapsed(PeerIndex peer, Time at) const {
   return !peers_[peer]->running() || std::ranges::any_of(lapses_, [&](const Lapse& lapse) {
     return lapse.peer == peer && lapse.from <= at && at <= lapse.until;
+  });
+}
+
+bool Customer::is_lapse_in_doubt(Time at) const {
+  return std::ranges::any_of(lapses_, [&](const Lapse& lapse) {
+    return lapse.is_in_doubt && lapse.from <= at && at <= lapse.until;
   });
 }
 

@@ -45,6 +45,7 @@ class Customer {
   void on_session_lost(Time now, PeerIndex peer);
   void on_hold_expired() { ++hold_expiries_; }
   void on_unheard(Time at, PeerIndex peer);  // see SessionUser
+  void on_survived(PeerIndex peer);
   // So the sandbox has given up a session that the peer has not.
   void on_caller_refused(Time now, PeerIndex peer);
   // So the sandbox has given up every session. Only the simulator can know that before the peers do.
@@ -67,6 +68,7 @@ class Customer {
   [[nodiscard]] bool in_service() const { return in_service_; }  // it has converged since it came
   // Whether the sandbox may have been without that peer's session, or still catching up with it.
   [[nodiscard]] bool lapsed(PeerIndex peer, Time at) const;
+  [[nodiscard]] bool is_lapse_in_doubt(Time at) const;
 
   Mesh* mesh() { return mesh_.get(); }  // null unless its VPN spans sites
   Routes& routes() { return routes_; }
@@ -78,7 +80,8 @@ class Customer {
   struct Lapse {
     PeerIndex peer = 0;
     Time from{};
-    Time until = kNever;  // when the whole customer had converged again
+    Time until = kNever;       // when the whole customer had converged again
+    bool is_in_doubt = false;  // the session was unheard, and has neither ended nor survived yet
   };
 
   [[nodiscard]] bool in_outage() const { return !lapses_.empty() && lapses_.back().until == kNever; }

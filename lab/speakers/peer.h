@@ -62,6 +62,7 @@ class Peer final : public Scheduled, public SessionUser {
   void on_silence_ended(Time since, Time now) override;
   void on_hold_expired() override;
   void on_unheard(Time at) override;
+  void on_survived() override;
   void on_caller_refused(Time now) override;
   void on_down(Time now, Ending ending, std::string_view why) override;
   void start_feed();

@@ -59,6 +59,8 @@ void Peer::on_hold_expired() { customer_.on_hold_expired(); }
 
 void Peer::on_unheard(Time at) { customer_.on_unheard(at, index_); }
 
+void Peer::on_survived() { customer_.on_survived(index_); }
+
 void Peer::on_caller_refused(Time now) { customer_.on_caller_refused(now, index_); }
 
 void Peer::on_down(Time now, Ending ending, std::string_view why) {

@@ -39,9 +39,20 @@ void Session::flush(Time now) {
 }
 
 void Session::follow_their_hold_timer(Time now) {
-  if (now >= their_hold_deadline_) user_.on_unheard(std::exchange(their_hold_deadline_, kNever));
+  if (now >= their_hold_deadline_) {
+    // The last message may have reached them as much as a hold time after it was written.
+    closed_by_ = their_hold_deadline_ + hold_time_ + kClosing;
+    user_.on_unheard(std::exchange(their_hold_deadline_, kNever));
+  }
   const auto rest = std::ranges::upper_bound(unacknowledged_, std::pair(acknowledged(), kNever));
-  if (rest != unacknowledged_.begin()) their_hold_deadline_ = std::prev(rest)->second + hold_time_;
+  if (rest != unacknowledged_.begin()) {
+    const Time written_at = std::prev(rest)->second;
+    their_hold_deadline_ = written_at + hold_time_;
+    if (written_at > closed_by_) {
+      closed_by_ = kNever;
+      user_.on_survived();
+    }
+  }
   unacknowledged_.erase(unacknowledged_.begin(), rest);
   if (written_ > (unacknowledged_.empty() ? acknowledged() : unacknowledged_.back().first))
     unacknowledged_.emplace_back(written_, now);
@@ -189,7 +200,7 @@ void Session::notify(Time now, Notification notification, Ending ending, std::st
 
 void Session::leave(Time now, Ending ending, std::string_view why) {
   const State left = std::exchange(state_, State::idle);
-  hold_deadline_ = keepalive_at_ = their_hold_deadline_ = kNever;
+  hold_deadline_ = keepalive_at_ = their_hold_deadline_ = closed_by_ = kNever;
   unacknowledged_.clear();
   if (left != State::idle) last_ending_ = why;
   if (left == State::established) user_.on_down(now, ending, why);

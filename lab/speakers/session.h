@@ -10,6 +10,10 @@
 
 namespace perch::lab {
 
+// A sandbox's connection repeats its older segments for so long as it closes, and those put off the peer's
+// own hold timer.
+inline constexpr Duration kClosing = 10s;
+
 inline constexpr size_t kCoreMtu = 9000;
 
 // What lies above a session.
@@ -26,6 +30,8 @@ class SessionUser {
   virtual void on_hold_expired() = 0;  // at either end
   // The sandbox has acknowledged nothing that would have kept its hold timer from running out at that time.
   virtual void on_unheard(Time /*at*/) {}
+  // It has since acknowledged what a connection that it gave up then could not have.
+  virtual void on_survived() {}
   virtual void on_caller_refused(Time now) = 0;
   virtual void on_down(Time now, Ending ending, std::string_view why) = 0;
 };
@@ -98,6 +104,7 @@ class Session {
   Time last_heard_{};
   std::vector<std::pair<uint64_t, Time>> unacknowledged_;  // where each write ends, and when it was made
   Time their_hold_deadline_ = kNever;                      // at the earliest
+  Time closed_by_ = kNever;                                // their connection, if that timer did run out
   TokenBucket reading_;
   std::string last_ending_;
 };

@@ -247,6 +247,10 @@ bool Traffic::lapsed(const SentPacket& packet, Exit exit) const {
   return customers_[packet.customer]->lapsed(exit.peer, packet.at);
 }
 
+bool Traffic::is_lapse_in_doubt(const SentPacket& packet) const {
+  return customers_[packet.customer]->is_lapse_in_doubt(packet.at);
+}
+
 std::string Traffic::describe_routes(const SentPacket& packet) const {
   Customer& customer = *customers_[packet.customer];
   const Routes& routes = customer.routes();

@@ -42,6 +42,7 @@ class Traffic final : private Witness {
   [[nodiscard]] bool changes_lead_to(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] std::vector<Detour> detours_of(const SentPacket& packet, Exit taken) const override;
   [[nodiscard]] bool lapsed(const SentPacket& packet, Exit exit) const override;
+  [[nodiscard]] bool is_lapse_in_doubt(const SentPacket& packet) const override;
   [[nodiscard]] std::string describe_routes(const SentPacket& packet) const override;
 
   [[nodiscard]] double ramped(Time now) const;

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from . import plan
-from .checker import operations, routing, wire
+from .checker import borders, operations, routing, wire
 from .checker.excuses import Excuses
 from .checker.record import Record
 from .checker.sessions import Sessions
@@ -273,3 +273,11 @@ def test_an_owners_crash_beside_a_cut_shadow_excuses_a_reset_only_once_the_api_h
     made = excuses(cut(["host-0"], ["host-1"], "cut_owner_from_shadow"), down("host-0", start=FAULT_AT + 1, at=FAULT_AT + 1),
                    changes=[{"not_before": FAULT_AT, "at": FAULT_AT + 0.8, "protected": False}] * is_shown)
     assert made.allow_reset(CUSTOMER, FAULT_AT + 2) == is_shown
+
+
+@pytest.mark.parametrize("restart_s, how, is_excused", [
+    (20, "RST from Perch", True), (76, "RST from Perch", False), (20, "NOTIFICATION 04/00 from Perch", False)])
+def test_a_replaced_border_may_end_a_session_only_to_renew_its_short_offer(restart_s, how, is_excused):
+    offer = SimpleNamespace(body=bytes(10) + bytes([wire.CAPABILITIES, 4, wire.GRACEFUL_RESTART, 2, 0, restart_s]))
+    ended = SimpleNamespace(streams={True: SimpleNamespace(first=lambda _: offer)}, ended=(FAULT_AT, how))
+    assert borders.is_renewed(ended) == is_excused

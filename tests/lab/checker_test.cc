@@ -578,6 +578,7 @@ TEST(LatePacket, IsLostAndNotMisdeliveredIfItsRouteChangedMeanwhile) {
     [[nodiscard]] bool changes_lead_to(const SentPacket&, Exit) const override { return true; }
     [[nodiscard]] std::vector<Detour> detours_of(const SentPacket&, Exit) const override { return {}; }
     [[nodiscard]] bool lapsed(const SentPacket&, Exit) const override { return false; }
+    [[nodiscard]] bool is_lapse_in_doubt(const SentPacket&) const override { return false; }
     [[nodiscard]] std::string describe_routes(const SentPacket&) const override { return ""; }
   } witness;
   Rig rig("[{group: a, count: 1, routes: 200}]");
@@ -645,6 +646,45 @@ TEST(UnheardRouters, LoseTheirRoutesWithoutAMisdeliveryThoughTheyNoticeLate) {
   const Record record = rig.finish();
   EXPECT_GT(record.total().packets_detoured, 0);
   EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
+}
+
+// The sandbox hears its routers all along, but for a hold time they get no acknowledgement.
+TEST(UnheardRouters, ExcuseNoWrongExitIfTheirSessionsSurvive) {
+  Rig rig("[{group: a, count: 1, routes: 4000, from_backbone: 0, sessions: 4, hold_s: 9}]");
+  rig.begin();
+  const CustomerPlan& plan = rig.plan().customer(0);
+  const Table table(plan);
+  const Time start = rig.now();
+  std::deque<std::pair<Time, Frame>> late;
+  uint64_t diverted = 0;
+  rig.doctor = [&](Frame frame) {
+    const Duration age = rig.now() - start;
+    if (frame.port.vni != kCoreVni && frame.segment())
+      return late.push_back({std::min(rig.now() + age, start + 22s), frame});
+    if (frame.is_data() && age > 20s && age < 21s) {
+      table.covering(shorten(wire::parse_ip(*wire::parse_ethernet(frame.bytes))->destination),
+                     [&](RouteIndex route) {
+                       const AttributeSet set = table.set_of(route);
+                       const PeerIndex other = set.origin.peer;
+                       if (!table.import_policy().accepts(set.tag) || vni_of(plan, other) == frame.port.vni)
+                         return false;
+                       frame.port.vni = vni_of(plan, other);
+                       std::ranges::copy(peer_mac(other).octets, frame.bytes.begin());
+                       ++diverted;
+                       return true;
+                     });
+    }
+    rig.deliver(frame);
+  };
+  while (rig.now() < start + 55s) {
+    rig.run_for(10ms);
+    for (; !late.empty() && late.front().first <= rig.now(); late.pop_front())
+      rig.deliver(late.front().second);
+  }
+  const Figures total = rig.finish().total();
+  EXPECT_EQ(total.session_resets, 0);
+  EXPECT_GT(diverted, 0);
+  EXPECT_EQ(total.packets_misdelivered, diverted);
 }
 
 TEST(GateWatch, GivesAReplacedGateOneSecondHoweverOftenGatesChange) {

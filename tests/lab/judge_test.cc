@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "lab/operator/acknowledgements.h"
 #include "lab/scenario/parse.h"
 #include "lab/scenario/report_keys.h"
@@ -91,6 +92,38 @@ TEST_F(Verdict, HasEveryKeyThatAScenarioMayExpect) {
       EXPECT_TRUE(scope.at(std::string(key)).is_number()) << key;
     EXPECT_TRUE(scope.at("cpu_s").at("io").is_number() && scope.at("peak_mb").at("host").is_number());
   }
+}
+
+TEST_F(Verdict, OneLostReflectorExcusesTheResetOfNoOtherSession) {
+  history.faults.push_back({Fault::Kind::kill, {{{0, Role::reflector, 0}}}, {20s, 80s}});
+  reset(30s);
+  seen.incidents[0].peer = 0;
+  EXPECT_THAT(broken(), IsEmpty());
+  for (const PeerIndex other : {1, 2}) {
+    seen.incidents[0].peer = other;
+    EXPECT_THAT(broken(), ElementsAre("sessions"));
+  }
+}
+
+TEST_F(Verdict, OneStoppedReflectorExcusesNoLoss) {
+  history.faults.push_back({Fault::Kind::kill, {{{0, Role::reflector, 0}}}, {20s, 80s}});
+  lose(21s, 10ms);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
+}
+
+TEST_F(Verdict, OneCutOffReflectorExcusesNoLossTowardTheBackboneOnceItIsOutOfUse) {
+  const KnownBug bug("KN113", "Actual: \\{\\}");
+  const Nodes others{io(0), host(0), host(1), kCustomers, {0, Role::reflector, 1}};
+  history.faults.push_back({Fault::Kind::partition, {Nodes{{0, Role::reflector, 0}}, others}, {20s, 80s}});
+  lose(50s, 20s);
+  EXPECT_THAT(broken(), testing::Not(IsEmpty()));
+}
+
+TEST_F(Verdict, OneLossyNodeExcusesNoResetOfAProtectedCustomer) {
+  const KnownBug bug("KN113", "Actual: \\{\\}");
+  history.faults.push_back({Fault::Kind::loss, {{host(0)}}, {20s, 80s}});
+  reset(30s);
+  EXPECT_THAT(broken(), testing::Not(IsEmpty()));
 }
 
 TEST(Sites, EachHaveTheirOwnFigures) {

@@ -80,11 +80,13 @@ def test_drains_outlive_controllers_that_return_on_bad_disks(tmp_path):
 
 @pytest.mark.twinned
 def test_a_drain_and_config_go_on_under_a_slow_leader(tmp_path):
-    held(tmp_path, "slow-controllers")
+    assert outcomes(held(tmp_path, "slow-controllers")) == ["done", "done"]
 
 
-def test_a_host_is_drained_in_a_site_that_is_nearly_full(tmp_path):
-    assert play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--backbone", "direct", "--seed", 552901)["violations"] == []
+@pytest.mark.parametrize("backbone", ["direct", pytest.param("borders", marks=pytest.mark.long)])
+def test_a_host_is_drained_in_a_site_that_is_nearly_full(tmp_path, backbone):
+    report = play(tmp_path, ROOT / "scenarios/nearly-full.yaml", "--backbone", backbone, "--seed", 552901)
+    assert report["violations"] == []
 
 
 @pytest.mark.parametrize("forwarding", ["gate", "host"])

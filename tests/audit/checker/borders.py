@@ -9,7 +9,7 @@ REPLACEMENTS_OFFER_S = 30
 def is_renewed(session):
     """It had a replacement's short offer, and was ended by Perch without a word, which is graceful."""
     restart_s = wire.restart_time_s(session.streams[True].first(wire.OPEN).body)
-    return restart_s < REPLACEMENTS_OFFER_S and session.ended and session.ended[1].endswith("from Perch")
+    return restart_s < REPLACEMENTS_OFFER_S and session.ended and session.ended[1] == "RST from Perch"
 
 
 def may_reset(excuses, peer, sessions, at):

@@ -22,7 +22,6 @@ FAILOVER_S = 3  # after a customer has left a failed node: for switches to follo
 ONE_CRASH_S = 6  # to replace a gate that has no standby, an election included; it must fit in a hold time
 HOST_CRASH_S = 1  # its shadow stands in after 30 ms, and is promoted after 400
 GATE_CRASH_S, LOST_UPLINK_S = 0.1, 0.5  # until the standby serves
-LEAF_S = 0.4  # more, until an EVPN leaf has the standby's routes: docs/evpn.md gives 0.5 s in all
 LOSSY_LINK_S = 5  # until one that loses 40% is given up
 HARMLESS_STALL_S = 0.12  # of a gate
 FALSE_ALARM_S = 0.04  # a gate that stalls for longer may be replaced by its standby, which is then used up
@@ -332,7 +331,7 @@ class Excuses:
         if set(fault["down"]) & set(self._layout.io_nodes):
             if fault["what"] == "pause" and fault["healed"] - start + stalled_s <= HARMLESS_STALL_S:
                 return -float("inf")
-            limit_s = GATE_CRASH_S + LEAF_S * self.with_evpn
+            limit_s = GATE_CRASH_S
         else:
             limit_s = LOST_UPLINK_S if fault["what"] in ("cut_uplink", "cut_present_uplink") else HOST_CRASH_S
         return fault["complete"] + limit_s + stalled_s
