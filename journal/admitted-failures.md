@@ -30,14 +30,14 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN11 | On starved hosts, packets take routes withdrawn 17 to 46 s before | Not tried |
 | KN12 | A crash restarts the sessions of a `protected` customer | Not tried. Probably the lab's old reading. |
 | KN13 | A restarted border's routes go at once | [KN13](bug-lost-borders-own-routes-go-at-once.md), [RV14](bug-restarted-borders-routes-go-at-once.md) |
-| KN14 | Late frames from a replaced gate | [LD9](bug-lab-convicts-the-allowed-late-batch.md) |
+| KN14 | Late frames from a replaced gate | [LD9](bug-lab-convicts-the-allowed-late-batch.md), [LD9b](bug-late-batch-costs-packets.md) |
 | KN15 | After a restore, a customer with sessions is shown `down` | Did not repeat in the simulator, 30 s after a cut between owner and gate. That had no restore. |
 | KN16 | A drain is `done` while a quiet switch points at the node | [KN16](bug-drained-while-a-quiet-switch-points-there.md). Missed sessions: not tried. |
 | KN17 | A cut-off leader tells of a repair | [RC10](bug-uncommitted-events.md). The deleted customer's return: not tried. |
 | KN18 | A starved FRR drops routes | [G490](bug-slow-frr-drops-a-restarted-sandbox.md) |
 | KN19 | GoBGP floods withdrawals | [R31](bug-gobgp-floods-withdrawals.md) |
 | KN20 | Config and stations with no host | [RV15](bug-config-and-stations-with-no-host.md), [RC9](bug-former-partner-in-a-recovery.md) |
-| KN21 | A border discards routes | A full one: [LD4](bug-one-vpn-fills-the-borders.md). A new customer's minute: not tried. |
+| KN21 | A border discards routes | A full one: [LD4](bug-one-vpn-fills-the-borders.md). A new customer's minute: [KN21](bug-new-customer-waits-for-a-refresh.md). |
 | KN22 | Another vendor's PE has the same RD | [KN22](bug-other-pe-with-the-same-rd.md). The forgotten replacement: not tried. |
 | KN23 | An RD looks like a label | [KN23](bug-rd-is-read-as-a-label.md) |
 | KN24 | EVPN: a reused MAC address, a loop, forgotten moves | [KN24](bug-evpn-reused-mac-after-a-crash.md), [CT5](bug-evpn-conflict-outlasts-the-move.md). The count of moves: not tried. |
@@ -99,7 +99,7 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | KN65 | Gate and shadow are parted from the rest | [KN65](bug-parted-gate-and-shadow-reset-bfd.md) |
 | KN66 | Packets take one thread in a capture, or with no lease | Not tried |
 | KN67 | An overloaded gate sheds no light customer | Not tried |
-| KN68 | No room is kept for a border to grow | Not tried |
+| KN68 | No room is kept for a border to grow | [KN68](bug-border-outgrows-its-host.md) |
 | KN69 | Taking BFD off resets a session | [KN69](bug-taking-bfd-off-resets-the-session.md) |
 | KN70 | The upgrade from 0.1.0 restarts sessions | Not tried. [An accepted cost](upgrade-from-the-first-release.md). |
 | KN71 | A lossy or narrow link | Did not repeat in the simulator: an owner's link that lost 10, 30 or 50% for 4 s cost none of 4,049 packets. The rest: not tried. |
@@ -112,9 +112,9 @@ KN132 is the scenarios that [passed only on a later try](every-scenario.md); the
 | --- | --- | --- |
 | KN74 | No I/O node reaches the owner | [P12](bug-last-io-node-cut-from-owner.md) |
 | KN75 | A busy site does not settle | [L8](bug-busy-site-does-not-settle.md) |
-| KN76 | A slow border leaves clients silent | Not tried |
+| KN76 | A slow border leaves clients silent | The silence did not repeat in two simulated runs, with 303 and 703 customers, 20,000 changes a second and hosts stopped for 90 and 95% of the time. Nor did it in `slow-hosts-under-churn`, seed 36686, at 4,000 packets a second on three busy cores. Routes were still late, by 37 s in the first run and 102 s in the last, for which no bound is promised. The last failed otherwise, which was not traced: its crash restarted one large customer, whose routes border B then withdrew, and one change of config was never in effect before the next replaced it. |
 | KN77 | A standby has missed a change | [KN77](bug-stale-standby-resets-bfd.md). The slow shadow: not tried. |
-| KN78 | A static route waits for BFD after both hosts are lost | Not tried. It takes a gate with no table, as [G310](bug-hosts-lost-without-a-table.md) does. |
+| KN78 | A static route waits for BFD after both hosts are lost | [KN78](bug-static-route-waits-for-bfd.md) |
 | KN79 | Resets on starved machines | Not tried |
 | KN80 | All I/O nodes stall | Not tried |
 | KN81 | Loss as a flood begins | [Z22b](bug-light-loss-as-flood-begins.md) |
