@@ -165,6 +165,19 @@ TEST_F(OnRecord, AFollowerGetsAChangeThatWasReportedToADeadLeader) {
   EXPECT_THAT(page_after(first).dump(), HasSubstr("bgp_down"));
 }
 
+TEST_F(OnRecord, AFollowerGetsTheLastChangesOfACustomerThatHasSinceBeenDeleted) {
+  const Json first = get("events");
+  clear_a_session();
+  timeline.run_for(2s);
+  call("DELETE", customer);
+  for (int leaders = 0; leaders < 2; ++leaders, replace_leader()) {
+    timeline.run_for(5s);
+    EXPECT_THAT(page_after(first).dump(), HasSubstr("bgp_down"));
+    EXPECT_FALSE(page_after(first).value("has_gap", false));
+    EXPECT_EQ(get("events?kind=bgp_down&customer=" + name)["events"], Json::array());
+  }
+}
+
 TEST_F(OnRecord, AFollowerIsToldIfFlapsHavePushedOutWhatItHadNotRead) {
   const Json first = get("events");
   for (int flaps = 0; flaps < 20; ++flaps, timeline.run_for(6s)) clear_a_session();

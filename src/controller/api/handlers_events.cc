@@ -88,7 +88,8 @@ std::vector<Row> select(const LeaderState& leader, const Selection& selection) {
     if (is_wanted(event)) rows.push_back({&event});
   }
   for (const auto& [customer, kept] : events.of_sessions()) {
-    if (kept.back().event.sequence <= after) continue;
+    if (kept.back().event.sequence <= after || (!follows && !leader.cell.customers.contains(customer)))
+      continue;
     for (const SessionEvent& each : kept) {
       if (is_wanted(each.event) && (each.is_news || !follows)) rows.push_back({&each.event, &each});
     }

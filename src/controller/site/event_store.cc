@@ -50,7 +50,12 @@ EventStore::EventStore(Cell& cell, const Options& options, const Stored& stored)
   for (const Event& event : past.events) recall_promotion(cell, event);
   for (const Event& event : unrecorded) cell.incidents.replay(event);
   load_sessions(past);
+  std::set<CustomerId> deleted;
+  for (const SessionEvent& each : past.of_sessions) {
+    if (!cell.customers.contains(each.customer)) deleted.insert(each.customer);
+  }
   cell.events.restore(std::move(past));
+  for (const CustomerId id : deleted) cell.events.forget_sessions_of(id);
 }
 
 void EventStore::load(uint64_t number, EventSegment segment, Events::Past& past,
@@ -81,10 +86,8 @@ void EventStore::load_sessions(Events::Past& past) {
   std::ranges::sort(of_sessions_, {}, [](const Slot& slot) {
     return slot.segment.of_sessions.empty() ? UINT64_MAX : slot.segment.of_sessions.front().event.sequence;
   });
-  for (const Slot& slot : of_sessions_) {
-    std::ranges::copy_if(slot.segment.of_sessions, std::back_inserter(past.of_sessions),
-                         [&](const SessionEvent& each) { return cell_.find(each.customer) != nullptr; });
-  }
+  for (const Slot& slot : of_sessions_)
+    std::ranges::copy(slot.segment.of_sessions, std::back_inserter(past.of_sessions));
   past.has_sessions_since = dropped_until_;
   past.last_forgotten = std::max(last_dropped_, past.events.empty() ? 0 : past.events.front().sequence - 1);
 }

@@ -6,6 +6,7 @@ namespace perch::controller {
 namespace {
 
 constexpr size_t kLookBack = 500;
+constexpr size_t kDeletedKept = 256;
 constexpr size_t kMaxTextBytes = 400;  // a reason with the longest text of RFC 9003 fits
 constexpr Duration kGreatestAge = 24h * 3650;
 
@@ -99,8 +100,13 @@ void Events::note_forgotten(const SessionEvent& event) {
 }
 
 void Events::forget_sessions_of(CustomerId customer) {
-  reported_.erase(customer);
-  if (const auto entry = of_sessions_.extract(customer)) {
+  if (!of_sessions_.contains(customer) && !reported_.contains(customer)) return;
+  deleted_.push_back(customer);
+  if (deleted_.size() <= kDeletedKept) return;
+  const CustomerId oldest = deleted_.front();
+  deleted_.pop_front();
+  reported_.erase(oldest);
+  if (const auto entry = of_sessions_.extract(oldest)) {
     for (const SessionEvent& each : entry.mapped()) note_forgotten(each);
   }
 }

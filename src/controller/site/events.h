@@ -63,6 +63,7 @@ class Events {
   // Returns those that are not known yet. They are listed from the next number_reported() on.
   std::vector<SessionEvent> take_report(Time now, const Customer& customer,
                                         const proto::SessionEvents& reported);
+  // Once many more have been deleted, as a follower may not have read them yet.
   void forget_sessions_of(CustomerId customer);
 
   // For the store, which calls them together, so that no number is shown that etcd does not have. The first
@@ -87,6 +88,7 @@ class Events {
   std::map<CustomerId, std::vector<SessionEvent>> of_sessions_;
   std::map<CustomerId, std::vector<SessionEvent>> reported_;  // not numbered yet
   uint64_t last_ = 0;                                         // both kinds are numbered together
+  std::deque<CustomerId> deleted_;
   uint64_t last_restored_ = 0;
   uint64_t last_forgotten_ = 0;
   std::optional<uint64_t> first_changed_;
