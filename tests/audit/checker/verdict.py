@@ -1,6 +1,7 @@
 """Runs every check on a record."""
 
 from . import answers, config, guest, operations, packets, policies, repairs, routing, security, substance, tables, trials
+from . import history
 from .excuses import Excuses
 from .story import Story
 
@@ -19,6 +20,8 @@ OF_A_CUSTOMER = [substance.check_capture, config.check_in_effect, packets.check_
                  answers.check_waiting, answers.check_narrow_gates, answers.check_shown, answers.check_health_in_delays,
                  repairs.check_second_faults, packets.check_order, repairs.check_racks, tables.check_route_probes,
                  tables.check_hostless]
+OF_THE_SITE += history.OF_THE_SITE
+OF_A_CUSTOMER += history.OF_A_CUSTOMER
 
 
 class Verdict:

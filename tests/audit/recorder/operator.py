@@ -8,6 +8,7 @@ from .. import plan
 from . import crowd, documents, leaf
 from .chores import Chores, insist, sleep_until, wait_for
 from .clients import Client
+from .history import Historian
 from .intruder import Intruder
 from .latecomer import Latecomer
 from .members import compare_members
@@ -105,7 +106,7 @@ def store_first_config(part):
 
 def play(part):
     store_first_config(part)
-    intruder, watcher = Intruder(part), Watcher(part)
+    intruder, watcher, historian = Intruder(part), Watcher(part), Historian(part)
     part.get_ready()
     sleep_until(part.start - 0.2)
     with Chores() as watching:
@@ -114,6 +115,9 @@ def play(part):
         watching.repeat(0.2, watcher.note_status)
         watching.repeat(1, watcher.note_totals)
         watching.repeat(0.5, watcher.follow_placements)
+        watching.repeat(0.5, historian.follow_events)
+        watching.repeat(2, historian.list_events)
+        watching.repeat(2, historian.note_incidents)
         watching.repeat(5, watcher.note_load)
         watching.repeat(10, compare_members, part)
         expendable = Client(part, plan.EXPENDABLE)

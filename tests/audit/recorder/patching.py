@@ -1,6 +1,7 @@
 """`perch patch`, with a command that asks the node's own machine to restart it."""
 
 import contextlib
+import json
 import socket
 import subprocess
 import sys
@@ -47,8 +48,10 @@ class Patching(Faults):
         time.sleep(1)  # for the nodes to listen
         options, limit_s = (["--by", "rack"], PATCHING_RACKS_S) if self._aim == "rack" else ([], PATCHING_S)
         try:
-            done = self._api.perch("patch", "--run", COMMAND, "--allow-resets", "1000", "--log", log, *options, patience_s=limit_s - 2)
+            done = self._api.perch("patch", "--json", "--run", COMMAND, "--allow-resets", "1000", "--log", log,
+                                   *options, patience_s=limit_s - 2)
             status, said = done.returncode, done.stderr[-400:]
         except subprocess.TimeoutExpired as late:
             status, said = None, str(late.stderr)[-400:]
-        self._part.diary.write("patch", start=began, status=status, said=said)
+        self._part.diary.write("patch", start=began, status=status, said=said,
+                               report=json.loads(done.stdout) if status == 0 else None)
