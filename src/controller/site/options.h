@@ -9,11 +9,8 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "controller/store/log_position.h"
 #include "runtime/node.h"
-
-namespace perch::proto {
-class LogPosition;
-}  // namespace perch::proto
 
 namespace perch::controller {
 
@@ -26,9 +23,6 @@ struct Peer {
 
 // Asks whether a node's machine is switched off. The answer comes once, on the node's thread.
 using PowerStatus = std::function<void(std::string node, std::function<void(bool off)>)>;
-
-// Finds how far etcd's log is committed once that revision is. False if it is not known.
-using LocateInLog = std::function<bool(int64_t revision, proto::LogPosition&)>;
 
 struct Options {
   std::string name;

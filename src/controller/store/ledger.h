@@ -14,7 +14,7 @@
 
 #include "base/metrics.h"
 #include "base/time.h"
-#include "controller/site/options.h"
+#include "controller/store/log_position.h"
 #include "controller/store/records.h"
 #include "controller/store/staging.h"
 #include "controller/store/state_digest.h"

@@ -313,7 +313,10 @@ std::string Supervisor::watch(const Server& server) {
       if (has_failed_on_disk_) return "this member cannot follow the others' log, and will join afresh";
     }
     if (state_ != State::voting) continue;
-    if (const auto checked = check_history(member, *others); !checked) return checked.error().message;
+    if (!shares_history_) {
+      if (const auto checked = check_history(member, *others); !checked) return checked.error().message;
+      last_round = monotonic_now();  // a long comparison is no pause, which would call for another
+    }
     if (!voting_since) voting_since = monotonic_now();
     probe(member, status);
     if (const auto members = read_members(member)) {
