@@ -64,6 +64,24 @@ TEST_F(Strangers, TakeNoPacketsByALongerPrefix) {
   EXPECT_EQ(edge.shortcuts_taken, 2);
 }
 
+TEST_F(Strangers, TakeNotTheServicesPacketsForEachOtherIfItsPolicySaysWhoseThePrefixIs) {
+  const auto next_hop_once_the_bank_announces_acmes = [&] {
+    announce(kBank, "10.11.0.0/24", {kBanks});
+    return edge.table.lookup(ip("10.11.0.1"))[0].address;
+  };
+  EXPECT_EQ(next_hop_once_the_bank_announces_acmes(), ip(kBank)) << "nothing says that it is not the bank's";
+
+  config::Term banks;
+  banks.match.communities.extended = {kBanks};
+  banks.match.prefixes = {{prefix("10.22.0.0/16"), 16, 32}};
+  config::Term acmes;
+  acmes.match.communities.extended = {kAcmes};
+  config.customer.policies.push_back({"whose", {banks, acmes}});
+  edge.configure(config);
+  edge.table.set_import_rules(reflector, {edge.table.policy("whose")});
+  EXPECT_EQ(next_hop_once_the_bank_announces_acmes(), ip(kAcme));
+}
+
 TEST_F(Strangers, TakeNoPacketsByABetterPath) {
   const auto router =
       edge.table.add_peer(ip("192.0.2.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
