@@ -9,6 +9,7 @@ Bug KN31. Fixed. Effect: status.
 **Cause.** [The record is committed first](operator-commands.md), and is not amended. By that design a clear can also be done twice, if its answer and then both copies are lost; that has no test.
 
 **Fix.** The record is committed with status 202, and gets the owner's result when that comes. A try that no owner answered, or that only repeated another, stays at 202.
+The second clear after the loss of both copies is not mended. It is known only by reading: one try in the simulator did not show it.
 
 **Test.** `tests/sim/audited_clear_test.cc`.
 

@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from border_network import Network, vpn
 from scripted_router import vpn_update
 from world import eventually
