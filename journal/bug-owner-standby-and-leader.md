@@ -14,6 +14,8 @@ the switches from them. That buys 1.4 s in all, which an election can outlast. T
 **Fix.** The gate repeats those packets only while its lease lasts, so no other gate has started. But it raises their multiplier, so that the routers wait 3 s (`src/io/handover/bfd_grace.h`).
 The next owner's first packet restores the detection time.
 
+The real case also failed whenever the lost controller was the first, in 0.2.0 too. Its nodes share a namespace, where etcd's connections came from the first address, so the other two lost each other as well.
+
 **Test.** `tests/sim/slow_failover_test.cc`: `OwnerAndStandbyLost`; `tests/interop/test_owner_standby_and_leader.py`.
 
 **Cost.** If no leader comes, routers notice the loss of owner and standby after up to 3.4 s, whatever their BFD. From the lease's end until the new term, packets wait at the gate, and are lost after a second.

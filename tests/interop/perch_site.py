@@ -46,6 +46,10 @@ class Site:
         return [self.addresses[name] for name in self.names("io")]
 
     def start(self, name):
+        if name.startswith("controller") and name != "controller-0":
+            # Or etcd's sockets, which are not bound, would come from the first one's address, and be lost with it.
+            own = self.addresses[name]
+            self.world.run(f"ip route change local {own} dev underlay src {own} table local", check=False)
         role = name.split("-")[0]
         self.processes[name] = self.machines.get(name, self.world).start(
             self._prefix + name, f"{self.perchd} {role} --config {self.world.folder}/{self.folder}/{name}/node.yaml")
