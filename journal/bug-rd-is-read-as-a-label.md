@@ -1,16 +1,18 @@
-# A PE that clears the bottom-of-stack bit lost its routes if their RD looked like a label
+# A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label
 
-Bug KN23. Fixed. Effect: routing.
+Bug KN23, ZA1. Limit. Effect: routing.
 
 **Found by** a reading of the project's own records, KN23.
 
 **How it showed.** A route with one label, without that bit, reached the customer's router with the RD `10.0.0.1:5`, and not with `11.0.0.1:5`.
 
-**Cause.** The RD's first three octets were [read as the end of a stack](bug-unusable-vpn-routes.md), though their three reserved bits were set.
+**Cause.** The octets of such a route are also exactly those of a route with two labels, another RD and a shorter prefix. So every reader must get one of the two wrong.
+[Perch reads the stack](bug-unusable-vpn-routes.md), which it filters with a reason. The other reading would give customers a prefix that nobody has announced, and only this sender breaks a rule (RFC 8277, 2.2).
 
-**Fix.** Only a label whose reserved bits are clear counts as a stack's end.
+**Tried.** Taking a label for a stack's end only if its reserved bits are clear. An independent test of that change, ZA1, sent a stack with one such bit, and the customer's router got `0.0.7.11/32`. It was undone.
 
-**Test.** `tests/bgp/unusable_routes_test.cc`: `IsUsedThoughItsRdLooksLikeALabel`.
+**Test.** `tests/bgp/unusable_routes_test.cc`: `CostsOnlyItselfIfItsRdLooksLikeALabel` and `TwoLabelsWithAReservedBit`.
 
-**Cost.** None. With an RD such as `17.0.0.1:5`, whose address begins with a multiple of 16 plus 1, then 0, then at most 2, the octets are exactly those of a sound stack of RFC 3107.
-No reader can tell the two apart. That route is still filtered as a stack, since its sender breaks RFC 8277, 2.2 and a stack's does not break RFC 3107.
+**Cost.** None.
+
+**What to do.** Give such a PE's VPNs an RD of the form `AS:NUMBER`, and look in `perch show routes` for routes that are filtered as stacks.

@@ -27,5 +27,5 @@ Both readings have a known RD only if a second label is below 48, and so looks l
 
 **Test.** `tests/bgp/unusable_routes_test.cc`, and `test_a_route_that_cannot_be_used_harms_no_other` in `tests/interop/test_other_pes.py`.
 
-**Cost.** Eight bytes in each UPDATE to a reflector. Unusable routes count toward `limits.routes`. A sender that clears the bit of its one label, against RFC 8277, loses routes whose RD [is exactly a label
-and the start of an RD](bug-rd-is-read-as-a-label.md). Its withdrawals of those are misread too, unless they have the bit or a usual filler. An egress endpoint other than the next hop is refused, not followed.
+**Cost.** Eight bytes in each UPDATE to a reflector. Unusable routes count toward `limits.routes`. A sender that clears the bit of its one label, against RFC 8277, loses routes whose RD looks like a label
+and an RD, such as `11.0.0.1:5`. Its withdrawals of those are misread too, unless they have the bit or a usual filler. An egress endpoint other than the next hop is refused, not followed.

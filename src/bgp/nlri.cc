@@ -10,8 +10,7 @@ constexpr int kVpnTagBits = kVpnTagBytes * 8;
 constexpr int kLabelBytes = 3;
 constexpr int kLabelBits = kLabelBytes * 8;
 constexpr int kRdBits = kVpnTagBits - kLabelBits;
-constexpr uint32_t kReservedAndBottomBits = 0xf;  // senders clear the reserved ones (RFC 8277, 2.3)
-constexpr uint16_t kLastRdType = 2;               // RFC 4364, 4.2
+constexpr uint16_t kLastRdType = 2;  // RFC 4364, 4.2
 
 uint32_t read_label_field(Reader& in) {
   const uint32_t high = in.u16();
@@ -24,15 +23,14 @@ bool is_filler(uint32_t field) { return field == 0x800000 || field == 0; }
 // How many labels an NLRI of `bits` has; zero if no number fits. By RFC 8277, 2.2 it has one, whose
 // bottom-of-stack bit may be clear. But reflectors also pass on the stacks of RFC 3107, which only that bit
 // ends. So of the readings that leave a valid prefix length, we prefer one whose RD has a known type, then
-// one that ends as a stack does, and then the shortest. See journal/bug-unusable-vpn-routes.md.
+// one that ends at the bit, and then the shortest. See journal/bug-unusable-vpn-routes.md.
 int count_labels(Reader in, int bits, Family family, NlriList::Use use) {
   int best = 0;
   std::pair<bool, bool> best_rank;
   for (int labels = 1; labels * kLabelBits + kRdBits <= bits; ++labels) {
     const uint32_t field = read_label_field(in);
     const bool is_bottom = (field & 1) != 0;
-    const bool ends_well = labels == 1 ? is_bottom : (field & kReservedAndBottomBits) == 1;
-    const bool is_last = ends_well || (use == NlriList::Use::withdrawal && is_filler(field));
+    const bool is_last = is_bottom || (use == NlriList::Use::withdrawal && is_filler(field));
     const std::pair rank(Reader(in).u16() <= kLastRdType, is_last);
     const bool fits = bits - labels * kLabelBits - kRdBits <= address_bits(family);
     if (fits && (best == 0 || rank > best_rank)) {

@@ -59,6 +59,7 @@ std::vector<Offer> offers() {
       {.name = "AnRdThatLooksLikeALabel", .rd = "0001 0b000001 0005"},
       {.name = "TwoLabels", .reason = "stack", .labels = "000640 000c81"},
       {.name = "TwoLabelsThatLookLikeAnRd", .reason = "stack", .labels = "000640 000111"},
+      {.name = "TwoLabelsWithAReservedBit", .reason = "stack", .labels = "000640 00011b"},
       {.name = "ThreeLabels", .reason = "stack", .labels = "000640 000110 000c81"},
       {.name = "StackUnderExplicitNull", .reason = "stack", .labels = "000000 000c81"},
       {.name = "ExplicitNull", .reason = "label, 0, is reserved", .labels = "000001"},
@@ -139,18 +140,18 @@ TEST_P(VpnRoute, WinsOnlyIfItIsUsableAndCanBeWithdrawn) {
 INSTANTIATE_TEST_SUITE_P(With, VpnRoute, ::testing::ValuesIn(offers()),
                          [](const auto& each) { return each.param.name; });
 
-TEST(VpnRouteWithoutTheBottomBit, IsUsedThoughItsRdLooksLikeALabel) {
-  for (const std::string rd :
-       {"0001 0a000001 0005", "0001 0b000001 0005", "0001 cb000101 0005", "0000 fd00 00000005"}) {
-    Sim sim;
-    sim.start();
-    sim.reflector(0).send(announcement({.labels = "000640", .rd = rd}, prefix("20.0.2.0/24")));
-    sim.settle();
-    EXPECT_TRUE(sim.ce(0).routes.contains(prefix("20.0.2.0/24"))) << "lost with the RD " << rd;
-    sim.reflector(0).send(withdrawal("000640" + rd, prefix("20.0.2.0/24")));
-    sim.settle();
-    EXPECT_FALSE(sim.ce(0).routes.contains(prefix("20.0.2.0/24"))) << "kept with the RD " << rd;
-  }
+TEST(VpnRouteWithoutTheBottomBit, CostsOnlyItselfIfItsRdLooksLikeALabel) {
+  Sim sim;
+  sim.start();
+  const size_t before = sim.ce(0).routes.size();
+  sim.reflector(0).send(
+      announcement({.labels = "000640", .rd = "0001 0b000001 0005"}, prefix("20.0.2.0/24")));
+  sim.reflector(0).send(
+      announcement({.labels = "000640", .rd = "0001 0a000001 0005"}, prefix("20.0.3.0/24")));
+  sim.settle();
+  EXPECT_EQ(sim.ce(0).routes.size(), before + 1);
+  EXPECT_TRUE(sim.ce(0).routes.contains(prefix("20.0.3.0/24")));
+  EXPECT_EQ(sim.reflector(0).last_notification(), "");
 }
 
 TEST(VpnRouteBeyondTheCoreSubnet, IsUsedOnlyWhileTheSiteHasAGateway) {
