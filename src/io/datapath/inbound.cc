@@ -117,6 +117,13 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
              : policer.admit_other(now, customer.attachment, circuit, size);
 }
 
+// From a gate that may have had it too briefly for the switches to follow.
+bool is_coming_back(const Customer& customer) {
+  return customer.steering == ownership::Steering::Kind::closed &&
+         customer.state != Customer::State::dropped &&
+         customer.gate.state() == ownership::GateFsm::State::left;
+}
+
 }  // namespace
 
 void Inbound::on_datagram(Time now, const Datagram& datagram) {
@@ -234,6 +241,9 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
     return dispatcher_.steer(now, customer, circuit, *plane, frame);
   if (!customer.is_gate() && !customer.goes_by_table && !is_multicast(frame)) [[unlikely]]
     strays_.note(frame.port, customer.attachment.mac());
+  if (is_coming_back(customer) && !is_multicast(frame) &&
+      !flooding_.floods(now, frame.port, customer.attachment.mac())) [[unlikely]]
+    return dispatcher_.hold(now, customer, frame);
   // A flooded copy reaches the gate by itself, and counts only there. But an EVPN leaf floods only to
   // the nodes whose routes it has had.
   if (customer.steering == Kind::closed ||
