@@ -37,6 +37,19 @@ TEST_F(DeadLink, OfTheGateAloneMovesTheCustomerWithinThreeSeconds) {
   }
 }
 
+TEST_F(DeadLink, MovesNobodyToALossyStandby) {
+  const std::string first = gate();
+  const Ipv4Address at_gate = machine(first).address();
+  const Ipv4Address at_standby = holder_of("standby").address();
+  const Time dies_at = timeline.now() + 15s;
+  underlay.set_filter([=, this](Ipv4Address from, const Datagram& datagram) {
+    if (datagram.peer.address != switch_address(lab::SwitchRole::customers)) return false;
+    if (from == at_standby) return random.chance(0.08);
+    return from == at_gate && datagram.flow_port == 6 && timeline.now() >= dies_at;
+  });
+  for (int look = 0; look < 400; ++look, timeline.run_for(200ms)) ASSERT_EQ(gate(), first) << look;
+}
+
 TEST_F(DeadLink, ThatAllNodesShareMovesNobody) {
   const std::string first = gate();
   kill_port(6);

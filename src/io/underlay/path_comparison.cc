@@ -44,7 +44,8 @@ void PathComparison::on_record(Time now, node::Link& from, const wire::Record& r
   const Ipv4Address its_switch = record.header.port.via;
   Reader in(record.payload);
   if (record.header.kind == wire::RecordKind::path_answer) {
-    const Answer answer{static_cast<int32_t>(in.u32()), record.header.customer, now};
+    const Answer answer{static_cast<int32_t>(in.u32()), record.header.customer, now,
+                        !in.empty() && in.u8() != 0};
     const auto contest = contests_.find(its_switch);
     if (!in.ok() || contest == contests_.end() || !contest->second.is_on) return;
     const auto standby = contest->second.standbys.find(from.incarnation());
@@ -80,8 +81,9 @@ void PathComparison::answer_gates(Time now) {
     if (path->heard_at() <= question.first_at) return false;
     const CustomerId witness = path->findings().sole_witness.value_or(ProbeTarget{}).customer;
     const wire::RecordHeader header{wire::RecordKind::path_answer, witness, {}, {{}, key.first}};
-    Writer(fabric_.add(*fabric_.watch(question.gate), header, sizeof(uint32_t)))
-        .u32(static_cast<uint32_t>(path->count().lost));
+    Writer out(fabric_.add(*fabric_.watch(question.gate), header, sizeof(uint32_t) + 1));
+    out.u32(static_cast<uint32_t>(path->count().lost));
+    out.u8(path->findings().grade == node::Grade::clean && paths_.mtus() == wire::SwitchMtus{} ? 1 : 0);
     return true;
   });
 }
@@ -154,8 +156,9 @@ void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
   const auto sound_rounds = static_cast<size_t>(
       std::ranges::find_if(standby.rounds, [](const Round& each) { return each.standby_lost > 0; }) -
       standby.rounds.begin());
-  const bool has_all_links = own.ports().dead() != 0 && sound_rounds >= kRoundsOfAllPorts;
-  const bool may_have_all_links = own.ports().dead() != 0 && sound_rounds == standby.rounds.size();
+  const bool may_win_by_links = own.ports().dead() != 0 && standby.last.value().is_flawless;
+  const bool has_all_links = may_win_by_links && sound_rounds >= kRoundsOfAllPorts;
+  const bool may_have_all_links = may_win_by_links && sound_rounds == standby.rounds.size();
   standby.is_ahead = evidence > 0 || has_all_links || may_have_all_links;
   standby.has_won =
       has_all_links || (evidence >= kConclusive && !has_mended && own.is_loss_widespread(now, kLatestProbes));

@@ -53,6 +53,7 @@ class PathComparison {
     int64_t lost = 0;  // see SwitchPath::count()
     CustomerId sole_witness{};
     Time arrived_at{};
+    bool is_flawless = false;  // that path is clean, and none of its paths is narrow
   };
 
   struct Standby {
