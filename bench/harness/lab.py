@@ -13,6 +13,7 @@ from .run import BIN, ROOT, Invalid
 def scenario(run, name):
     """A file of scenarios/ that has one step. In a brief run there is less calm before the step and after."""
     document = yaml.safe_load((ROOT / "scenarios" / f"{name}.yaml").read_text())
+    document["fleet"]["backbone"] = "direct"  # as in every published figure
     if run.brief:
         document["steps"][0]["at_s"], document["run_s"] = 2, 10
         document.get("expect_at_least", {}).pop("config_acked", None)

@@ -90,8 +90,10 @@ bool Recorder::count_incident(Kind kind, CustomerIndex customer, Time at, uint64
   }
   note_even_if_flooding(customer, at, add);
   const auto seconds = static_cast<uint32_t>(since_zero(at) / 1s) + 1;
-  const uint32_t limit =
-      kind == Kind::session_reset ? plan_.customer(customer).peers() * seconds : kIncidentsKept;
+  uint32_t limit = kIncidentsKept;
+  // The verdict needs the time of each of these.
+  if (kind == Kind::session_reset) limit = plan_.customer(customer).peers() * seconds;
+  if (kind == Kind::late_frame) limit = kIncidentsKept * seconds;
   uint32_t& kept = entry(customer).incidents_kept[kind];
   if (kept >= limit) return false;
   ++kept;

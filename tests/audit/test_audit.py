@@ -16,6 +16,7 @@ from .checker.verdict import Verdict
 from .doctor import Doctor
 
 pytestmark = pytest.mark.alone
+both_backbones = pytest.mark.parametrize("backbone", [[], ["--direct"]], ids=["borders", "direct"])
 FRR_LOST_ROUTES = r"of crashes [^:]*: reflector-frr had closed a new session and lost [^\n]*kill_forwarders"
 
 
@@ -29,8 +30,9 @@ def audit(*arguments):
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-def test_a_controller_goes_on_after_its_clock_is_set_back():
-    audit("--minutes", "0.05", "--only", "clock_set_back")
+@both_backbones
+def test_a_controller_goes_on_after_its_clock_is_set_back(backbone):
+    audit(*backbone, "--minutes", "0.05", "--only", "clock_set_back")
 
 
 @pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}")
@@ -57,7 +59,7 @@ def missed(folder, doctorings):
 
 
 @pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
-@pytest.mark.parametrize("backbone", [[], ["--direct"]], ids=["borders", "direct"])
+@both_backbones
 def test_every_check_fails_on_a_doctored_record(tmp_path, backbone):
     folder = guests_folder = tmp_path / "all"
     done = play(*backbone, "--minutes", "0.6", "--keep", folder)
