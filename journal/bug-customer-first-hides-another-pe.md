@@ -12,4 +12,4 @@ Bug YD2. Fixed. Effect: routing.
 
 **Test.** `Sites.ACustomerWhoseRoutesHideAllOfAStrangersLeavesTheirRd` and `tests/interop/test_customer_first_hides_another_pe.py`.
 
-**Cost.** Two UPDATEs for each hidden record of up to 64 prefixes, only to a client that shares an RD.
+**Cost.** Two UPDATEs for each hidden record of up to 64 prefixes, only to a client that shares an RD. [A customer of another site](bug-other-sites-customer-hides-another-pe.md) is not told.

@@ -1,0 +1,31 @@
+"""A florist in fra has the RD of another vendor's PE in ams, and the better route to a prefix that both have."""
+
+import time
+from contextlib import closing
+
+import pytest
+from backbone import REFLECTOR
+from border_network import Network, site_peers, vpn
+from scripted_router import vpn_update
+
+PE, SERVERS = "100.64.0.5", "10.1.0.0/16"
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("rd", ["64500:7", "64500:8"], ids=["same_rd", "control_other_rd"])
+@pytest.mark.known_bug("ZA3", "branch.router.prefixes")
+def test_the_bank_gets_its_head_offices_route(world, rd):
+    with closing(Network(world, ("ams", "fra"))) as net:
+        net.borders["ams"]["peers"] = site_peers("fra") + [{"address": REFLECTOR}]
+        net.borders["fra"]["peers"] = site_peers("ams")
+        branch = net.add("branch", tenant="bank", vpn=vpn(1, external=True))
+        net.add("shop", tenant="florist", vpn=vpn(2))  # so the florist's route comes to ams
+        florist = net.add("florist", SERVERS, site="fra", tenant="florist", vpn=vpn(2))
+        florist.config["identity"]["rd"] = rd
+        net.apply()
+        net.start_bird(PE)
+        net.wait_until_healthy()
+        time.sleep(3)
+        net.add_pe(PE, dial=REFLECTOR).offer(SERVERS, vpn_update([SERVERS], 7, [1], PE, preference=90))
+        time.sleep(20)
+        assert branch.router.prefixes() == {SERVERS}, net.problems()
