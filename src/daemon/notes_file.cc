@@ -42,7 +42,7 @@ class NotesFile final : public node::Notebook {
       lock.unlock();
       const Result<> written = overwrite_start_of_file(file_, absl::Base64Escape(notes) + "\n");
       if (!std::exchange(has_failed, !written) && !written)
-        spdlog::warn("event=notes_not_saved cause=\"{}\"", written.error().message);
+        spdlog::warn("event=notes_not_saved cause={:?}", written.error().message);
       if (!written && !pause(stop, kRetryInterval)) return;
       lock.lock();
       if (written && unwritten_ == notes) unwritten_.reset();
