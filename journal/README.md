@@ -138,10 +138,11 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [operator-commands](operator-commands.md) | A clear is a numbered input of the sandbox's journal, which the leader offers to each owner in turn. Disabling a peer or a circuit is a revision of the config that an operator may make. |
 | [patching-by-rack](patching-by-rack.md) | `perch patch --by rack` takes every role of a rack in one wave, after asking whether the rest could lose another. It waits out failures that it cannot have caused, and goes on past resets that routers chose. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
+| [recorded-incidents](recorded-incidents.md) | The leader records each harm to a customer when it learns of it, and stores incidents and events before it shows them. |
 | [releases](releases.md) | A site has one format, which the leader chooses from what its nodes speak. |
 | [revisions](revisions.md) | A revision keeps what it replaced, and conflicts are judged customer by customer. |
 | [seeing](seeing.md) | Traces run the real forwarder, captures are taken at the gate, and pages are made in slices. |
-| [session-history](session-history.md) | Each sandbox keeps the history of its own sessions as journalled state, and tells the leader a short digest of it again whenever either changes. Only the leader's own events go to etcd. |
+| [session-history](session-history.md) | Each sandbox keeps the history of its own sessions as journalled state, and tells the leader a short digest of it again whenever either changes. |
 | [shared-config](shared-config.md) | Policies, prefix lists, ACLs and neighbour templates are stored once, in the site's record, and the leader copies into each customer's config what that one uses as it sends it. |
 | [shares-of-circuits](shares-of-circuits.md) | Each circuit is guaranteed a part of the control rate, and borrows the rest; neighbours have a dynamic threshold. |
 | [the-leader-doubts-itself](the-leader-doubts-itself.md) | The leader's lateness is no node's silence, and only a term's members can make it overdue. |
@@ -187,6 +188,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | entry | summary |
 | --- | --- |
 | [admitted-failures](admitted-failures.md) | At 9a66ff08 the project's own records admitted 83 ways in which Perch fails, most of them in the costs of fixed bugs or in accounts of runs. This says which bug has each, what did not repeat, and what was not tried. |
+| [allowances-against-the-promises](allowances-against-the-promises.md) | The allowances that the lab, the audit and the tests gained after a1e777d were held against the promises of 9a66ff08, by a reviewer who wrote none of them. So were the manual's guarantees since. |
 | [audit-of-the-second-release](audit-of-the-second-release.md) | What the audit was taught for gates' tables, borders, EVPN, two builds and racks, and every run of it. |
 | [audit-runs](audit-runs.md) | Every run of the audit up to release 0.1.0, what each found and missed, and the reviews of changed tests. |
 | [benchmarks-of-release-0-2](benchmarks-of-release-0-2.md) | A drain takes 0.58 of release 0.1.0's time and 0.42 of the baseline's. Passing a table, a cold start and an idle sandbox all cost more than before. |
@@ -230,6 +232,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | C3 | [An owner's stolen key could send packets under another customer's label](bug-owner-sends-any-label.md) | fixed |
 | CR8 | [A held route target passed to its customer's next tenant](bug-held-target-passes-to-the-new-tenant.md) | fixed |
 | CT6 | [A packet from the Internet put a DHCP offer on a private LAN](bug-dhcp-reply-from-the-internet.md) | fixed |
+| DU7 | [A power hook that said `off`, and later more, fenced a node](bug-power-hook-is-read-in-part.md) | fixed |
 | F15 | [Whoever reached a sandbox's core address could send into its VPN](bug-tunnels-from-anybody.md) | fixed |
 | G1 | [One customer's packets reached the heir of another's address and label](bug-heir-of-an-address.md) | fixed |
 | G348 | [Private addresses and the core subnet were accepted as public prefixes](bug-private-prefix-accepted-as-public.md) | fixed |
@@ -252,9 +255,11 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K2, Q4 | [A restore gave two owners to a customer whose nodes were cut off](bug-restore-makes-two-owners.md) | fixed |
 | K8 | [Two sites without a number gave different customers the same route target and RD](bug-unnumbered-sites.md) | fixed |
 | KN34 | [By default, a customer could send tunnels to another site's sandboxes](bug-tunnels-to-another-site.md) | fixed |
-| KN35 | [A restore gives a customer two owners, if its gate is newer than the backup and cut off](bug-restore-misses-a-new-gate.md) | open |
-| KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | open |
-| KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | open |
+| KN35 | [A restore gives a customer two owners, if its gate is newer than the backup and cut off](bug-restore-misses-a-new-gate.md) | fixed |
+| KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | fixed |
+| KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
+| KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | open |
+| KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
@@ -279,8 +284,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A54 | [A sole survivor that had run alone made a working majority erase its disks](bug-lone-survivor-erases-a-quorum.md) | fixed |
 | A72 | [A cluster that was founded while no disk was mounted erased each good disk that came back](bug-blank-cluster-erases-good-disks.md) | fixed |
 | AP3 | [The return of an outvoted controller gave the site two leaders](bug-two-leaders-after-an-old-disk.md) | fixed |
-| AP4 | [A write that an old disk has outvoted is deleted, though the nodes still run it](bug-nodes-expose-the-old-disk.md) | open |
+| AP4 | [A write that an old disk has outvoted is deleted, though the nodes still run it](bug-nodes-expose-the-old-disk.md) | fixed |
 | AP5 | [A plain apply to a site that awaited its restore deleted the running customers](bug-apply-before-the-restore.md) | fixed |
+| DU5 | [YAML tags, and all that followed `---`, were passed over in silence](bug-second-yaml-document-is-ignored.md) | fixed |
 | F11 | [After a join that was given up, a change was acknowledged on one disk of three](bug-ghost-voter.md) | fixed |
 | F12 | [An etcd of the wrong version made its controller erase a good disk](bug-wrong-etcd-erases-a-disk.md) | fixed |
 | F12c | [A restore that was never confirmed was not rolled back](bug-unconfirmed-restore-stays.md) | fixed |
@@ -343,6 +349,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A22 | [A customer's token could read the name of another customer](bug-customer-told-of-another.md) | fixed |
 | A24 | [A host's key could speak as a process whose link was on trial, and have it taken for gone](bug-impostor-of-a-process-on-trial.md) | fixed |
 | C2 | [A shadow's stolen key could claim a promotion while its gate could not deny it](bug-shadow-claims-a-promotion.md) | fixed |
+| DU3 | [A revocation list that root had copied was ignored, and kept the node from starting](bug-copied-revocation-list-is-unreadable.md) | fixed |
 | E1 | [With no key, a few handshakes a second at etcd's ports could cost the site its leader](bug-costly-handshakes-at-etcd.md) | fixed |
 | E2 | [A revoked controller stayed in etcd if it had changed its member's URLs beforehand](bug-thief-changes-its-urls.md) | fixed |
 | E3 | [A revoked token could keep a patch's claim for ever](bug-revoked-token-keeps-claim.md) | fixed |
@@ -350,12 +357,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G3, M4 | [A restore or a sole survivor revived revoked tokens](bug-revoked-token-after-lost-writes.md) | fixed |
 | G12 | [A copy with a prefix longer than 128 wrote past an array on the receiving host's stack](bug-copy-with-long-prefix.md) | fixed |
 | GD8 | [The shipped audit log had a revocation that was never stored](bug-audit-line-before-commit.md) | fixed |
-| GD9 | [One client with a stale token hides a revoked token's attempts from the audit log, and a revoked token is never named](bug-denials-are-hidden.md) | open |
+| GD9 | [One client with a stale token hides a revoked token's attempts from the audit log, and a revoked token is never named](bug-denials-are-hidden.md) | fixed |
 | GD10 | [Refused requests pushed every change out of `perch audit`](bug-refusals-empty-the-audit-log.md) | fixed |
 | GD11 | [A patch's note could forge an audit record in the leader's log](bug-note-forges-an-audit-line.md) | fixed |
 | GD12 | [A provisioner could test guesses of the site's passwords unseen](bug-provisioner-guesses-passwords.md) | fixed |
-| GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](bug-one-token-takes-all-scrapes.md) | open |
-| KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](bug-first-token-on-new-machines.md) | open |
+| GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](bug-one-token-takes-all-scrapes.md) | fixed |
+| KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](bug-first-token-on-new-machines.md) | fixed |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](bug-power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](bug-etcd-misses-a-revocation.md) | fixed |
@@ -387,7 +394,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B15 | [A gate's move to a standby that had just failed with the owner kept the shadow from taking over](bug-move-to-a-lost-standby.md) | fixed |
 | B16 | [A partition that began one way left neither side able to serve](bug-one-way-cut-catches-a-pledge.md) | fixed |
 | B20 | [A customer that is being served is restarted when its dead owner and the dead target of a gate's move come back](bug-return-after-a-stalled-move.md) | fixed |
-| C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | limit |
+| C1 | [An owner, its standby and most controllers fail at once, and the shadow cannot take over](bug-owner-standby-and-controllers-lost.md) | open |
 | C4 | [A partition that forms in steps can lose a promotion vote, and then neither side serves](bug-partition-swallows-a-pledge.md) | limit |
 | C5 | [A gate that took no orders was replaced for no need, at the cost of the customer's shadow or standby](bug-idle-gate-relieved-at-a-cost.md) | fixed |
 | C6 | [A gate that cannot hear the leader is given a term that stops both sides of a partition](bug-deaf-gate-is-given-a-term.md) | fixed |
@@ -401,7 +408,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G434 | [Controllers with empty disks turned off EVPN and origin validation](bug-blank-leader-turns-off-evpn-and-rpki.md) | fixed |
 | G530 | [An I/O node can abort just as its last customer leaves](bug-io-node-aborts-after-its-last-customer.md) | fixed |
 | GD2 | [One partner's routes cut a shared service off from all other tenants](bug-partners-routes-cut-a-shared-service.md) | fixed |
-| GD2b | [A partner that fills a shared service's table can have the service's own router closed](bug-partner-fills-a-services-table.md) | open |
+| GD2b | [A partner that fills a shared service's table can have the service's own router closed](bug-partner-fills-a-services-table.md) | fixed |
 | GT1 | [After a power cut from which one host did not return, its customers stayed down](bug-restarted-gate-waits-for-itself.md) | fixed |
 | GT6 | [A customer that was configured while its gate was full stays on its host after the room is freed, and the status still says "no room"](bug-no-table-after-room-is-freed.md) | fixed |
 | H4 | [Customers stay on a gate that has lost their switch, though a drained I/O node reaches it](bug-drained-gate-not-used.md) | fixed |
@@ -414,9 +421,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K4 | [After a promotion the standby could not take over](bug-standby-useless-after-promotion.md) | fixed |
 | K5, M7 | [One customer hid a lost uplink from all, and two took all gates](bug-probe-answers-move-gates.md) | fixed |
 | KN24 | [Behind EVPN, a new customer with a deleted one's MAC address is dark while a lost gate's routes linger](bug-evpn-reused-mac-after-a-crash.md) | fixed |
+| KN86 | [A partition inside a handover stops a customer, though both sides still reach the core](bug-no-signals-over-the-core.md) | open |
 | KN89 | [A gate with no host stops forwarding if it also lacks its standby or a leader](bug-gate-with-no-host-needs-standby-and-leader.md) | open |
 | L6 | [After a gate and an owner had restarted, the customer waited another 825 ms for nothing](bug-wait-for-a-gate-that-is-gone.md) | fixed |
-| M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | limit |
+| M9 | [A customer that crashes two hosts resets innocent ones](bug-crashes-reset-innocents.md) | open |
 | M19 | [A lost uplink reset BFD timers of which `perch apply` does not warn](bug-uplink-resets-unwarned-bfd.md) | fixed |
 | N12, Q7 | [One cut link to the leader stops config and repairs for that node's customers](bug-one-cut-link-to-leader.md) | fixed |
 | O2 | [A standby that cannot reach the controllers blocks its customers' moves and new shadows](bug-standby-without-leader.md) | fixed |
@@ -435,7 +443,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Q2 | [A gate and its owner crash together, and the customer is down until somebody fences them](bug-gate-and-host-lost.md) | limit |
 | Q5 | [With owner and shadow lost together, packets were dropped while the replacement rebuilt](bug-no-copy-drops-packets.md) | fixed |
 | Q9, L4 | [Two hosts that stall for 2 s lose all their shared customers' sessions](bug-two-hosts-stall.md) | fixed |
-| RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](bug-owner-standby-and-leader.md) | open |
+| RC11 | [Owner, standby and only the leader are lost or cut off, and BFD at 3 x 300 ms resets the sessions](bug-owner-standby-and-leader.md) | fixed |
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](bug-no-owner-and-no-withdrawal.md) | open |
 | RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
@@ -444,9 +452,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
 | XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |
 | XF1, XF3 | [A shared service discarded a small partner's routes, or closed its only useful session](bug-small-partner-pays-for-a-leak.md) | fixed |
-| YE1 | [Behind EVPN, a circuit stays dark after a mended loop at a leaf that is not among its `switches`](bug-conflict-at-an-unlisted-leaf.md) | open |
-| YE2 | [Once a gate has outbid an EVPN route, a failover to an I/O node of 0.2.0 leaves the customer dark](bug-old-standby-after-an-outbid.md) | open |
-| YE3 | [A new customer with a deleted one's MAC address is dark after a gate's loss, if the fabric sends I/O nodes none of each other's routes](bug-reused-mac-without-reflection.md) | open |
+| YE1 | [Behind EVPN, a circuit stays dark after a mended loop at a leaf that is not among its `switches`](bug-conflict-at-an-unlisted-leaf.md) | fixed |
+| YE2 | [Once a gate has outbid an EVPN route, a failover to an I/O node of 0.2.0 leaves the customer dark](bug-old-standby-after-an-outbid.md) | fixed |
+| YE3 | [A new customer with a deleted one's MAC address is dark after a gate's loss, if the fabric sends I/O nodes none of each other's routes](bug-reused-mac-without-reflection.md) | fixed |
 | Z24 | [A repair waited 96 s for a member that was short of CPU, although the other was dead](bug-slow-member-delays-repair.md) | fixed |
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
@@ -521,9 +529,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | CT17 | [An I/O node reset its EVPN sessions when the fabric sent over 100 messages a second](bug-evpn-updates-count-as-handshakes.md) | fixed |
 | CT18 | [One customer's router lowers the MTU of another customer's circuit, on an underlay that is wide enough](bug-one-router-narrows-another-customer.md) | fixed |
 | CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | fixed |
-| DL1 | [A live route can go missing if border A of one site and a border of the other are lost together](bug-crossed-losses-of-borders.md) | open |
+| DL1 | [A live route could go missing as borders of two sites returned from one fault](bug-crossed-losses-of-borders.md) | fixed |
 | DL2 | [A PE's fresh routes are filtered 112 s after its restart, if the borders have restarted since](bug-restarted-pes-fresh-routes-are-filtered.md) | fixed |
+| DL3 | [Another site loses an office's routes, if that office is away for 25 s and a border A is lost too](bug-absent-office-and-lost-border-a.md) | open |
 | DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | fixed |
+| EX1 | [With no leader, restarted sandboxes send the reflectors more than `recovery_updates_per_s`](bug-leaderless-hosts-exceed-the-budget.md) | open |
+| EX2 | [Behind borders, a recovery's withdrawals reach the reflectors at any rate](bug-borders-withdrawals-exceed-the-budget.md) | open |
+| EX3 | [When a large customer is lost for good, a reflector on a slow link loses the other customers' routes too](bug-slow-reflector-loses-live-routes.md) | open |
+| EX4 | [A border's peer that names very many targets is sent routes that it did not ask for](bug-many-memberships-get-every-route.md) | open |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
 | F3 | [When one of two switches died, sessions were reset although the router was heard through the other](bug-second-switch.md) | fixed |
@@ -551,17 +564,16 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | FW5 | [Splitting a static route sent packets by the default route for a moment](bug-split-static-route-leaks.md) | fixed |
 | FW6 | [The gate's strict uRPF dropped an anycast address beyond its 64th circuit](bug-anycast-on-many-circuits.md) | fixed |
 | FW7 | [An ACL that permits UDP dropped later IPv6 fragments behind another header](bug-later-fragment-behind-a-header.md) | fixed |
-| G301 | [Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails](bug-new-gate-lacks-waiting-packets.md) | open |
+| G301 | [Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails](bug-new-gate-lacks-waiting-packets.md) | fixed |
 | G302 | [Sessions that had just opened were reset when both hosts stalled for two seconds](bug-stalled-hosts-of-new-sessions.md) | fixed |
 | G304 | [After the loss of both hosts, a few packets took a route that the peers had seen withdrawn](bug-gate-sweeps-after-the-peers.md) | fixed |
-| G310 | [Where hosts forward, packets are lost when owner and shadow fail together](bug-hosts-lost-without-a-table.md) | limit |
+| G310 | [Where hosts forward, packets are lost when owner and shadow fail together](bug-hosts-lost-without-a-table.md) | open |
 | G349 | [A blackhole route with NO_EXPORT never reached the upstream router](bug-blackhole-stops-at-the-gateway.md) | fixed |
 | G351 | [A hand-written RD that a stranger has too hides routes at FRR and GoBGP](bug-shared-rd-hides-routes-at-frr-and-gobgp.md) | fixed |
 | G361 | [Routes were withdrawn because Perch's own limit dropped their next hops' ARP replies](bug-policed-replies-kill-next-hops.md) | fixed |
 | G383 | [With no host left, traffic stopped after half a minute, though the gate had the routes](bug-no-host-answers-arp.md) | fixed |
 | G395 | [A border's peer that is shut down keeps the site's routes if it has BFD](bug-shut-down-peer-keeps-routes.md) | fixed |
 | G397 | [A drained Internet gateway got traffic from a sandbox that started afterwards](bug-drained-gateway-gets-traffic-again.md) | fixed |
-| G413 | [A gate whose process stalls for over 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | limit |
 | G420 | [A sandbox passed on packets from a PE whose routes it had all filtered, and its gate did not](bug-filtered-routes-allow-transit.md) | fixed |
 | G430 | [A static route whose BFD is down is used for 5 s after a double crash](bug-failed-static-route-returns-after-a-crash.md) | fixed |
 | G431 | [A multihop router behind a disabled circuit was neither told nor listed](bug-multihop-peer-of-a-disabled-circuit.md) | fixed |
@@ -572,9 +584,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G511 | [Behind borders, a new customer was sent older states of its routes](bug-lab-changes-a-route-that-is-still-arriving.md) | fixed |
 | G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
 | G602 | [A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own](bug-half-drained-gateway-keeps-its-specifics.md) | fixed |
+| G605 | [Packets were lost for 0.3 ms when a gate that had stalled in a move woke](bug-returning-gate-drops-frames.md) | fixed |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
-| GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | open |
+| GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
 | GD19 | [A static route stays in use with its BFD down, after `bfd` is taken off and put back](bug-static-bfd-verdict-outlives-its-session.md) | fixed |
 | GD21 | [A packet that waited for ARP keeps an EF mark that its circuit has not bought](bug-waiting-packet-keeps-its-mark.md) | fixed |
 | GT2, GT3, CT15, CT21 | [A replacement never learned of the stations that its gate was forwarding to](bug-replacement-lacks-the-gates-neighbours.md) | fixed |
@@ -590,17 +603,20 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
 | KN13 | [Routes that only one border had go at once when it restarts](bug-lost-borders-own-routes-go-at-once.md) | fixed |
-| KN20 | [While a customer has no host, packets over a circuit's MTU are lost](bug-large-packets-need-a-host.md) | open |
+| KN20 | [While a customer has no host, packets over a circuit's MTU are lost](bug-large-packets-need-a-host.md) | fixed |
+| KN21 | [Behind a border that is a quarter full, a new customer lacks its VPN's routes for up to a minute](bug-new-customer-waits-for-a-refresh.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
-| KN23 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | open |
+| KN23, ZA1 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | limit |
 | KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
 | KN29a | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
-| KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | open |
-| KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | open |
-| KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | open |
+| KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | fixed |
+| KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | fixed |
+| KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | fixed |
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
-| KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | open |
+| KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | fixed |
+| KN77b | [A failover to a standby that has missed a new circuit resets that circuit's sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
+| KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | open |
 | KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
@@ -611,6 +627,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LD5 | [With borders, `recovery_updates_per_s` causes the flood that it is meant to prevent, and does not bound it](bug-pacing-floods-the-reflectors.md) | fixed |
 | LD7, RC8 | [The slower border brought back routes that had been replaced or withdrawn](bug-route-goes-back-in-time.md) | fixed |
 | LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | fixed |
+| LD9b | [A replaced gate that wakes from a pause can send a large late batch, and its customer then loses packets](bug-late-batch-costs-packets.md) | open |
+| LK1, ZA2 | [One member of a gate's bond that was dead both ways reset a protected customer's sessions](bug-link-dead-both-ways.md) | fixed |
+| LK1b | [One dead member of a gate's wide bond can reset sessions with BFD at 3 x 300 ms](bug-dead-link-outruns-bfd.md) | open |
+| LK2 | [One narrow link among several lost a share of the long packets for good, while the site was `healthy`](bug-one-narrow-link-of-four.md) | fixed |
+| LK4 | [An owner that woke from a long pause announced dead routes again](bug-pause-brings-back-dead-routes.md) | fixed |
+| LK5 | [Parting two sites withdraws their live routes for a moment, though a shared reflector has them](bug-parting-sites-withdraws-routes.md) | open |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |
@@ -628,6 +650,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PC4 | [A stall of 3 s of a border's two hosts reset a session of every customer](bug-stall-resets-every-session-to-a-border.md) | fixed |
 | PD1 | [After the hosts restarted, an office without BGP was cut off from its VPN until the other office's router was back](bug-office-without-bgp-loses-last-routes.md) | fixed |
 | PD2 | [Packets that waited for ARP through a gate's move were delivered again, if the owner and then the new gate failed](bug-waiting-packet-leaves-twice.md) | fixed |
+| PE1 | [Turning RPKI on withdrew valid routes until the hosts had loaded the data](bug-first-cache-withdraws-valid-routes.md) | fixed |
+| PE3 | [The loss of gate and standby together reset sessions with the default BFD](bug-gate-and-standby-reset-bfd.md) | fixed |
+| PE3b | [The loss of gate and standby together resets sessions whose BFD is faster than 3 x 300 ms](bug-gate-and-standby-reset-fast-bfd.md) | open |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -649,10 +674,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | R40 | [A router with a minimum hold time refused every replacement for 80 s](bug-minimum-hold-time-refuses-a-replacement.md) | fixed |
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
-| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | limit |
+| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](bug-short-offer-outlasts-its-recovery.md) | fixed |
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
-| RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | open |
+| RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
 | RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | fixed |
@@ -666,7 +691,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | fixed |
 | RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | fixed |
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
-| ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | open |
+| ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -678,7 +703,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
-| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | limit |
+| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
 | XC1 | [In a recovery, a neighbour that was never up kept another router's LAN from its backup](bug-idle-neighbour-freezes-routes.md) | fixed |
 | XC2 | [In a recovery, a slow router's unused path held packets to a PE that had withdrawn the prefix](bug-slow-backup-freezes-a-backbone-route.md) | fixed |
 | XC3 | [A station whose MAC changed while the hosts were down stayed dark for up to 12 s more](bug-replacement-inherits-a-stale-mac.md) | fixed |
@@ -698,14 +723,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | YA1 | [A shadow of the last release refuses border B while a client has been lost for 25 s](bug-older-shadow-refuses-confined-routes.md) | fixed |
 | YA2 | [A customer with the RD of another vendor's PE hid that PE's route from another tenant](bug-shared-rd-hides-another-pes-route.md) | fixed |
 | YA3 | [With a low budget, a border held back a customer's routes minutes after it had recovered](bug-border-paces-for-ever.md) | fixed |
-| YA4 | [A dead site's routes stay for 77 s though BFD to it has failed](bug-dead-site-draws-traffic-despite-bfd.md) | open |
+| YA4 | [A dead site's routes stayed for 77 s though BFD to it had failed](bug-dead-site-draws-traffic-despite-bfd.md) | fixed |
 | YC1 | [A drain of the only gateway with IPv6 ended IPv6 for a customer with a default route of its own](bug-drain-ends-the-only-ipv6.md) | fixed |
 | YC2 | [A policy that accepts `unverified` by name filtered every route on a site without caches](bug-policy-that-accepts-unverified.md) | fixed |
 | YC3 | [Long packets from a drained gateway got no too-big message if the customer had a default route of its own](bug-no-too-big-by-a-drained-gateway.md) | fixed |
 | YC4 | [A gateway whose import policy removes all communities announced 192.0.0.8/32 upstream](bug-dummy-route-reaches-the-upstream.md) | fixed |
-| YD2 | [A customer with the RD of another vendor's PE hides that PE's route from another tenant, if its own is the better](bug-customer-first-hides-another-pe.md) | open |
+| YD2 | [A customer with the RD of another vendor's PE hid that PE's route from another tenant, if its own was the better](bug-customer-first-hides-another-pe.md) | fixed |
 | YF1 | [Disabling a circuit deprecated its hosts' IPv6 addresses, though a second router served the LAN](bug-other-routers-subnet-is-taken-back.md) | fixed |
-| YF2 | [After `bfd` is taken off a neighbour but not off its router, an outage of 5 s still resets the session once](bug-bfd-that-is-off-resets.md) | open |
+| YF2 | [After `bfd` is taken off a neighbour but not off its router, an outage of 5 s still resets the session once](bug-bfd-that-is-off-resets.md) | fixed |
 | YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](bug-rollback-after-bfd-is-taken-off.md) | open |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
@@ -713,6 +738,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z31 | [A stand-in sent no ICMP errors](bug-stand-in-sends-no-errors.md) | fixed |
 | Z37 | [A router that was removed together with its switch was not told](bug-removed-switch-says-nothing.md) | fixed |
 | Z72 | [A file from before the site was deleted brought it back](bug-stale-file-brings-the-site-back.md) | fixed |
+| ZA3 | [A customer in a joined site with the RD of another vendor's PE hides that PE's route from another tenant](bug-other-sites-customer-hides-another-pe.md) | open |
 
 ### The status, a counter or a command's answer is wrong
 
@@ -732,8 +758,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | B19 | [The status is refused for a second after the leader is lost](bug-status-refused-as-the-leader-goes.md) | fixed |
 | B43 | [BMP kept the routes of an import target that had been removed](bug-bmp-keeps-a-removed-target.md) | fixed |
 | B44 | [`perch show circuits` lacked the packets that a stand-in had handled](bug-stand-in-is-not-counted.md) | fixed |
-| BD18 | [`perch explain` and `show routes --advertised` give the wrong targets for a gateway, and leave out a public prefix's export](bug-internet-routes-are-shown-wrongly.md) | open |
-| BD19 | [Behind borders, another PE's route with two labels or an IPv6 next hop is listed nowhere](bug-unusable-routes-vanish-at-a-border.md) | open |
+| BD18 | [`perch explain` and `show routes --advertised` give the wrong targets for a gateway, and leave out a public prefix's export](bug-internet-routes-are-shown-wrongly.md) | fixed |
+| BD19 | [Behind borders, another PE's route with two labels or an IPv6 next hop is listed nowhere](bug-unusable-routes-vanish-at-a-border.md) | fixed |
 | BD20 | [An almost empty border that has every route is said to have dropped some, with advice to raise its memory](bug-border-is-said-to-lack-routes.md) | fixed |
 | CN4 | [`perch diff` showed BFD going off as it showed a return to its defaults](bug-diff-hides-bfd-going-off.md) | fixed |
 | CN5 | [A peer's counters fell under one `discontinuity_id`](bug-peer-counters-fall-unmarked.md) | fixed |
@@ -743,6 +769,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | CT14 | [`perch ping` says that a live host across the VPN does not answer, if a circuit is numbered from 169.254.0.0/16](bug-ping-from-a-link-local-address.md) | fixed |
 | D11 | [The event of a move often lacked its pause](bug-move-without-its-pause.md) | fixed |
 | DR3 | [Disabled circuits are still probed, and the status calls them faults](bug-disabled-circuits-at-the-leader.md) | fixed |
+| DU8 | [No alert fired when hosts lost their RPKI caches or data](bug-no-alert-for-rpki.md) | fixed |
 | F12d | [An edit of a backup outlasts a rollback to before the restore](bug-edited-backup-and-rollback.md) | fixed |
 | F31 | [The site was healthy while a switch had never answered, or had not followed a move](bug-healthy-with-a-useless-switch.md) | fixed |
 | F33 | [A circuit's byte counter fell when a host crashed](bug-counters-go-backwards.md) | fixed |
@@ -758,7 +785,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
-| GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | open |
+| GT9 | [A customer whose gate and owner are cut off from the controllers forwards and routes, but is shown as `down`, and so is the site](bug-served-customer-is-called-down.md) | fixed |
 | H5 | [`perch trace` says "forwarded" of a packet that is too big for the gate's path](bug-trace-ignores-path-mtu.md) | fixed |
 | H6 | [One customer's route target makes `perch reflector-config` refuse the whole site](bug-one-target-refuses-reflector-config.md) | fixed |
 | H8b | [A switch's brief loss for every node was held against one](bug-brief-loss-is-held-against-one-node.md) | fixed |
@@ -769,10 +796,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K16, N13, Q13 | [A shadow that its owner cannot reach is called in step for 2 s, and then kept for a minute](bug-shadow-cut-off-from-owner.md) | fixed |
 | K17, N11, Q14 | [The site is "healthy" with every session to the backbone down](bug-healthy-without-sessions.md) | fixed |
 | K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
-| KN5 | [A gate's crash loses the bytes that were counted since the last scrape](bug-gates-crash-loses-billed-bytes.md) | open |
-| KN7 | [After a leader's crash, events that a client has read are gone, and their numbers are used again](bug-event-numbers-are-given-out-again.md) | open |
+| KN5 | [A gate's crash loses the bytes that were counted since the last scrape](bug-gates-crash-loses-billed-bytes.md) | fixed |
+| KN7 | [After a leader's crash, events that a client has read are gone, and their numbers are used again](bug-event-numbers-are-given-out-again.md) | fixed |
 | KN26 | [A site is `healthy` while a switch floods to no I/O node at all](bug-empty-flood-list-is-healthy.md) | open |
-| KN31 | [The audit log records a clear as done, though it never happened](bug-audit-log-has-a-clear-that-never-was.md) | open |
+| KN31 | [The audit log records a clear as done, though it never happened](bug-audit-log-has-a-clear-that-never-was.md) | fixed |
 | L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
 | N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
 | N7 | [`perch patch` refilled a host that somebody had just been told was safe to switch off](bug-patch-undrains.md) | fixed |
@@ -782,15 +809,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | O3 | [A shadow that is far behind is called in step](bug-lagging-shadow-called-in-step.md) | fixed |
 | O7 | [A cut between a gate and its standby was invisible, and a lost uplink was then an outage](bug-gate-cut-from-standby.md) | fixed |
 | O10 | [For 825 ms after a failover a protected customer's shadow could not be promoted](bug-unprotected-after-failover.md) | fixed |
-| OP5 | [`perch incidents` says that no customer has felt a fault, while customers are down and wait for a fence](bug-incidents-lack-waiting-customers.md) | open |
-| OP6 | [No alert fires when both borders have lost all their sessions to the backbone](bug-no-alert-for-border-peers.md) | open |
+| OP5 | [`perch incidents` says that no customer has felt a fault, while customers are down and wait for a fence](bug-incidents-lack-waiting-customers.md) | fixed |
+| OP6 | [No alert fires when both borders have lost all their sessions to the backbone](bug-no-alert-for-border-peers.md) | fixed |
 | OP8 | [A patch's report left resets out, or blamed the wrong party](bug-closing-report.md) | fixed |
 | OP9 | [`perch trace` says "policer: pass" and "forwarded" while the policer drops over 99% of such packets](bug-trace-and-policer.md) | fixed |
-| OP10, RC3 | [An incident in which a customer lost every session later reads "failed_over, 0 sessions lost"](bug-incidents-forget.md) | open |
-| OP11 | [`perch incidents` calls ten seconds with no gate a failover, and dates a long outage by its end](bug-incidents-misstate-outages.md) | open |
-| OP12, RC4 | [`perch events --follow` drops events without a word if its reader pauses during a drain](bug-follow-drops-events.md) | open |
-| OP13 | [A node that was "safe to switch off" has a `blocked` drain once it is off, and the status advises `perch undrain`](bug-drained-and-switched-off.md) | open |
-| OP15 | [`perch incidents` fails during an election, and calls the site unreachable](bug-incidents-in-an-election.md) | open |
+| OP10, RC3 | [An incident in which a customer lost every session later reads "failed_over, 0 sessions lost"](bug-incidents-forget.md) | fixed |
+| OP11 | [`perch incidents` calls ten seconds with no gate a failover, and dates a long outage by its end](bug-incidents-misstate-outages.md) | fixed |
+| OP12, RC4 | [`perch events --follow` drops events without a word if its reader pauses during a drain](bug-follow-drops-events.md) | fixed |
+| OP13 | [A node that was "safe to switch off" has a `blocked` drain once it is off, and the status advises `perch undrain`](bug-drained-and-switched-off.md) | fixed |
+| OP15 | [`perch incidents` fails during an election, and calls the site unreachable](bug-incidents-in-an-election.md) | fixed |
 | P1 | [A drain is "done" though it has moved a customer to where its standby cannot reach it](bug-drain-strands-standby.md) | fixed |
 | P2 | [A shadow that answers just in time is called protection, though a change of gate would wait for it too long](bug-distant-shadow-called-protection.md) | fixed |
 | P3 | [With one undrained I/O node, customers were called protected though that node's loss would reset them](bug-lone-gate-called-protection.md) | fixed |
@@ -799,18 +826,19 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | P9 | [A drain that BFD allowed no handover did not say so within two minutes](bug-bfd-blocks-a-drain-unsaid.md) | fixed |
 | P14 | [The drain of a move's target did not name BFD as what blocked it](bug-bfd-blocks-a-targets-drain.md) | fixed |
 | PC2 | [Lowering `core.mtu` left the BMP collector without routes for seconds](bug-lower-core-mtu-empties-the-collector.md) | fixed |
-| PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | open |
+| PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | fixed |
+| PE5 | [In a fleet, `perch patch --skip host-1` left out the healthy host-1 of every other site too](bug-skip-leaves-out-every-sites-node.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
-| RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](bug-incidents.md) | open |
-| RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](bug-cause-of-a-failover.md) | open |
+| RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](bug-incidents.md) | fixed |
+| RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](bug-cause-of-a-failover.md) | fixed |
 | RC10 | [A cut-off leader told of revisions and repairs that were never stored](bug-uncommitted-events.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](bug-diff-of-bfd-false.md) | fixed |
-| ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](bug-provisioner-reads-old-reports.md) | open |
+| ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](bug-provisioner-reads-old-reports.md) | fixed |
 | ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
 | ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
-| ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | open |
+| ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | fixed |
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
@@ -824,15 +852,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
-| WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | open |
-| WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | open |
-| WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | open |
-| WB4 | [The page says "No route matches" when the matches are on the next page](bug-no-route-matches-on-an-empty-page.md) | open |
-| WB5 | [Incidents leave out customers that lost their shadow](bug-incidents-lack-lost-shadows.md) | open |
-| WB6 | [A clear's message loses its accents, and the page does not say why a circuit was disabled](bug-users-text-is-damaged-or-hidden.md) | open |
-| WB7 | [A malformed address freezes the page as "healthy, live"](bug-malformed-address-freezes-the-page.md) | open |
-| WB8 | [The page says "no controller answers" while some do, and "Outcome unknown" of a dry run](bug-page-blames-the-controllers.md) | open |
-| WB9 | [The page's searches miss what is there, and its routes' selector can name the wrong view](bug-page-searches-mislead.md) | open |
+| WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | fixed |
+| WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | fixed |
+| WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | fixed |
+| WB4 | [The page says "No route matches" when the matches are on the next page](bug-no-route-matches-on-an-empty-page.md) | fixed |
+| WB5 | [Incidents leave out customers that lost their shadow](bug-incidents-lack-lost-shadows.md) | fixed |
+| WB6 | [A clear's message loses its accents, and the page does not say why a circuit was disabled](bug-users-text-is-damaged-or-hidden.md) | fixed |
+| WB7 | [A malformed address freezes the page as "healthy, live"](bug-malformed-address-freezes-the-page.md) | fixed |
+| WB8 | [The page says "no controller answers" while some do, and "Outcome unknown" of a dry run](bug-page-blames-the-controllers.md) | fixed |
+| WB9 | [The page's searches miss what is there, and its routes' selector can name the wrong view](bug-page-searches-mislead.md) | fixed |
 | Z27 | [A customer was shown as protected for up to 0.9 s after its owner had gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
 | Z34 | [An I/O node that is missing from a switch's flood list passed the test of paths](bug-node-missing-from-a-flood-list.md) | fixed |
@@ -872,10 +900,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
 | K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
-| KN16 | [An I/O node is "safe to switch off" while a quiet switch still points at it](bug-drained-while-a-quiet-switch-points-there.md) | open |
-| KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](bug-new-leader-forgets-the-peak.md) | open |
+| KN16 | [An I/O node is "safe to switch off" while a switch whose stations do not answer still points at it](bug-drained-while-a-quiet-switch-points-there.md) | open |
+| KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](bug-new-leader-forgets-the-peak.md) | fixed |
 | L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
 | LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | open |
+| LK3 | [A host behind a narrow switch port lost its customers' shadows for good, and its drain never ended](bug-narrow-port-stops-copies.md) | fixed |
+| LK6 | [A drain moved a customer to an I/O node that had already found its own path lossy](bug-drain-onto-a-path-known-as-lossy.md) | fixed |
 | M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
 | M15 | [Releases that behave differently made shadows useless, and a drain did not say so](bug-releases-that-differ.md) | fixed |
 | M18 | [A patch's claim lapsed while its command could still restart a node](bug-late-patch-command.md) | fixed |
@@ -891,7 +921,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP3 | [A patch overlooked session resets](bug-patch-misses-resets.md) | fixed |
 | OP4 | [A patch took a hub's silent router for one that chose its reset](bug-patch-reads-one-page-of-peers.md) | fixed |
 | OP7 | [A resumed patch left nodes on another build than it named](bug-going-back-with-resume.md) | fixed |
-| OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | open |
+| OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | fixed |
 | PC1 | [A drain could cut the borders off from their reflector, and say "safe to switch off"](bug-path-to-a-borders-reflector-is-not-watched.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
@@ -904,6 +934,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB2 | [A change of a neighbour's config stopped a patch](bug-config-change-stops-a-patch.md) | fixed |
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
+| ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | open |
 
 ### A restore, rollback or recovery does not work by itself
 
@@ -924,6 +955,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | A73 | [A disk whose member has been removed from etcd must be rebuilt by hand to be the sole survivor](bug-survivor-that-was-removed.md) | fixed |
 | A75 | [A backup that held a non-transitive route target could not be restored](bug-backup-with-a-raw-target.md) | fixed |
 | CR7 | [A restore that was refused suspended the site's tokens](bug-refused-restore-begins-an-era.md) | fixed |
+| DU1 | [A controller waited seconds for a port that it held itself before it started etcd](bug-etcd-start-waits-for-its-own-port.md) | fixed |
+| DU2 | [No running node found controllers that had all got new addresses](bug-all-controllers-at-new-addresses.md) | fixed |
+| DU4 | [Replacing a controller broke a node.yaml that the operator had edited](bug-replacement-breaks-edited-files.md) | fixed |
+| DU6 | [A command that was ended left a part of a file, which blocked the next](bug-interrupted-command-blocks-the-folder.md) | fixed |
 | G5 | [On an etcd of one's own, a replaced controller deposed the leader without end](bug-replaced-controller-returns.md) | fixed |
 | G6 | [The power hook was asked about a name that is no machine](bug-power-hook-asked-about-solo.md) | fixed |
 | G8 | [When the power hook hung for some nodes, others were never asked](bug-power-hook-starves.md) | fixed |
@@ -931,9 +966,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G303 | [A shadow was promoted when all links began to lose packets alike](bug-quiet-link-looks-clean.md) | fixed |
 | G601 | [A replacement controller that dies just after it has joined is expelled as revoked](bug-new-controller-is-taken-for-revoked.md) | fixed |
 | G603 | [No controller could lead on a store in which 0.1.0 had left an era or a receipt](bug-new-fields-in-untagged-records.md) | fixed |
-| G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | open |
+| G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
-| KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | open |
+| KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
 | OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](bug-lineage-dropped.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
@@ -974,6 +1009,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G384 | [If one router stayed away after the loss of both hosts, the gate stopped forwarding at 108 s](bug-live-table-dropped-at-the-deadline.md) | fixed |
 | G385 | [On a site that was short of CPU, a new customer failed over as it started](bug-owner-leaves-gate-it-has-just-met.md) | fixed |
 | G410 | [On Linux 6.12 an I/O node fell back to user space, and did not say why](bug-newer-kernels-refuse-the-gate.md) | fixed |
+| G413, KN88 | [A gate whose thread gets no CPU for 70 ms stops forwarding in the kernel too](bug-stalled-gate-stops-its-kernel.md) | fixed |
+| G413b | [A gate that gets no CPU stops its kernel for all customers when the fastest BFD there needs a failover](bug-deputy-stops-for-the-fastest-bfd.md) | open |
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
 | G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |
@@ -983,6 +1020,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
+| KN38 | [In the kernel, one customer's flood fills a receive queue, which drops everybody's packets](bug-full-receive-queue-drops-blindly.md) | fixed |
+| KN38b | [In the kernel, other customers lose packets as a flood begins, or if it is too large even to drop](bug-receive-queue-overflows-before-it-is-shared.md) | open |
+| KN68 | [A growing border takes its host past `memory_mb`](bug-border-outgrows-its-host.md) | open |
 | KN103 | [A change was refused because the only controller was slow to shake hands](bug-slow-handshake-refuses-a-change.md) | fixed |
 | KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
 | KN121, KN59 | [A plain drain of a full site can lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
@@ -1003,6 +1043,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | L13 | [On a slow host, a session waits a turn for each other busy session of its customer](bug-one-session-a-slice.md) | fixed |
 | L14 | [In a site that is very short of CPU, a switch that falters for both gates can move customers between them](bug-faltering-switch-moves-busy-gates.md) | open |
 | O13 | [A slow shadow holds up routing for 25 s](bug-slow-shadow-holds-routing.md) | fixed |
+| PE6 | [Hosts that stalled together for 3 s were failed over as they woke](bug-waking-hosts-are-failed-over.md) | fixed |
 | R44 | [Packets from the backbone for a prefix with many paths saturated a host](bug-best-own-path-for-each-packet.md) | fixed |
 | T12 | [Memory that jumped past the limit got the next session that grew closed](bug-memory-jump-blames-next.md) | fixed |
 | U12 | [A gate that was behind with its socket took its paths for lost](bug-backlog-loses-path.md) | fixed |
@@ -1036,7 +1077,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G570 | [A simulated run with borders could not be replayed from its seed](bug-simulation-with-borders-does-not-repeat.md) | fixed |
 | G592 | [On many machines the lab reported config as lost that had taken effect](bug-lab-changes-config-unannounced.md) | fixed |
 | G600 | [A program whose code had a certain length could not be started](bug-program-does-not-load.md) | fixed |
+| KN113 | [The lab excuses any loss while a reflector is cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | open |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
-| LD9 | [The lab calls a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | open |
+| LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |
