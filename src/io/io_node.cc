@@ -743,8 +743,11 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));
     packets_per_s += entry.packets_per_s();
   }
-  if (all && !report.complete() && settings().take_busy_share)
-    capacity_.note(packets_per_s, settings().take_busy_share());
+  if (all && !report.complete() && settings().take_busy_share) {
+    const double busy = settings().take_busy_share();
+    // The packets that an overloaded node sheds are counted too, and cost it little.
+    if (!network().load().is_overloaded) capacity_.note(packets_per_s, busy);
+  }
   report.set_measured_capacity_pps(capacity_.capacity_pps());
   report.set_is_measured_under_load(capacity_.is_loaded());
   if (settings().is_kernel_overloaded && settings().is_kernel_overloaded()) report.set_overloaded(true);

@@ -187,6 +187,19 @@ TEST_F(Window, AnOverloadedGateDoesNotShedALightCustomerForAHold) {
   EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
 }
 
+TEST_F(Window, AnOverloadedGateDoesNotShedACustomerForWhatAStallHasLeft) {
+  Customer& customer = add_customer(1);
+  network.present_load = {.is_overloaded = true, .is_behind = true};
+  dispatcher.poll(network.time);
+  offer(customer, 100);
+  for (int stall = 0; stall < 2; ++stall) {
+    network.time += 140ms;
+    offer(customer, 3000);
+  }
+  EXPECT_GT(customer.backlog.bytes(), 256u << 10);
+  EXPECT_EQ(drops.counts()[raw(Drop::overload)], 0u);
+}
+
 // The gate is slow, so its rounds are long. It stays behind for as long as the flood lasts.
 TEST_F(Window, ALightCustomerWorksOffWhatAHoldHasLeftBesideAFlood) {
   Customer& heavy = add_customer(1);

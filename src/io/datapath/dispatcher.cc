@@ -337,6 +337,7 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
 }
 
 [[gnu::noinline]] void Dispatcher::hold(Time now, Customer& customer, const wire::Frame& frame) {
+  excuse_stall(now);
   const size_t before = customer.backlog.bytes();
   // Part of the room is kept for customers that use little of it, and the last part for handovers.
   const bool is_handover = customer.steering == Kind::hold && !customer.goes_by_table;
@@ -356,6 +357,14 @@ bool Dispatcher::park(Time now, Customer& customer, const wire::Frame& frame) {
   if (before == 0) waiting_.push_back(&customer);
   customer.backlog.push(now, frame);
   held_bytes_ += customer.backlog.bytes() - before;
+}
+
+// A backlog that has grown while the gate did not run says nothing of what the gate can carry.
+void Dispatcher::excuse_stall(Time now) {
+  const Duration stall = now - std::exchange(ran_at_, now) - fabric_.stretched(kLongestSpell);
+  if (stall <= Duration{}) return;
+  for (Customer* customer : waiting_)
+    customer->backlog_seen_at = std::min(customer->backlog_seen_at + stall, now);
 }
 
 bool Dispatcher::can_hold(const Customer& customer) const {
@@ -463,6 +472,7 @@ void Dispatcher::send_again(Customer& customer, Backlog frames) {
 
 Time Dispatcher::poll(Time now) {
   load_ = network_.load();
+  excuse_stall(now);
   count_pools();
   release_deferred(now);
   for (Customer* customer : in_review_) choose_path(now, *customer);

@@ -156,6 +156,7 @@ class Dispatcher final : private TableForwarder::Listener {
   [[nodiscard]] bool has_full_window(const Customer& customer) const;
   [[nodiscard]] bool awaits_window(Time now, const Customer& customer) const;
   void draw_on_pool(Customer& customer);
+  void excuse_stall(Time now);
   void count_pools();
   [[nodiscard]] uint64_t allowance() const;
   [[nodiscard]] bool is_heavy(const Customer& customer) const;
@@ -175,6 +176,7 @@ class Dispatcher final : private TableForwarder::Listener {
 
   runtime::Load load_;  // as of the last round
   uint32_t spell_ = 0;
+  Time ran_at_{};
   Time spell_began_at_{};
   uint64_t rounds_behind_ = 0;
 
