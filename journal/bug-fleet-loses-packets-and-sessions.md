@@ -11,7 +11,17 @@ Bug KN130, KN117, KN118, KN58. Open. Effect: overload.
 
 The stand-in's symptom is its own, so no test shows theirs.
 
-**Cause.** Twelve sites need over 40 cores of the one machine. On the small ones, the loss goes with stolen CPU time, and was not traced.
+**Cause.** Twelve sites need over 40 cores of the one machine. On the small ones, the loss goes with stolen CPU time.
+That was repeated with three gates, 92 customers, borders and a drain, by stopping each gate's process in random bursts of up to 142 ms for 30 s:
+
+| stolen | runs | stalls over 50 ms | failovers | resets, repairs, wrong routes | packets lost of 1.5 million |
+| --- | --- | --- | --- | --- | --- |
+| a fifth | 1 | 82 | 372 | 0 | 0 |
+| three quarters | 7 | about 500 | 921 to 1,171 | 0 | 0 to 615 |
+
+The failovers are by the rule: a machine that stands still cannot say that it is busy, and a silent gate must be replaced after 77 ms. Each counts once for each customer.
+The losses are [KN58a](bug-stall-passes-for-a-growing-backlog.md) and [KN60](bug-one-customer-loses-packets-with-no-fault.md). These gates needed a tenth of a core, whereas the fleet's had no idle time. Its resets and its 3.1 s were not repeated.
+`tests/sim/stolen_time_test.cc` plays the same bursts.
 
 **Until it is fixed.** Give I/O nodes cores that no other machine shares.
 

@@ -6,7 +6,9 @@ Bug KN125. Open. Effect: overload.
 
 **How it showed.** [Its run](every-scenario.md#what-still-fails) with borders lost 0.36% of their packets, against 0.1. Their delay at the 99th percentile was 754 ms, and 63 ms with direct peering, against 50.
 
-**Cause.** The gates have 15% of a core, of which the light customers alone take nearly all.
+**Cause.** The gates have 15% of a core. With cores of their own and borders (seed 4101), the light customers lost none of 2.3 million packets, and waited 328 ms at the 99th percentile.
+A shorter run's queues were traced. The heavy customers were diverted in the first 0.1 s, and nobody else ever was. What they had queued delayed the others by up to 116 ms, for 0.2 s.
+The wait then stayed under 15 ms until the patch began, and reached 176 ms in its waves, with only light customers in that queue. So the moves and their tables take more time than the gates have to spare.
 
 **Until it is fixed.** Give I/O nodes cores of their own, and limit heavy customers' rates.
 

@@ -6,7 +6,7 @@ Bug KN123. Open. Effect: routing.
 
 **How it showed.** [Its run](every-scenario.md#what-still-fails) with borders kept every promise, but sent 48 such updates.
 
-**Cause.** Not traced. It fits one border that lags the other, which is LD7. A run that passes would close this entry.
+**Cause.** Not traced. It fits one border that lags the other, which is LD7. One later run with borders passed, on ten cores (seed 4107). The seed that failed has not been played again.
 
 **Until it is fixed.** Do not damp routes for one extra update.
 

@@ -1,13 +1,14 @@
 # A patch overloads the gates that remain, and light customers lose packets too
 
-Bug KN124, KN61. Open. Effect: overload.
+Bug KN124. Open. Effect: overload.
 
-**Found by** a reading of the project's own records, KN124, KN61.
+**Found by** a reading of the project's own records, KN124.
 
 **How it showed.** [Its run](every-scenario.md#what-still-fails) reset no session, and lost 13% of its packets: 5.6% of the light customers'.
 
-**Cause.** Four gates cannot carry the load of six. [A shortage blocks no drain](planning-for-the-failure.md), and is not judged at all without `capacity_pps`.
+**Cause.** Four gates cannot carry the load of six. A drain [now waits for capacity](bug-planned-move-overloads-its-target.md), but the file also kills a rack, and a failover cannot wait.
+Ten cores cannot judge it: the lab and 19 nodes shared them, a node waited for a core for two thirds of the time, and 14 and 16% were lost in two runs. No session was reset.
 
-**Until it is fixed.** Set `capacity_pps`, heed what `perch drain --dry-run` says is short, and patch outside the peak.
+**Until it is fixed.** Have enough I/O nodes for the peak with a rack down. Set `capacity_pps`, and heed what `perch drain --dry-run` says is short.
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k busy-gates-patched`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.

@@ -25,7 +25,8 @@ def run(name, backbone, seed, *marks):
 RUNS = [
     run("reflector-reboot", "borders", 53910, known_bug("KN119", f"expect: delay_p99_us|{SHORT_LOAD}")),
     run("crash-80-no-copy", "direct", 29505, known_bug("KN120", "expect: backbone_withdrawals")),
-    run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)")),
+    run("full-site", "direct", 32007, known_bug("KN121", f"{LOSS}|expect: (pps_delivered|worst_loss_window_ms)"),
+        known_bug("KN60", LOSS)),
     run("full-site", "borders", 614202, known_bug("KN121", "expect: route_delay_max_ms")),
     run("machines-fail-on-one-machine", "borders", 99703, known_bug("KN123", "expect: customer_updates")),
     run("busy-gates-patched", "borders", 83413,
