@@ -16,6 +16,7 @@ No session was reset, and no node counted as starved. It showed in one of that r
 **Tried.** B32 is fixed. The second cause remains: 5 of 15 floods still cost an audited customer packets. But so did 4 of 15 episodes with the gates as slow and no flood, for up to 3.3 s, and no order of reading can mend that.
 What a flood adds is the datagrams that are queued before it is diverted, in the first 0.2 to 0.7 s. At a gate with next to no time to spare they raise the wait by up to 0.5 s, which stays. To drop them sooner
 would gain little, since most of their cost is to read them. How much of the remaining loss is theirs was not shown, so the bug stays open.
+A drain now [waits for capacity](bug-planned-move-overloads-its-target.md), but by itself only above 50,000 packets a second, which does not help gates as slow as these.
 
 **Test.** `tests/audit/test_audit.py`: `test_a_flood_at_slow_gates_costs_no_other_customer_a_packet`, expected to fail. It plays the same flood, and seldom shows the loss.
 

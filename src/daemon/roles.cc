@@ -203,12 +203,20 @@ size_t kernel_table_bytes(const NodeConfig& config) {
          << 20;
 }
 
+// For which the calling thread has had a core, or waited for one.
+Duration busy_time() {
+  int64_t ran_ns = 0;
+  int64_t waited_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns;
+  return runtime::thread_cpu_time() + waited_ns * 1ns;
+}
+
 // Of the calling thread, since the last call.
 std::function<double()> meter_of_busy_share() {
-  return [cpu = runtime::thread_cpu_time(), at = runtime::monotonic_now()]() mutable {
-    const Duration cpu_before = std::exchange(cpu, runtime::thread_cpu_time());
+  return [busy = busy_time(), at = runtime::monotonic_now()]() mutable {
+    const Duration busy_before = std::exchange(busy, busy_time());
     const Time before = std::exchange(at, runtime::monotonic_now());
-    return to_seconds(cpu - cpu_before) / to_seconds(at - before);
+    return to_seconds(busy - busy_before) / to_seconds(at - before);
   };
 }
 
