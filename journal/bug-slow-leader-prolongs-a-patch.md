@@ -6,7 +6,7 @@ Bug KN127. Open. Effect: overload.
 
 **How it showed.** [Its run](every-scenario.md#what-still-fails) had made 1,750 of 2,500 moves after 200 s, and may take 150. It was stopped. With direct peering it took under 80 s.
 
-**Cause.** Not traced. It had another lab beside it when it lost packets.
+**Cause.** Not traced. It had another lab beside it when it lost packets. Alone on ten cores, with borders, two fresh seeds (4105 and 5204) passed: the patch took 44 and 42 s, and lost nothing. The seed that failed has not been played again.
 
 **Until it is fixed.** Give controllers CPU to spare, and allow a patch more time.
 

@@ -38,6 +38,18 @@ Result<std::unique_ptr<UdpSocket>> open_deputys_port(UdpSocket& fabric) {
   return socket;
 }
 
+// Whether to drop what diverted senders have in this batch of the data queue. If that is nearly all of it,
+// the wait will be several times as long before the last of theirs is read, so the others cannot wait as for
+// a burst.
+bool holds_up_others(std::span<const Datagram> batch, std::span<const Diversion> diversions, Duration wait) {
+  constexpr Duration kLongestWaitBehindFlood = 100ms;
+  constexpr ptrdiff_t kDatagramsForEachOther = 16;
+  if (wait > kLongestBurst) return true;
+  if (wait <= kLongestWaitBehindFlood) return false;
+  const auto is_others = [&](const Datagram& each) { return !has_diverted_mark(each.bytes, diversions); };
+  return kDatagramsForEachOther * std::ranges::count_if(batch, is_others) < std::ssize(batch);
+}
+
 }  // namespace
 
 Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
@@ -130,7 +142,7 @@ void Intake::read_batch(Node& node, size_t index) {
   if (is_sorted && !datagrams.empty() && source.port->waited(datagrams.size() - 1) > kLongestWait) {
     stale_ += datagrams.size();
     if (index == kControl) stale_control_ += datagrams.size();
-  } else if (is_sorted && index == kData && source.wait > kLongestBurst) {
+  } else if (is_sorted && index == kData && holds_up_others(datagrams, diversions_, source.wait)) {
     pass_all_but_excess(node, datagrams);
   } else if (!datagrams.empty()) {
     node.on_datagrams(socket_of(index), datagrams);

@@ -100,7 +100,6 @@ TEST_F(Twin, AFloodAtSlowGatesHarmsNobodyElseWithAnotherSeed) {
 }
 
 TEST_F(Twin, AFloodAtSlowerGatesHarmsNobodyElse) {
-  const KnownBug bug("Z22b", "groups.light.loss_percent is 0[.]");
   play_and_judge("scenarios/flood-at-slow-gates.yaml", {.slowdown = 2.6}, /*seed=*/1, "host");
 }
 
