@@ -7,7 +7,7 @@ Bug KN126. Open. Effect: overload.
 **How it showed.** [Its run](every-scenario.md#what-still-fails) with borders had a gap of 100.8 ms, on a shared machine. The late frames of the run with direct peering are [LD9](bug-lab-convicts-the-allowed-late-batch.md).
 
 **Cause.** The lease takes 77 ms of the 100. With cores of their own and borders, four fresh seeds had gaps of 85 to 89 ms, so a node that waits 11 ms for a core is enough.
-One of them (5206) failed otherwise: seven customers lost a few packets each, in the 10 ms after the paused gate woke. That fits its late batch drawing a switch back to it, and was not traced further.
+One of them (5206) failed otherwise: seven customers lost a few packets each, in the 10 ms after the paused gate woke. They were exactly the seven with frames in its late batch, which presumably drew their switches back to it. No fix has been tried.
 
 **Until it is fixed.** Give I/O nodes cores of their own.
 
