@@ -361,6 +361,15 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SessionHistory"}}}}
         default: *error
+  /v1/customers/{name}/show/claims:
+    parameters: [*name]
+    get:
+      summary: The public prefixes within `prefix` that other sites announce to a border
+      x-role: customer
+      parameters: [*prefix, *limit, *after]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Claims"}}}}
+        default: *error
   /v1/customers/{name}/show/fib:
     parameters: [*name]
     get:
@@ -793,6 +802,14 @@ components:
             required: [customer, effect, sessions_lost]
             properties: {customer: *text, effect: {enum: [is_down, lost_sessions, was_down, failed_over, lost_protection]},
                          sessions_lost: *count, outage_s: *number}
+    Claims:
+      type: object
+      required: [claims]
+      properties:
+        claims:
+          type: array
+          items: {type: object, required: [prefix, next_hop, holder], properties: {prefix: *text, next_hop: *text, holder: *text}}
+        next: *text
     SessionHistory:
       type: object
       required: [history]

@@ -120,6 +120,16 @@ TEST(Borders, ThatAreLargeAreCopiedWhileNoHostIsBeingUpgraded) {
   EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
 }
 
+TEST(Borders, ThatAreLargeAreCopiedWhileTheOnlyUpgradedHostIsOff) {
+  TestSite site;
+  add_borders_on_earlier_hosts(site, 20 << 20);
+  upgrade(site, "host-3");
+  site.machine("host-3").kill();
+  site.run_for(5s);
+  ASSERT_EQ(site.post("drain", {"host-0"}).status, 200);
+  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
+}
+
 TEST(Borders, ThatGrowLargeGetAShadowOfTheirOwnersKind) {
   TestSite site({.hosts = 3});
   add_borders_on_earlier_hosts(site, 0);

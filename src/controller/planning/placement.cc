@@ -128,8 +128,8 @@ bool may_be_large_border(const Customer& customer) {
 bool is_amid_upgrade(const Fleet& fleet) {
   return std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
     const Node& node = entry.second;
-    return node.record.role == Role::host &&
-           (node.has_border_changes == true || node.record.drain == DrainMark::allow_unprotected);
+    return node.record.role == Role::host && ((node.up && node.has_border_changes == true) ||
+                                              node.record.drain == DrainMark::allow_unprotected);
   });
 }
 
