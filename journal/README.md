@@ -609,7 +609,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN23, ZA1 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | limit |
 | KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
-| KN29a | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
+| KN29a, KN29 | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | fixed |
 | KN46 | [One customer's allowed subnets can close an Internet gateway's sessions](bug-exports-beyond-a-gateways-limit.md) | fixed |
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | fixed |
@@ -878,6 +878,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
 | Z92 | [Just after an undrain, a dry run could refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | fixed |
+| ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | open |
 
 ### A drain or patch does not finish, or disturbs a customer
 
@@ -935,6 +936,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
 | ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | open |
+| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | open |
+| ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | open |
 
 ### A restore, rollback or recovery does not work by itself
 
@@ -1022,11 +1025,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
 | KN38 | [In the kernel, one customer's flood fills a receive queue, which drops everybody's packets](bug-full-receive-queue-drops-blindly.md) | fixed |
 | KN38b | [In the kernel, other customers lose packets as a flood begins, or if it is too large even to drop](bug-receive-queue-overflows-before-it-is-shared.md) | open |
+| KN58a | [A gate whose time is stolen in bursts drops its busiest customer's packets](bug-stall-passes-for-a-growing-backlog.md) | fixed |
+| KN60 | [One or two customers lose packets for a tenth of a second, with no fault](bug-one-customer-loses-packets-with-no-fault.md) | open |
+| KN61 | [A drain gives the gates that remain more packets than they can carry](bug-planned-move-overloads-its-target.md) | fixed |
 | KN68 | [A growing border takes its host past `memory_mb`](bug-border-outgrows-its-host.md) | open |
 | KN103 | [A change was refused because the only controller was slow to shake hands](bug-slow-handshake-refuses-a-change.md) | fixed |
 | KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
 | KN121, KN59 | [A plain drain of a full site can lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
-| KN124, KN61 | [A patch overloads the gates that remain, and light customers lose packets too](bug-patch-overloads-the-other-gates.md) | open |
+| KN124 | [A patch overloads the gates that remain, and light customers lose packets too](bug-patch-overloads-the-other-gates.md) | open |
 | KN125 | [At an overloaded gate, light customers lose packets and wait 0.75 s](bug-light-customers-wait-at-overloaded-gates.md) | open |
 | KN126 | [A gate that falls silent can cost its customers over 100 ms of packets](bug-silent-gate-costs-over-100-ms.md) | open |
 | KN127 | [With borders and a slow leader, a patch takes over twice as long, and loses packets](bug-slow-leader-prolongs-a-patch.md) | open |
@@ -1054,7 +1060,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z20 | [One node that was kept from its core cost its customers their BFD sessions](bug-starved-member-costs-bfd.md) | fixed |
 | Z21 | [A flood of data made a gate slow to find a lost path](bug-flood-hides-lost-path.md) | fixed |
 | Z22 | [As a flood began at a slow gate, other customers' packets grew stale behind it](bug-flood-begins-at-slow-gate.md) | fixed |
-| Z22b | [As a flood begins at a very slow gate, other customers can still lose packets](bug-light-loss-as-flood-begins.md) | open |
+| Z22b | [As a flood begins at a very slow gate, other customers can still lose packets](bug-light-loss-as-flood-begins.md) | fixed |
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
 | Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
 
