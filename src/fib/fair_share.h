@@ -10,8 +10,8 @@
 
 namespace perch::fib {
 
-// In packets. A TCP sender's largest segment passes whole, and a card's ring still holds several such bursts.
-inline constexpr Nanos kShareBurst = 256;
+// In packets. A large ring holds what a flood queues while it is given that many.
+inline constexpr Nanos kShareBurst = 1024;
 
 // For a frame to which admit() has given that verdict.
 template <class Memory>

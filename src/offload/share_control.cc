@@ -16,7 +16,8 @@ constexpr Duration kFallShowsAfter = 3 * ShareControl::kInterval;
 
 constexpr Duration kCalm = 1s;
 
-// A flood that comes in pulses finds the rate still in force.
+// A flood that comes in pulses finds the rate still in force. But a rate that has cut a mere burst short
+// ends.
 constexpr Duration kRateKeptFor = 60s;
 
 constexpr double kFall = 0.8;
@@ -54,9 +55,12 @@ void ShareControl::on_sample(const Sample& sample) {
   const bool has_spared_time = !stands && (sample.has_idled || sample.has_run_threads);
   const Duration busy_for = busy_for_ + sample.span;
   busy_for_ = has_spared_time ? Duration{} : busy_for;
-  calm_for_ = sample.shed != 0 ? Duration{} : calm_for_ + sample.span;
+  const bool has_ceased_shedding = sample.shed == 0 && spell_ != Duration{};
+  spell_ = sample.shed != 0 ? spell_ + std::min(sample.span, kInterval) : Duration{};
+  const bool is_flooded = spell_ >= kStandsAfter;
+  calm_for_ = is_flooded ? Duration{} : calm_for_ + sample.span;
   if (calm_for_ >= kCalm) shedding_for_ = {};
-  if (sample.shed != 0) shedding_for_ += sample.span;
+  if (is_flooded) shedding_for_ += sample.span;
 
   if (stood_for_ >= (sample.has_overflowed ? kOverflowsAfter : kStandsAfter)) {
     const double passed = static_cast<double>(sample.packets - sample.shed) * (1.0s / sample.span);
@@ -65,7 +69,7 @@ void ShareControl::on_sample(const Sample& sample) {
     calm_for_ = {};
   } else if (sample.shed != 0 && has_spared_time && busy_for < kStandsAfter) {
     rate_ *= busy_for < 2 * kInterval ? kQuickRise : kRise;
-  } else if (calm_for_ >= kRateKeptFor) {
+  } else if (calm_for_ >= (has_ceased_shedding ? kCalm : kRateKeptFor)) {
     rate_ = 0;
   }
 }

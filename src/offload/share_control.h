@@ -47,6 +47,7 @@ class ShareControl {
   uint64_t turns_of_threads_ = 0;  // samples in a row in which they have run
   Duration stood_for_{};
   Duration busy_for_{};  // since it last had time for anything else
+  Duration spell_{};     // of shedding without a break
   Duration shedding_for_{};
   Duration calm_for_{};
 };

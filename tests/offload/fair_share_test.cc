@@ -167,6 +167,23 @@ TEST_F(FullQueue, LeavesNoLimitThatCostsALaterCustomerPacketsForLong) {
   EXPECT_EQ(light.lost, 0u);
 }
 
+TEST_F(FullQueue, LeavesNoLimitThatGoesOnCuttingBurstsShort) {
+  flood.pps = 7e6;
+  run_for(2s);
+  flood.pps = 0;
+  const auto lost_of_burst = [&](double packets) {
+    light.pps = 0;
+    run_for(500ms);
+    light.pps = packets / to_seconds(ShareControl::kInterval);
+    run_for(ShareControl::kInterval);
+    return light.lost;
+  };
+  for (int burst = 0; burst < 4; ++burst) EXPECT_EQ(lost_of_burst(768), 0u);
+  EXPECT_FALSE(control.is_overloaded());
+  lost_of_burst(10'000);
+  for (int burst = 0; burst < 4; ++burst) EXPECT_EQ(lost_of_burst(10'000), 0u);
+}
+
 TEST_F(FullQueue, IsNotAssumedOfACoreThatIsOnlyBusyOrHasStalled) {
   flood.pps = 1.5e6;
   run_for(1s);
