@@ -50,6 +50,28 @@ TEST_F(DeadLink, MovesNobodyToALossyStandby) {
   for (int look = 0; look < 400; ++look, timeline.run_for(200ms)) ASSERT_EQ(gate(), first) << look;
 }
 
+// The parameter is whether the gate's path is as narrow as the standby's.
+class DeadLinkBesideANarrowPath : public DeadLink, public testing::WithParamInterface<bool> {};
+
+TEST_P(DeadLinkBesideANarrowPath, MovesTheCustomerUnlessItsPathWouldGetNarrower) {
+  const std::string first = gate();
+  const Ipv4Address at_gate = machine(first).address();
+  const Time dies_at = timeline.now() + 30s;
+  underlay.set_filter([=, this](Ipv4Address from, const Datagram& datagram) {
+    const bool is_narrow = datagram.peer.address == switch_address(lab::SwitchRole::reflector_0) &&
+                           (GetParam() || from != at_gate);
+    return (is_narrow && datagram.bytes.size() > 1400) ||
+           (from == at_gate && datagram.flow_port == 6 && timeline.now() >= dies_at);
+  });
+  timeline.run_for(29s);
+  ASSERT_EQ(gate(), first);
+  timeline.run_for(4s);
+  for (int look = 0; look < 100; ++look, timeline.run_for(200ms))
+    ASSERT_EQ(gate() != first, GetParam()) << look;
+}
+
+INSTANTIATE_TEST_SUITE_P(Shared, DeadLinkBesideANarrowPath, testing::Bool());
+
 TEST_F(DeadLink, ThatAllNodesShareMovesNobody) {
   const std::string first = gate();
   kill_port(6);

@@ -31,11 +31,16 @@ void PathComparison::count_standby(Ipv4Address its_switch, const ownership::Proc
   if (standbys.empty()) contests_.erase(its_switch);
 }
 
-bool PathComparison::is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer) const {
+bool PathComparison::is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer,
+                                std::span<const Ipv4Address> switches) const {
   const auto contest = contests_.find(its_switch);
   if (contest == contests_.end() || !contest->second.is_on) return false;
   const auto found = contest->second.standbys.find(standby);
   if (found == contest->second.standbys.end() || !found->second.has_won) return false;
+  const auto is_narrower = [&](Ipv4Address each) {
+    return found->second.drawbacks.toward(each, customer) < paths_.mtus().toward(each, customer);
+  };
+  if (std::ranges::any_of(switches, is_narrower)) return false;
   const CustomerId witness = found->second.last.value().sole_witness;
   return witness == CustomerId{} || witness == customer;
 }
@@ -83,7 +88,7 @@ void PathComparison::answer_gates(Time now) {
     const wire::RecordHeader header{wire::RecordKind::path_answer, witness, {}, {{}, key.first}};
     Writer out(fabric_.add(*fabric_.watch(question.gate), header, sizeof(uint32_t) + 1));
     out.u32(static_cast<uint32_t>(path->count().lost));
-    out.u8(path->findings().grade == node::Grade::clean && paths_.mtus() == wire::SwitchMtus{} ? 1 : 0);
+    out.u8(path->findings().grade == node::Grade::clean ? 1 : 0);
     return true;
   });
 }
@@ -156,12 +161,17 @@ void PathComparison::judge(Time now, Ipv4Address its_switch, Standby& standby) {
   const auto sound_rounds = static_cast<size_t>(
       std::ranges::find_if(standby.rounds, [](const Round& each) { return each.standby_lost > 0; }) -
       standby.rounds.begin());
-  const bool may_win_by_links = own.ports().dead() != 0 && standby.last.value().is_flawless;
+  const bool may_win_by_links = own.ports().dead() != 0 && standby.last.value().is_clean;
   const bool has_all_links = may_win_by_links && sound_rounds >= kRoundsOfAllPorts;
   const bool may_have_all_links = may_win_by_links && sound_rounds == standby.rounds.size();
   standby.is_ahead = evidence > 0 || has_all_links || may_have_all_links;
-  standby.has_won =
-      has_all_links || (evidence >= kConclusive && !has_mended && own.is_loss_widespread(now, kLatestProbes));
+  const bool loses_less =
+      evidence >= kConclusive && !has_mended && own.is_loss_widespread(now, kLatestProbes);
+  standby.has_won = has_all_links || loses_less;
+  wire::SwitchMtus drawbacks;
+  if (has_all_links && !loses_less) drawbacks = fabric_.watch(standby.process)->switch_mtus();
+  if (drawbacks != standby.drawbacks) ++version_;
+  standby.drawbacks = std::move(drawbacks);
   // Customers that have not left by then cannot, and there is no more hurry.
   if (!standby.is_ahead || standby.rounds.size() == kMostRounds) return;
   const int credit = std::clamp(static_cast<int>(std::ceil(evidence * kCreditPerEvidence)),

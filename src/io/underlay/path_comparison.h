@@ -31,8 +31,9 @@ class PathComparison {
   // Call it after Reachability::poll(). Returns the switches for which a standby has just outdone this node.
   std::set<Ipv4Address> poll(Time now);
 
-  // By the word of routers that count for the customer.
-  [[nodiscard]] bool is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer) const;
+  // By the word of routers that count for the customer, which uses `switches`.
+  [[nodiscard]] bool is_outdone(Ipv4Address its_switch, Incarnation standby, CustomerId customer,
+                                std::span<const Ipv4Address> switches) const;
 
   // At a standby.
   [[nodiscard]] bool has_gate_lost(Ipv4Address its_switch, Incarnation gate) const {
@@ -53,7 +54,7 @@ class PathComparison {
     int64_t lost = 0;  // see SwitchPath::count()
     CustomerId sole_witness{};
     Time arrived_at{};
-    bool is_flawless = false;  // that path is clean, and none of its paths is narrow
+    bool is_clean = false;
   };
 
   struct Standby {
@@ -65,6 +66,7 @@ class PathComparison {
     std::deque<Round> rounds;    // the latest first
     bool is_ahead = false;
     bool has_won = false;
+    wire::SwitchMtus drawbacks;  // its narrow paths, if it has won by no more than a dead link
   };
 
   struct Contest {

@@ -118,7 +118,7 @@ ownership::SwitchPaths PathUsers::paths_of(CustomerId customer) const {
     // The present gate keeps a customer until the next has tested its paths again.
     const bool is_lost =
         found.verdict() == node::LinkVerdict::down || (use.seat == Seat::next_gate && found.is_stale);
-    const bool is_outdone = is_gate && comparison_.is_outdone(address, partner, customer);
+    const bool is_outdone = is_gate && comparison_.is_outdone(address, partner, customer, use.switches);
     const bool is_poor = is_outdone || found.is_lossy_for(customer);
     is_outdone_anywhere |= is_outdone;
     if (is_lost && (is_gate || !comparison_.has_gate_lost(address, partner))) paths.lost.push_back(address);
