@@ -16,4 +16,4 @@ The leader then moves the gate to a node that takes orders, as it does for any g
 **Test.** `tests/sim/slow_failover_test.cc`: `ToAStandbyThatMissedADescriptionResetsNothing`; `tests/sim/stale_standby_test.cc`: `StaleStandbyUnderBfd`;
 `tests/ownership/standby_test.cc`: `WithOldConfigGoesByTheBfdOfTheConfigThatItLacks`.
 
-**Cost.** A field in `Ready`. Under BFD a shorter stall of the gate now hands the customer to such a standby, and a circuit that it lacks [is dark](bug-standby-lacks-a-new-circuit.md) until the leader has moved the gate, some 3 s after the standby was cut off.
+**Cost.** A field in `Ready`. Under BFD a shorter stall of the gate now hands the customer to such a standby. One that lacks a circuit [still waits](bug-standby-lacks-a-new-circuit.md).

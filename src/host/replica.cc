@@ -1,6 +1,7 @@
 #include "host/replica.h"
 
 #include "base/overloaded.h"
+#include "config/admission_digest.h"
 #include "config/bfd_timers.h"
 #include "ownership/timing.h"
 #include "wire/waiting_copy.h"
@@ -42,6 +43,7 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
       feed_(port.customer, holding_.journal(), host.channels),
       follower_(port.customer, holding_, host) {
   bfd_silence_ = config::bfd_silence(config);
+  fsm_.set_admission(config::admission_digest(config));
   holding_.assign(std::move(config));
   fsm_.attach(this);
 }
@@ -127,8 +129,10 @@ void Replica::on_stale_frame(Time now, const node::Link& gate, Epoch epoch) {
 }
 
 void Replica::on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config) {
-  if (config && config->revision > holding_.latest_outline().revision)
+  if (config && config->revision > holding_.latest_outline().revision) {
     bfd_silence_ = config::bfd_silence(*config);
+    fsm_.set_admission(config::admission_digest(*config));
+  }
   fsm_.set_bfd_silence(bfd_silence_);
   if (config) holding_.assign(*std::move(config));
 

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/archive.h"
+#include "config/admission_digest.h"
 #include "config/bfd_timers.h"
 #include "io/capacity_meter.h"
 #include "io/datapath/inbound.h"
@@ -380,6 +381,7 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
+    customer.gate.set_admission(config::admission_digest(*config));
     customer.bfd_silence = config::bfd_silence(*config);
     customer.gate.set_bfd_silence(customer.bfd_silence);
     with_bfd_.erase(customer.id);
@@ -584,9 +586,11 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-// Without its lease the gate may have been replaced, and would draw the switches from its successor.
+// A gate that has been replaced would draw the switches from its successor. One with no table has no lease
+// to rule that out.
 Time IoNode::prolong_bfd(Time now, Customer& customer) {
-  if (!customer.gate.awaits_leader() || !customer.has_table_in_force(now)) return kNever;
+  if (!customer.gate.awaits_leader()) return kNever;
+  if (!customer.has_table_in_force(now) && !customer.gate.is_yet_to_be_missed()) return kNever;
   const Time again_at = customer.bfd_grace.poll(
       now, [&](const wire::Frame& frame) { send_for_sandbox(now, egress_, customer, frame); });
   egress_.flush();

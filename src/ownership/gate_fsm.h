@@ -62,6 +62,7 @@ class GateFsm {
   void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
   // Of the config that this node runs.
   void set_revision(Revision revision) { own_revision_ = revision; }
+  void set_admission(uint64_t digest) { admission_ = digest; }
 
   // The leader had assigned nothing later than `revision` when this node's clock read `time`. So whoever
   // spoke of a later one well before then was lying.
@@ -157,6 +158,10 @@ class GateFsm {
   [[nodiscard]] Epoch pledged_term() const { return pledge_.term(); }
   [[nodiscard]] bool lacks_pledge() const { return active_ && active_->lacks_pledge(); }
   [[nodiscard]] bool awaits_leader() const { return active_ && active_->awaits_leader(); }
+  // The owner was heard too lately to have told the leader, or a next gate, that it has lost this one.
+  [[nodiscard]] bool is_yet_to_be_missed() const {
+    return active_ && port_.silence(active_->owner()) < kDownAfter - kEchoSlack;
+  }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool all_hosts_are(Liveness least) const { return active_ && active_->all_hosts_are(least); }
@@ -288,6 +293,7 @@ class GateFsm {
 
   Time revision_raised_at_{};
   Revision own_revision_{};
+  uint64_t admission_ = 0;
   bool awaits_expiry_ = false;  // it runs a term, and may not yet promote (rule 4)
 
   Duration bfd_silence_ = Duration::max();

@@ -84,7 +84,8 @@ Time GateFsm::report_lost_paths(Time now) {
     // The first ones may be spent on an exchange of keys.
     const bool is_heard = port_.liveness(*members.standby) != Liveness::doubted;
     report_paths_at_ = now + (is_heard ? kRepeat : port_.stretched(kRepeatUrgent));
-    const StandbyCheck check{members.epoch, paths_.abridged(), revision_, active_->epoch() != members.epoch};
+    const StandbyCheck check{members.epoch, paths_.abridged(), revision_, active_->epoch() != members.epoch,
+                             own_revision_ >= revision_ ? admission_ : 0};
     port_.send(*members.standby, check);
     if (!paths_.lost.empty() && port_.liveness(*members.standby) >= Liveness::silent)
       members.for_each_host([&](const Process& host) { port_.send(host, check); });

@@ -59,9 +59,9 @@ bool GateFsm::has_worse_paths(Time now) const {
 void GateFsm::try_to_start(Time now, std::optional<PendingTerm>& pending) {
   if (pending && !may_start(pending->members())) pending.reset();
   if (!pending) return;
-  const auto epoch =
-      pending->poll(now, {revision_, own_revision_, active_.has_value(), awaits_table_, bfd_silence_}, paths_,
-                    has_worse_paths(now), pledge_);
+  const auto epoch = pending->poll(
+      now, {revision_, own_revision_, active_.has_value(), awaits_table_, bfd_silence_, admission_}, paths_,
+      has_worse_paths(now), pledge_);
   if (!epoch) return;
   // Any host but the holder may have nothing but the config that it was assigned.
   const Process& owner = *pending->members().host_at(*epoch);

@@ -198,7 +198,8 @@ Time HostFsm::poll(Time now) {
   const Ready ready{.in_step = status.in_step,
                     .assigned = status.assigned,
                     .served = wrote_.position.epoch,
-                    .bfd_silence = bfd_silence_};
+                    .bfd_silence = bfd_silence_,
+                    .admission = admission_};
   return std::min({status_at, report_stop(now), report_loss(now), ask_for_latest(now, ready),
                    ask_for_failover(now, ready)});
 }

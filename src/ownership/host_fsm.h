@@ -53,6 +53,7 @@ class HostFsm {
 
   // The silence that the customer's fastest BFD session allows.
   void set_bfd_silence(Duration silence) { bfd_silence_ = silence; }
+  void set_admission(uint64_t digest) { admission_ = digest; }
 
   // Anyone may tell this host that `owner` has been let out at `epoch`. That can depose it, but never start
   // it.
@@ -160,6 +161,7 @@ class HostFsm {
   ReplicaControl* replica_ = nullptr;
   std::optional<Term> latest_;
   Duration bfd_silence_ = Duration::max();
+  uint64_t admission_ = 0;
 
   std::pair<Epoch, Incarnation> noticed_;  // the latest term and its owner, by the gate's word
 

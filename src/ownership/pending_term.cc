@@ -26,6 +26,7 @@ void PendingTerm::on_ready(Time now, const Process& from, const Ready& ready) {
   assigned_[from.incarnation] = ready.assigned;
   served_ = std::max(served_, ready.served);
   if (ready.bfd_silence) hosts_bfd_silence_ = std::min(hosts_bfd_silence_, *ready.bfd_silence);
+  latest_admission_ = std::max(latest_admission_, {ready.assigned, ready.admission});
   const bool is_owner = from.incarnation == members_.owner.incarnation;
   if (is_owner || kind_ == Kind::standby) note_wanted(now);
 }
@@ -46,6 +47,7 @@ void PendingTerm::on_gate_wants_to_leave(Time now, const StandbyCheck& check) {
   gate_wants_to_leave_until_ = wanted_until_;
   if (!check.paths.are_impaired()) relieves_gate_until_ = wanted_until_;
   noted_by_gate_ = check.noted;
+  latest_admission_ = std::max(latest_admission_, {check.noted, check.admission});
   if (check.is_promoted) served_ = std::max(served_, promoted(check.term));
 }
 
@@ -66,6 +68,14 @@ Revision PendingTerm::assigned_to(const Process& host) const {
 bool PendingTerm::lacks_config(const Revisions& revisions) const {
   const auto has_more = [&](const auto& entry) { return entry.second > revisions.own; };
   return !revisions.is_in_use && (noted_by_gate_ > revisions.own || std::ranges::any_of(assigned_, has_more));
+}
+
+// Only a leader takes the customer back. So BFD does not hurry a node that would refuse some of the
+// customer's frames into replacing a gate that may return.
+Duration PendingTerm::wait_if_stale(const Revisions& revisions) const {
+  if (latest_admission_.second != revisions.admission && port_.liveness(parents_gate_) < Liveness::refused)
+    return kStaleGateWait;
+  return stale_gate_wait(std::min(revisions.bfd_silence, hosts_bfd_silence_));
 }
 
 TermFencing::Approach PendingTerm::approach(Time now) const {
@@ -103,8 +113,7 @@ std::optional<Epoch> PendingTerm::poll(Time now, const Revisions& revisions, con
   if (kind_ == Kind::committed && !reaches_owner && !fencing_.is_committed()) return std::nullopt;
   // A gate with old config would undo a change. It is better than no gate, but never than one that works.
   const bool is_stale = lacks_config(revisions) && !fencing_.has_begun();
-  const Duration wait = stale_gate_wait(std::min(revisions.bfd_silence, hosts_bfd_silence_));
-  if (is_stale && now < wanted_since_ + wait) return std::nullopt;
+  if (is_stale && now < wanted_since_ + wait_if_stale(revisions)) return std::nullopt;
   // Nothing fails back, so a standby that has lost a switch does not act on what may be a false alarm.
   if (kind_ == Kind::standby && has_worse_paths && !fencing_.has_begun()) {
     const bool may_return =

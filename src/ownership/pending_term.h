@@ -31,6 +31,7 @@ class PendingTerm {
     bool is_in_use = false;  // it is the customer's gate already
     bool awaits_table = false;
     Duration bfd_silence = Duration::max();  // that `own` allows
+    uint64_t admission = 0;                  // of `own`, as in Ready
   };
 
   // The epoch at which the term may start now, if it may. `has_worse_paths` than the gate of a standby term's
@@ -53,6 +54,7 @@ class PendingTerm {
   [[nodiscard]] TermFencing::Approach approach(Time now) const;
   void note_wanted(Time now);
   [[nodiscard]] bool lacks_config(const Revisions& revisions) const;
+  [[nodiscard]] Duration wait_if_stale(const Revisions& revisions) const;
   void check_standby(Time now);
   [[nodiscard]] std::optional<Epoch> first_epoch(Time now, const Revisions& revisions) const;
 
@@ -68,6 +70,7 @@ class PendingTerm {
   Revision noted_by_gate_{};  // of the parent
   Epoch served_{};            // the latest epoch at which a member says that a host was the owner
   Duration hosts_bfd_silence_ = Duration::max();
+  std::pair<Revision, uint64_t> latest_admission_;  // of the latest config that a member has spoken of
   Time wanted_since_{};
   Time wanted_until_{};
   Time gate_wants_to_leave_until_{};

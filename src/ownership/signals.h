@@ -68,6 +68,7 @@ struct Ready {
   Epoch served{};                       // the latest epoch at which the host was the owner
   std::optional<Duration> bfd_silence;  // that `assigned` allows
   std::vector<Incarnation> lost_gates;  // the I/O nodes that the host has not heard for kDownAfter
+  uint64_t admission = 0;               // of `assigned`; see config/admission_digest.h
 };
 
 // To a member of `term`: leave it, in favour of `next`. The gate of `next` asks this, and so does the gate of
@@ -177,6 +178,7 @@ struct StandbyCheck {
   SwitchPaths paths;
   Revision noted{};
   bool is_promoted = false;
+  uint64_t admission = 0;  // as in Ready, of the gate's config; zero if that is older than `noted`
 };
 
 // The gate of `term` to its owner or its standby (rule 8). An odd round asks for a pledge, and the next gives

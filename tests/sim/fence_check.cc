@@ -8,6 +8,7 @@
 #include "io/underlay/path_probe.h"
 #include "lab/world/path_probes.h"
 #include "ownership/signals.h"
+#include "wire/bfd.h"
 #include "wire/tagged_frame.h"
 #include "wire/vxlan.h"
 
@@ -126,6 +127,9 @@ void FenceCheck::on_let_out(const Machine& gate, Bytes frame) {
   const Origin& origin = in_order == found->second.end() ? found->second.front() : *in_order;
   const auto ethernet = wire::parse_ethernet(frame);
   if (ethernet) tables_.on_let_out(origin.customer, ethernet->source, origin.position);
+  if (const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
+      packet && wire::parse_bfd(*packet))
+    tables_.on_bfd_let_out(gate, origin.customer, origin.host);
   check(gate, origin, ethernet && ethernet->type == wire::EtherType::arp);
 }
 

@@ -1,6 +1,7 @@
 // Failovers that have cause to wait for over a second, though a router has BFD at 3 x 300 ms.
 
 #include "../known_bug.h"
+#include "fence_check.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -75,15 +76,22 @@ TEST_F(GateAndStandbyLostUnderFastBfd, ResetNothing) {
   expect_recovery_once_all_links_are_mended();
 }
 
-// The parameter is BFD's interval.
-class OwnerAndStandbyLost : public SeatsTest, public testing::WithParamInterface<uint32_t> {
+// The parameters are BFD's interval, and who forwards.
+class OwnerAndStandbyLost : public SeatsTest,
+                            public testing::WithParamInterface<std::tuple<uint32_t, std::string>> {
  protected:
-  OwnerAndStandbyLost() : SeatsTest({.name = "c", .bfd = 1, .bfd_ms = GetParam()}) {}
+  OwnerAndStandbyLost()
+      : SeatsTest({.name = "c", .bfd = 1, .bfd_ms = std::get<0>(GetParam())}, {.io_nodes = 3, .hosts = 4},
+                  {.pps = 1000, .size_bytes = 128}, std::get<1>(GetParam())) {
+    for (Machine* node : site.io_nodes()) node->set_tap(std::bind_front(&FenceCheck::observe, &fence));
+  }
 
   void lose_them_with(Site::Machines lost) {
     for (const char* seat : {"owner", "standby"}) lost.push_back(&holder_of(seat));
     for (Machine* machine : lost) machine->power_off();
   }
+
+  FenceCheck fence{[](const std::string& what) { ADD_FAILURE() << what; }};
 };
 
 TEST_P(OwnerAndStandbyLost, WithTheLeaderResetNothing) {
@@ -101,7 +109,8 @@ TEST_P(OwnerAndStandbyLost, WithEveryControllerAreNoticedByBfdAllTheSame) {
   EXPECT_GT(resets(), 0u);
 }
 
-INSTANTIATE_TEST_SUITE_P(Bfd, OwnerAndStandbyLost, testing::Values(100U, 300U));
+INSTANTIATE_TEST_SUITE_P(Bfd, OwnerAndStandbyLost,
+                         testing::Combine(testing::Values(100U, 300U), testing::Values("gate", "host")));
 
 }  // namespace
 }  // namespace perch::sim

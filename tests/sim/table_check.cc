@@ -3,6 +3,7 @@
 #include "base/archive.h"
 #include "fib/stream.h"
 #include "kernel.h"
+#include "ownership/timing.h"
 #include "wire/arp.h"
 #include "wire/bfd.h"
 #include "wire/ip_frame.h"
@@ -21,7 +22,7 @@ bool is_arp_for_owner(const auto& ethernet) {
                                                      : arp->sender != arp->target;
 }
 
-// Under that lease too, it may have the routers wait for up to 3 s.
+// It may also have the routers wait for up to 3 s.
 bool is_bfd_grace(const wire::IpPacket& packet) {
   const auto bfd = wire::parse_bfd(packet);
   return bfd && bfd->state == wire::BfdState::up && !bfd->final &&
@@ -112,19 +113,38 @@ void TableCheck::on_let_out(CustomerId id, MacAddress source, Position position)
   customer.term = std::max(customer.term, ownership::term_of(position.epoch));
 }
 
+void TableCheck::on_bfd_let_out(const Machine& gate, CustomerId id, Incarnation host) {
+  Gate& known = at(customers_[id], gate);
+  known.bfd_sender = host;
+  known.bfd_sent_at = gate.true_time();
+}
+
+bool TableCheck::may_give_grace(const Machine& gate, Customer& customer) {
+  const Gate& known = at(customer, gate);
+  const Time now = gate.true_time();
+  if (known.bfd_sender == Incarnation{} || now > known.bfd_sent_at + ownership::with_clock_margin(3s))
+    return false;
+  return forwards(gate, customer) || now < heard_at_.at({&gate, known.bfd_sender}) + ownership::kDownAfter;
+}
+
 bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {
   const auto ethernet = wire::parse_ethernet(frame);
   const auto packet = ethernet ? wire::parse_ip(*ethernet) : std::nullopt;
   // The load has neither TCP nor BFD, so only a host may send those.
   const bool is_data = packet && packet->protocol != wire::Protocol::tcp && !wire::parse_bfd(*packet);
-  const bool is_grace = packet && is_bfd_grace(*packet);
-  if (!ethernet || (!is_data && !is_grace && !is_arp_for_owner(*ethernet)) || gate.kernel() == nullptr ||
+  if (packet && is_bfd_grace(*packet)) {
+    for (auto& [id, customer] : customers_) {
+      if (customer.mac != ethernet->source || !may_give_grace(gate, customer)) continue;
+      check_forwarder(gate, id, customer);
+      return true;
+    }
+  }
+  if (!ethernet || (!is_data && !is_arp_for_owner(*ethernet)) || gate.kernel() == nullptr ||
       !gate.kernel()->has_table(ethernet->source))
     return false;
   for (auto& [id, customer] : customers_) {
     if (customer.mac != ethernet->source) continue;
     check_that_alone(gate, id, customer);
-    if (is_grace) check_forwarder(gate, id, customer);
     if (!forwards(gate, customer) && gate.true_time() >= at(customer, gate).fenced_at)
       complain(gate, id, "after it had left its term");
   }

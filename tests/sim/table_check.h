@@ -7,6 +7,8 @@
 //   - Nothing after a fence: a gate that has said that it left its term forwards no longer than it said.
 //   - Never behind the peers: no route reaches a table in use after a segment of its position has left.
 //   - Nothing after the deadline: no node forwards 120 s after it last heard the owner.
+//   - A gate repeats a host's BFD packets only for 3 s, and only with a lease or before that host can miss
+//   it.
 
 #include <map>
 
@@ -29,6 +31,7 @@ class TableCheck {
 
   // A host's frame has left the site. `position` is zero unless it is a segment.
   void on_let_out(CustomerId id, MacAddress source, Position position);
+  void on_bfd_let_out(const Machine& gate, CustomerId id, Incarnation host);
 
   // A frame that no host sent has left. Returns whether a table can have forwarded it.
   bool on_forwarded(const Machine& gate, Bytes frame);
@@ -37,10 +40,12 @@ class TableCheck {
   // Of one customer at one I/O node's present process.
   struct Gate {
     uint32_t boot = 0;
-    Epoch term{};             // the latest of which it has sent a Serve
-    Time fenced_at = kNever;  // by its LeaveAck for that term
-    Incarnation owner{};      // that has sent it the latest table
-    Position received;        // the latest up to which it was sent the table
+    Epoch term{};              // the latest of which it has sent a Serve
+    Time fenced_at = kNever;   // by its LeaveAck for that term
+    Incarnation owner{};       // that has sent it the latest table
+    Position received;         // the latest up to which it was sent the table
+    Incarnation bfd_sender{};  // of the latest BFD packet that it has let out
+    Time bfd_sent_at{};
   };
 
   struct Customer {
@@ -53,6 +58,7 @@ class TableCheck {
   static Gate& at(Customer& customer, const Machine& gate);
   [[nodiscard]] static bool forwards(const Machine& gate, const Customer& customer);
   void check_forwarder(const Machine& gate, CustomerId id, Customer& customer);
+  [[nodiscard]] bool may_give_grace(const Machine& gate, Customer& customer);
   void check_that_alone(const Machine& gate, CustomerId id, const Customer& customer);
   void complain(const Machine& gate, CustomerId id, std::string_view when);
 
