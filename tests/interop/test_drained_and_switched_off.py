@@ -4,7 +4,6 @@ is blocked: "Do not switch the node off"."""
 import re
 import time
 
-import pytest
 from night_shift import get, start_acme
 
 

@@ -2,7 +2,6 @@
 
 from contextlib import closing
 
-import pytest
 from night_shift import perch, start_acme
 from test_patching import Machines
 

@@ -30,6 +30,7 @@ REQUESTS = [
     ("GET", "/v1/customers/bakery", None, 404),
     ("GET", "/v1/customers?search=branch&limit=2&after=branch-0", None, 200),
     ("GET", "/v1/customers/branch-0/show/routes?view=received&limit=5", None, 200),
+    ("GET", "/v1/customers/branch-0/show/claims?prefix=10.0.0.0/8", None, 400),
     ("GET", "/v1/customers/branch-0/show/explain?prefix=10.0.0.2", None, 200),
     ("GET", "/v1/customers/branch-0/show/trace?source=10.9.9.9&destination=10.0.0.2&circuit=core", None, 200),
     ("POST", "/v1/customers/branch-0/ping", {"to": "10.0.0.2", "timeout_ms": 50}, 200),
@@ -111,6 +112,14 @@ def test_real_answers_fit_their_description(site):
         status, answer = site.ask(method, target, body)
         assert status == expected, answer
         validate(answer, operation["responses"].get(str(status), operation["responses"]["default"]))
+
+
+def test_a_borders_claims_fit_their_description():
+    target = "/v1/customers/border:a/show/claims?prefix=0.0.0.0/0"
+    with running_fleet("tests/web/borders.yaml") as fleet:
+        status, answer = fleet.sites[0].ask("GET", target)
+    assert status == 200, answer
+    validate(answer, OPERATIONS["GET", "/v1/customers/{name}/show/claims"]["responses"]["200"])
 
 
 def test_each_operation_takes_the_role_that_is_described(site):
