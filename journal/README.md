@@ -459,6 +459,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z26 | [The leader sent customers back to a gate that they had just failed over from](bug-leader-undoes-failover.md) | fixed |
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
 | Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
+| ZC2 | [A gate's stall of 0.2 s darkened a circuit that its standby had missed](bug-short-stall-with-a-stale-standby.md) | fixed |
+| ZC3 | [With `forwarding: host`, the loss of owner, standby and leader reset sessions with BFD](bug-no-table-no-bfd-grace.md) | fixed |
 
 ### Sessions reset, routes are wrong, or packets are lost
 
@@ -615,7 +617,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN65 | [One partition that cuts off a customer's gate and shadow resets its sessions with BFD](bug-parted-gate-and-shadow-reset-bfd.md) | fixed |
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | fixed |
-| KN77b | [A failover to a standby that has missed a new circuit resets that circuit's sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
+| KN77b | [A failover to a standby that has missed a change of circuits resets sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
 | KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | open |
 | KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
@@ -628,7 +630,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LD7, RC8 | [The slower border brought back routes that had been replaced or withdrawn](bug-route-goes-back-in-time.md) | fixed |
 | LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | fixed |
 | LD9b | [A replaced gate that wakes from a pause can send a large late batch, and its customer then loses packets](bug-late-batch-costs-packets.md) | open |
-| LK1, ZA2 | [One member of a gate's bond that was dead both ways reset a protected customer's sessions](bug-link-dead-both-ways.md) | fixed |
+| LK1, ZA2, ZC1 | [One member of a gate's bond that was dead both ways reset a protected customer's sessions](bug-link-dead-both-ways.md) | fixed |
 | LK1b | [One dead member of a gate's wide bond can reset sessions with BFD at 3 x 300 ms](bug-dead-link-outruns-bfd.md) | open |
 | LK2 | [One narrow link among several lost a share of the long packets for good, while the site was `healthy`](bug-one-narrow-link-of-four.md) | fixed |
 | LK4 | [An owner that woke from a long pause announced dead routes again](bug-pause-brings-back-dead-routes.md) | fixed |
@@ -1063,6 +1065,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z22b | [As a flood begins at a very slow gate, other customers can still lose packets](bug-light-loss-as-flood-begins.md) | fixed |
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
 | Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
+| ZE1 | [After a flood, an idle gate goes on dropping another customer's bursts](bug-share-outlasts-its-flood.md) | fixed |
 
 ### The lab or the audit judges wrongly
 
