@@ -716,7 +716,7 @@ components:
       required: [verdict, leader, problems]
       properties:
         site: {type: [string, "null"]}
-        verdict: {enum: [healthy, degraded, down, unknown, no_leader]}
+        verdict: {enum: [healthy, degraded, down, no_leader]}
         lacks: {type: string, description: "The protection that a site with one I/O node cannot give"}
         leader: *node
         generation: *count
@@ -730,7 +730,7 @@ components:
         customers:
           type: object
           required: [ready, desired, protected, in_effect]
-          properties: {ready: *count, desired: *count, protected: *count, in_effect: *count}
+          properties: {ready: *count, desired: *count, protected: *count, in_effect: *count, unknown: *count}
         routes: *count
         moving: *count
         numbering: &numbering {type: object, required: [number, asn, sandbox_addresses], properties: {number: *count, asn: *count, sandbox_addresses: *text, borders: *names, internet_targets: *names}}

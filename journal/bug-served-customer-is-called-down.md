@@ -11,8 +11,8 @@ was down.
 
 **Tried.** Letting the shadow or the standby vouch was argued. They know that the two run, but not that the two hear each other.
 
-**Fix.** A customer is `unknown` if the leader hears neither its gate nor its owner, while other nodes hear both or it hears no node at all. The problem is `out_of_reach`, and the site's verdict is `unknown` unless another customer is down.
+**Fix.** A customer is `unknown` if the leader hears neither its gate nor its owner, while other nodes hear both. The problem is `out_of_reach`, also if it hears no node at all, and `perch status` and the page call the site `unknown` unless another customer is down.
 
 **Test.** `OnRecord.ACustomerWhoseGateAndOwnerOnlyTheControllersMissIsNotCalledDown`, `LeaderThatHearsNoNode.*`, and `tests/interop/test_served_customer_is_called_down.py`.
 
-**Cost.** A new state and a new verdict in the API. `perch status` still exits 1, and the alert still fires, as the customer may be down.
+**Cost.** A new state in the API, whose `verdict` [stays `down`](bug-dead-site-passes-monitors.md). `perch status` still exits 1, and the alert still fires, as the customer may be down.

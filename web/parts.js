@@ -42,7 +42,10 @@ export const mayOperate = (site) => ["operator", "admin"].includes(userOf(site).
 // What was last heard is never passed off as the verdict.
 export function verdictOf(site) {
   const status = statusOf(site);
-  if (status.fresh) return status.data.verdict;
+  if (status.fresh) {
+    const { ready, unknown, desired } = status.data.customers ?? {};
+    return unknown > 0 && ready + unknown === desired ? "unknown" : status.data.verdict;
+  }
   return status.overdue ? status.error?.code ?? "unreachable" : "connecting";
 }
 

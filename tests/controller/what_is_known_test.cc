@@ -57,8 +57,11 @@ TEST(LeaderThatHearsNoNode, DoesNotKnowWhetherCustomersAreServed) {
   site.isolate(site.names("controller"));
   site.run_for(15s);
   ASSERT_EQ(site.served(), 2);
-  EXPECT_EQ(site.customer("acme-0")["state"], "unknown");
-  EXPECT_EQ(site.get("/v1/status")["verdict"], "unknown");
+  EXPECT_EQ(site.customer("acme-0")["state"], "down");  // as it would look the same if all had lost power
+  const Json status = site.get("/v1/status");
+  EXPECT_EQ(status["verdict"], "down");
+  EXPECT_EQ(status["customers"].value("unknown", 0), 2);
+  EXPECT_EQ(status["problems"][0]["kind"], "out_of_reach");
   site.heal();
   ASSERT_TRUE(site.settles());
   EXPECT_EQ(site.get("/v1/incidents")["incidents"], Json::array());

@@ -134,7 +134,8 @@ TEST_F(OnRecord, ACustomerWhoseGateAndOwnerOnlyTheControllersMissIsNotCalledDown
   for (const std::string& node : Names{seat("gate"), seat("owner")}) cut_from_controllers(node);
   timeline.run_for(15s);
   EXPECT_EQ(get(customer)["state"], "unknown");
-  EXPECT_EQ(get("status")["verdict"], "unknown");
+  EXPECT_EQ(get("status")["verdict"], "down");
+  EXPECT_EQ(get("status")["customers"]["unknown"], 1);
   EXPECT_THAT(get("status").dump(), HasSubstr("out_of_reach"));
   EXPECT_EQ(incidents(), Json::array());
   expect_that_nobody_noticed();

@@ -52,6 +52,14 @@ void print_patch(const Json& status, const std::string& lead) {
                text_at(status, "patch/note"));
 }
 
+// For people. Programs are told `down` whether or not the leader can see the customers that it misses.
+std::string verdict_in_words(const Json& status) {
+  const Json count = status.value("customers", Json::object());
+  const int unknown = count.value("unknown", 0);
+  const bool is_unknown = unknown > 0 && count.value("ready", 0) + unknown == count.value("desired", 0);
+  return is_unknown ? "unknown" : status.at("verdict").get<std::string>();
+}
+
 // ---- Several sites
 
 Json totals_of(const Answers& answers) {
@@ -150,7 +158,10 @@ void print_fleet(const Json& fleet) {
 }
 
 void show_fleet(const Arguments& arguments) {
-  const Answers answers = ask_each(arguments.api, leaders_status);
+  Answers answers = ask_each(arguments.api, leaders_status);
+  if (!arguments.json) {
+    for (auto& [site, status] : answers.given) status["verdict"] = verdict_in_words(status);
+  }
   const Json fleet = fleet_status(answers);
   arguments.json ? print_json(fleet) : print_fleet(fleet);
   if (fleet.at("verdict") == "down") give_up(Cause::failed, "some customers are not served");
@@ -166,7 +177,7 @@ void show_fleet(const Arguments& arguments) {
 void status(const Arguments& arguments) {
   if (is_fleet(arguments.api)) return show_fleet(arguments);
   const Json status = Client(arguments.api).status();
-  const std::string verdict = status.at("verdict");
+  const std::string verdict = verdict_in_words(status);
   if (arguments.json) {
     print_json(status);
   } else {

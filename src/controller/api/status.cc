@@ -80,7 +80,7 @@ const Process* unheard_member(const Customer& customer, const Cell& cell) {
 std::optional<Trouble> trouble_of(const Customer& customer, std::string_view state, const Cell& cell) {
   using Kind = Trouble::Kind;
   if (state == "waiting") return trouble_of_waiting(customer, cell);
-  if (state == "unknown")
+  if (is_out_of_sight(customer, cell.fleet, cell.now()))
     return Trouble{Kind::out_of_reach, {customer.running()->gate.node, customer.serving()->node}};
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
@@ -178,7 +178,7 @@ void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
   for (const auto& [name, id] : others) {
     const Customer& customer = cell.customers.at(id);
     const std::string_view state = state_of(customer, cell);
-    unknown += state == "unknown" ? 1 : 0;
+    unknown += is_out_of_sight(customer, cell.fleet, cell.now()) ? 1 : 0;
     served.add(state == "serving" || state == "recovering");
     with_shadow += is_protected(customer, cell.fleet, cell.now()) ? 1 : 0;
     in_effect += customer.revision_in_effect() >= cell.revision_of(customer) ? 1 : 0;
@@ -192,8 +192,9 @@ void add_customers(const Cell& cell, const WellCustomers& well, Json& status) {
   status["customers"]["protected"] = with_shadow;
   status["customers"]["in_effect"] = in_effect;
   status["routes"] = routes;
-  if (served.ready < served.desired)
-    status["verdict"] = served.ready + unknown < served.desired ? "down" : "unknown";
+  if (unknown > 0) status["customers"]["unknown"] = unknown;
+  // Those that are unknown count too: a site that has lost all power must pass no monitor.
+  if (served.ready < served.desired) status["verdict"] = "down";
 }
 
 void add_borders(const Cell& cell, Json& status) {

@@ -101,7 +101,10 @@ std::string_view state_of(const Customer& customer, const Cell& cell) {
   const Fleet& fleet = cell.fleet;
   if (!customer.latest()) return "unplaced";
   if (is_served(customer, fleet)) return customer.recovering() ? "recovering" : "serving";
-  if (is_out_of_sight(customer, fleet, cell.now())) return "unknown";
+  if (is_out_of_sight(customer, fleet, cell.now())) {
+    const bool are_heard = fleet.is_heard(*customer.serving()) && fleet.is_heard(customer.running()->gate);
+    return are_heard || fleet.gathering(cell.now()) ? "unknown" : "down";
+  }
   if (!customer.waiting_for.empty()) return "waiting";
   if (customer.record.started == Epoch{}) return "starting";
   // The members' reports of a handover do not arrive together. That excuses none who are all silent.
