@@ -143,6 +143,23 @@ TEST(Incident, IsRecoveredFromTheEventsOfALeaderThatStoredNone) {
   }
 }
 
+TEST(Incident, IsNotLeftByAPartitionBeyondWhichTheCustomerWasServed) {
+  TestSite site({.hosts = 4});
+  site.provision("acme", 1);
+  const Json seats = site.customer("acme-0");
+  auto near = site.names("controller");
+  for (const std::string& host : site.names("host")) {
+    if (seats["owner"] != host && seats["shadow"] != host) near.push_back(host);
+  }
+  site.isolate(near);
+  site.run_for(12s);
+  ASSERT_EQ(site.served(), 1);
+  site.heal();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(incidents_of(site), Json::array());
+  EXPECT_EQ(site.get("/v1/events?kind=recovered")["events"], Json::array());
+}
+
 TEST(Follower, ThatIsPagesBehindGetsEveryEventOnceAndInOrder) {
   TestSite site;
   site.run_for(5s);

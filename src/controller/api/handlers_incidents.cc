@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "controller/api/handlers.h"
+#include "controller/planning/harm.h"
 
 namespace perch::controller {
 namespace {
@@ -58,9 +59,12 @@ Answer list_incidents(const Call& call) {
   // The answer waits for a ledger that has work, so nobody is told what the next leader would not have.
   if (cell.incidents.await_changes()) cell.ledger.then([](Outcome /*outcome*/) {});
   const Time now = cell.now();
-  cell.incidents.date(now, call.leader.options.wall_clock_ms());
+  const int64_t unix_ms = call.leader.options.wall_clock_ms();
+  cell.incidents.date(now, unix_ms);
+  std::optional<Incidents> presumed = with_presumed_outages(cell);
+  if (presumed) presumed->date(now, unix_ms);
   std::multimap<Time, std::pair<Json, std::vector<Row>>, std::greater<>> incidents;
-  for (const Incident& each : cell.incidents.all())
+  for (const Incident& each : presumed ? presumed->all() : cell.incidents.all())
     incidents.emplace(each.began_at, std::pair(heading_of(each, now), rows_of(each, now)));
   return deferred([incidents = std::move(incidents)] {
     Json list = Json::array();

@@ -7,25 +7,44 @@
 namespace perch::controller {
 namespace {
 
-// Of a customer that is not known to be served. Being out of our hearing is not being down, unless nobody
-// else hears the member either; and a handover is no fault.
-std::optional<std::string> cause_of_outage(const Customer& customer, const Fleet& fleet, Time now) {
+// Of a customer that is not known to be served. Being out of our hearing is not being down, and a
+// handover is no fault.
+std::optional<std::string> cause_of_outage(const Customer& customer, const Fleet& fleet) {
   const Process& gate = customer.running()->gate;
   const Process& owner = *customer.serving();
   if (fleet.gone(gate) || fleet.gone(owner)) return (fleet.gone(gate) ? gate : owner).node + " is gone";
   if (fleet.cut(gate, owner)) return fmt::format("{} and {} do not hear each other", gate.node, owner.node);
-  if (fleet.up(gate) || fleet.up(owner) || fleet.gathering(now) || is_out_of_sight(customer, fleet, now))
-    return std::nullopt;
-  return fmt::format("{} and {} are silent", gate.node, owner.node);
+  return std::nullopt;
+}
+
+bool is_presumed_down(const Customer& customer, const Fleet& fleet, Time now) {
+  if (customer.deleted || !customer.serving()) return false;
+  const Process& gate = customer.running()->gate;
+  const Process& owner = *customer.serving();
+  return !fleet.up(gate) && !fleet.up(owner) && !fleet.gathering(now) &&
+         !(fleet.is_heard(gate) && fleet.is_heard(owner));
 }
 
 }  // namespace
+
+std::optional<Incidents> with_presumed_outages(const Cell& cell) {
+  const Time now = cell.now();
+  std::optional<Incidents> incidents;
+  for (const auto& [id, customer] : cell.customers) {
+    if (!is_presumed_down(customer, cell.fleet, now)) continue;
+    if (!incidents) incidents = cell.incidents;
+    incidents->note_outage(
+        now, customer.name(), last_served_at(cell, customer),
+        fmt::format("{} and {} are silent", customer.running()->gate.node, customer.serving()->node));
+  }
+  return incidents;
+}
 
 void note_harm(Cell& cell, Customer& customer, bool is_served) {
   tell_of_failover(cell, customer);
   if (!customer.serving()) return;
   const Time now = cell.now();
-  if (const auto cause = is_served ? std::nullopt : cause_of_outage(customer, cell.fleet, now)) {
+  if (const auto cause = is_served ? std::nullopt : cause_of_outage(customer, cell.fleet)) {
     if (!customer.down_since) customer.down_cause = *cause;
     customer.down_since = now - longest_outage(customer, now);
     cell.incidents.note_outage(now, customer.name(), last_served_at(cell, customer), *cause);
