@@ -1,8 +1,9 @@
 // Incidents are recorded as they happen, and a follower of the events misses none unawares.
 
+#include "controller/site/incidents.h"
+
 #include <gtest/gtest.h>
 
-#include "controller/site/events.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
@@ -158,6 +159,29 @@ TEST(Incident, IsNotLeftByAPartitionBeyondWhichTheCustomerWasServed) {
   ASSERT_TRUE(site.settles());
   EXPECT_EQ(incidents_of(site), Json::array());
   EXPECT_EQ(site.get("/v1/events?kind=recovered")["events"], Json::array());
+}
+
+TEST(Incident, ThatOnlyCostSessionsIsRecoveredFromWhatASandboxRepeats) {
+  for (const std::string by : {"path", "perch"}) {
+    SCOPED_TRACE(by);
+    const Time at = Time{} + 1h;
+    Incidents incidents;
+    if (by == "path") incidents.replay({.kind = "switch_silent", .message = "a switch is silent", .at = at});
+    incidents.replay({.kind = "node", .message = "host-0 is gone", .at = at + 1h});
+    const SessionEvent repeated{.event = {.kind = "bgp_down", .customer = "acme", .at = at + 9s},
+                                .id = 1,
+                                .by = by,
+                                .peers = 1,
+                                .is_news = false};
+    incidents.note_if_lost_sessions(repeated);
+    ASSERT_EQ(incidents.all().size(), 1);
+    EXPECT_EQ(incidents.all()[0].victims.at("acme").effect, Effect::lost_sessions);
+
+    // Once ten others have pushed it out, it stays out.
+    for (int hours = 2; hours < 12; ++hours) incidents.note_lost_protection(at + hours * 1h, {"other"});
+    incidents.note_if_lost_sessions(repeated);
+    for (const Incident& each : incidents.all()) EXPECT_FALSE(each.victims.contains("acme"));
+  }
 }
 
 TEST(Follower, ThatIsPagesBehindGetsEveryEventOnceAndInOrder) {

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kLongestGap = 15s;
 constexpr ptrdiff_t kKept = 10;
 
+// Sandboxes tell a new leader of sessions that they lost long ago, to faults that it has only replayed.
+constexpr ptrdiff_t kOldFaultsOfPathsKept = 256;
+
 // Longer than any member is waited for. A shadow or a standby that takes over later has ended an outage.
 constexpr Duration kLongestFailover = 2s;
 
@@ -46,7 +49,12 @@ void Incidents::note(Time now, const Event& event) {
 
 void Incidents::note_fault(Fault fault) {
   const bool is_of_path = fault.is_of_path;
-  while (!unfelt_.empty() && unfelt_.front().at + 2 * kLongestGap < fault.at) unfelt_.pop_front();
+  const auto recent =
+      std::ranges::find_if(unfelt_, [&](const Fault& each) { return each.at + 2 * kLongestGap >= fault.at; });
+  const auto kept = std::remove_if(unfelt_.begin(), recent, [](const Fault& old) { return !old.is_of_path; });
+  const ptrdiff_t too_many = std::max<ptrdiff_t>(kept - unfelt_.begin() - kOldFaultsOfPathsKept, 0);
+  unfelt_.erase(kept, recent);
+  unfelt_.erase(unfelt_.begin(), unfelt_.begin() + too_many);
   if (Incident* incident = find_at(fault.at)) {
     add_fault(*incident, fault);
   } else {
@@ -184,8 +192,12 @@ bool Incidents::claim_sessions(const SessionEvent& change) {
         open != nullptr ? open->has_path_failed : std::ranges::any_of(unfelt_, [&](const Fault& fault) {
           return fault.is_of_path && abs(fault.at - event.at) <= kLongestGap;
         });
-    if (!change.is_news || !(is_ours || has_path_failed || outages_.contains(event.customer))) return false;
-    incident = &find_or_open(event.at, event.at, event.customer);
+    // What an earlier leader was told may be of an incident that has been dropped, or that it never recorded.
+    if (!change.is_news && std::ssize(incidents_) >= kKept && event.at < (incidents_.end() - kKept)->began_at)
+      return false;
+    const bool is_of_outage = change.is_news && outages_.contains(event.customer);
+    if (!is_ours && !has_path_failed && !is_of_outage) return false;
+    incident = &find_or_open(event.at, event.at, is_of_outage ? event.customer : "");
   }
   add_victim(*incident, is_ours ? event.at : incident->ended_at,
              {.customer = event.customer, .cause = incident->blamed.empty() ? event.cause : ""},
