@@ -184,6 +184,26 @@ TEST(Incident, ThatOnlyCostSessionsIsRecoveredFromWhatASandboxRepeats) {
   }
 }
 
+TEST(Incident, OfAPowerCutIsDatedByItsStartThoughTheShadowsHostBootsFirst) {
+  TestSite site;
+  site.provision("acme", 1);
+  const std::string shadow = site.customer("acme-0")["shadow"];
+  auto nodes = site.names("host");
+  std::ranges::copy(site.names("io"), std::back_inserter(nodes));
+  for (const std::string& node : nodes) site.power_off(node);
+  site.run_for(40s);
+  EXPECT_EQ(incidents_of(site).size(), 1);
+  site.start(shadow);
+  site.run_for(200ms);
+  std::erase(nodes, shadow);
+  for (const std::string& node : nodes) site.start(node);
+  ASSERT_TRUE(site.settles());
+  const Json told = site.get("/v1/incidents")["incidents"];
+  ASSERT_EQ(told.size(), 1) << told;
+  EXPECT_GE(told[0]["age_s"], 40);
+  EXPECT_GE(told[0]["customers"][0].value("outage_s", 0.0), 40);
+}
+
 TEST(Follower, ThatIsPagesBehindGetsEveryEventOnceAndInOrder) {
   TestSite site;
   site.run_for(5s);

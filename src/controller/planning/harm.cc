@@ -17,12 +17,11 @@ std::optional<std::string> cause_of_outage(const Customer& customer, const Fleet
   return std::nullopt;
 }
 
-bool is_presumed_down(const Customer& customer, const Fleet& fleet, Time now) {
+bool is_presumed_down(const Customer& customer, const Fleet& fleet) {
   if (customer.deleted || !customer.serving()) return false;
   const Process& gate = customer.running()->gate;
   const Process& owner = *customer.serving();
-  return !fleet.up(gate) && !fleet.up(owner) && !fleet.gathering(now) &&
-         !(fleet.is_heard(gate) && fleet.is_heard(owner));
+  return !fleet.up(gate) && !fleet.up(owner) && !(fleet.is_heard(gate) && fleet.is_heard(owner));
 }
 
 }  // namespace
@@ -31,7 +30,7 @@ std::optional<Incidents> with_presumed_outages(const Cell& cell) {
   const Time now = cell.now();
   std::optional<Incidents> incidents;
   for (const auto& [id, customer] : cell.customers) {
-    if (!is_presumed_down(customer, cell.fleet, now)) continue;
+    if (!is_presumed_down(customer, cell.fleet) || cell.fleet.gathering(now)) continue;
     if (!incidents) incidents = cell.incidents;
     incidents->note_outage(
         now, customer.name(), last_served_at(cell, customer),
@@ -57,6 +56,8 @@ void note_harm(Cell& cell, Customer& customer, bool is_served) {
 void note_lost_spares(Cell& cell, Customer& customer, const Members* next) {
   if (!customer.serving()) return;
   const Fleet& fleet = cell.fleet;
+  // If it proves to be down, the loss of a spare belongs to that outage, which began earlier.
+  if (!customer.down_since && is_presumed_down(customer, fleet)) return;
   const Members& running = *customer.running();
   std::vector<Incarnation> lost;
   for (const Process* spare : {customer.standing_shadow(), running.standby ? &*running.standby : nullptr}) {

@@ -84,15 +84,16 @@ Incident* Incidents::find_at(Time at, const std::string& victim) {
 Incident& Incidents::find_or_open(Time at, Time since, const std::string& customer) {
   if (const auto outage = outages_.find(customer); outage != outages_.end())
     return *std::ranges::find(incidents_, outage->second.incident, &Incident::id);
-  if (Incident* found = find_at(at)) return *found;
-
-  Incident incident{.id = ++last_id_, .began_at = since, .ended_at = at};
+  Incident* found = find_at(since);
+  Incident incident{.id = found != nullptr ? 0 : ++last_id_, .began_at = since, .ended_at = at};
   std::erase_if(unfelt_, [&](const Fault& fault) {
-    if (fault.at < since - kLongestGap || fault.at > at + kLongestGap) return false;
-    add_fault(incident, fault);
+    if (std::min(abs(fault.at - since), abs(fault.at - at)) > kLongestGap) return false;
+    add_fault(found != nullptr ? *found : incident, fault);
     incident.began_at = std::min(incident.began_at, fault.at);
     return true;
   });
+  if (found != nullptr) return *found;
+
   ptrdiff_t too_many = std::ssize(incidents_) + 1 - kKept;
   std::erase_if(incidents_, [&](const Incident& old) {
     const auto is_down = [](const auto& entry) { return entry.second.down_since.has_value(); };
