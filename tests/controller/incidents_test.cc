@@ -204,6 +204,25 @@ TEST(Incident, OfAPowerCutIsDatedByItsStartThoughTheShadowsHostBootsFirst) {
   EXPECT_GE(told[0]["customers"][0].value("outage_s", 0.0), 40);
 }
 
+TEST(Incident, DoesNotCountTheTimeWithoutALeaderIfTheOutageEndedMeanwhile) {
+  const Time since = Time{} + 1h;
+  Incidents first;
+  Incident stored;
+  for (Time now = since; now < since + 8s; now += 100ms) {
+    first.note_outage(now, "acme", since, "io-0 and host-0 do not hear each other");
+    if (!first.take_changed().empty()) stored = first.all().at(0);
+  }
+  for (const bool is_still_down : {false, true}) {
+    Incidents next;
+    next.restore(stored);
+    if (is_still_down) next.note_outage(since + 59s, "acme", since, "");
+    next.end_outage(since + 60s, "acme");
+    const Victim& victim = next.all().at(0).victims.at("acme");
+    EXPECT_EQ(victim.effect, Effect::was_down);
+    EXPECT_NEAR(to_seconds(victim.outage), is_still_down ? 60 : 7, 1);
+  }
+}
+
 TEST(Follower, ThatIsPagesBehindGetsEveryEventOnceAndInOrder) {
   TestSite site;
   site.run_for(5s);

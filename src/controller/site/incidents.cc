@@ -1,5 +1,7 @@
 #include "controller/site/incidents.h"
 
+#include <cmath>
+
 #include "base/random.h"
 
 namespace perch::controller {
@@ -19,6 +21,9 @@ constexpr Duration kLongestFailover = 2s;
 Effect effect_of_failover(Duration took) {
   return took < kLongestFailover ? Effect::failed_over : Effect::was_down;
 }
+
+// An incident with an outage is stored once in each step: every second at first, then by tenths of its age.
+int step_of(Duration age) { return static_cast<int>(10 * std::log1p(to_seconds(abs(age)) / 10)); }
 
 }  // namespace
 
@@ -136,15 +141,22 @@ void Incidents::note_outage(Time now, const std::string& customer, std::optional
   const auto [entry, is_new] = outages_.try_emplace(customer, Outage{incident.id});
   Outage& outage = entry->second;
   outage.first_seen_at = std::min(outage.first_seen_at, now);
+  const Time last_seen_at = outage.first_seen_at + outage.seen_for;
   outage.seen_for = now - outage.first_seen_at;
   outage.failover_began_at.reset();
   if (is_new)
     add_victim(incident, now, {.customer = customer, .cause = cause}, Effect{}).down_since =
         since.value_or(now);
-  std::optional<Time>& down_since = incident.victims.at(customer).down_since;
-  if (down_since < since) {
-    down_since = since;
+  Victim& victim = incident.victims.at(customer);
+  if (victim.down_since < since) {
+    victim.down_since = since;
     changed_.insert(incident.id);
+  }
+  if (outage.seen_for >= kLongestFailover) {
+    const bool is_first = last_seen_at - outage.first_seen_at < kLongestFailover;
+    victim.outage = std::max(victim.outage, now - victim.down_since.value_or(now));
+    if (is_first || step_of(now - incident.began_at) != step_of(last_seen_at - incident.began_at))
+      changed_.insert(incident.id);
   }
   if (is_new) retry_unclaimed(customer);
 }
@@ -161,7 +173,8 @@ void Incidents::end_outage(Time now, const std::string& customer) {
   const Duration lasted = now - (failover ? std::min(*failover, now - outage.seen_for) : since);
   Victim& victim =
       add_victim(incident, now, {customer}, failover ? effect_of_failover(lasted) : Effect::was_down);
-  victim.outage = std::max(victim.outage, lasted);
+  // One that ended while nobody led stays as long as it was known to be.
+  if (outage.first_seen_at != kNever) victim.outage = std::max(victim.outage, lasted);
 }
 
 void Incidents::note_if_lost_sessions(const SessionEvent& change) {
