@@ -82,5 +82,27 @@ TEST_F(BilledBytes, HaveAGapIfAStandbyAndTheOwnerDieBeforeALeaderHearsOfTheirTer
   EXPECT_TRUE(after.contains("gap_time_ms")) << after;
 }
 
+TEST_F(BilledBytes, DoNotFallWhenAStalledGateSucceedsOneThatDiedWithTheOwner) {
+  start_customers();
+  spare(site.io_nodes()).kill();
+  Machine& first = holder_of("gate");
+  // Or what waits in its socket would tell it of the term that it has missed.
+  cut(first, {&holder_of("owner"), &holder_of("standby")});
+  first.pause();
+  timeline.run_for(10s);
+  const Json before = core_circuit();
+  Machine& owner = holder_of("owner");
+  holder_of("gate").kill();
+  owner.kill();
+  first.resume();
+  timeline.run_for(2s);
+  owner.start();
+  timeline.run_for(5s);
+  ASSERT_EQ(get(customer)["gate"], first.name());
+  EXPECT_GE(core_circuit().at("received_bytes"), before.at("received_bytes"));
+  EXPECT_EQ(core_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+  EXPECT_TRUE(get(customer + "/show/circuits").contains("gap_time_ms"));
+}
+
 }  // namespace
 }  // namespace perch::sim

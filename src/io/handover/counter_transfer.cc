@@ -34,6 +34,9 @@ void CounterTransfer::follow_gate(Time now, Epoch epoch, bool holds_frames, uint
 }
 
 void CounterTransfer::on_assign(const ownership::Term& term, Incarnation self) {
+  // The leader forgets terms only when a later one has run, whose members may all be gone by now.
+  if (state_ != State::empty && term.oldest().gate.incarnation != self)
+    ran_ = std::max(ran_, term.oldest().epoch);
   if (std::exchange(assigned_term_, term.members.epoch) == term.members.epoch) return;
   witnesses_.clear();
   for (const ownership::Members& each : term.earlier) {
