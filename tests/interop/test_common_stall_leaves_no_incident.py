@@ -1,0 +1,23 @@
+"""docs/seeing.md: `perch incidents` sums up the faults that a customer felt."""
+
+import signal
+import time
+
+import pytest
+from night_shift import effects_on, start_acme, wait_until_protected
+
+pytestmark = pytest.mark.long
+
+
+@pytest.mark.known_bug("ZD7", "no outage is on record")
+def test_a_stall_of_both_gate_and_owner_stays_on_record(world):
+    _, site, _ = start_acme(world)
+    seated = site.customer("acme")
+    stalled = [site.processes[seated[seat]] for seat in ("gate", "owner")]
+    for process in stalled:
+        process.signal(signal.SIGSTOP)
+    time.sleep(3)
+    for process in stalled:
+        process.signal(signal.SIGCONT)
+    wait_until_protected(site)
+    assert any(row.get("outage_s", 0) > 2.5 for row in effects_on(site, "acme")), "no outage is on record"
