@@ -1,4 +1,4 @@
-# An outage in which gate and owner both fall silent and both come back leaves no incident
+# An outage in which gate and owner both fall silent and both come back is recorded only as lost protection
 
 Bug ZD7. Open. Effect: status.
 
@@ -12,4 +12,4 @@ Bug ZD7. Open. Effect: status.
 
 **Test.** `tests/interop/test_common_stall_leaves_no_incident.py`.
 
-**Until it is fixed.** `perch incidents` lists the customer while the silence lasts. Afterwards, `perch events` has the silent nodes and any lost sessions.
+**Until it is fixed.** `perch incidents` lists the customer as down while the silence lasts. Afterwards, `perch events` has the silent nodes and any lost sessions.

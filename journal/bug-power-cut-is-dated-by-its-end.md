@@ -8,8 +8,8 @@ Bug ZD4. Fixed. Effect: status.
 
 **Cause.** The shadow's new process opened an incident for the lost protection, and the outage joined that one whenever it had begun.
 
-**Fix.** An outage joins the incident of the time at which it began. A lost spare is noted only once it is known whether the customer is down. A leader that hears no node lists its customers as down.
+**Fix.** An outage joins the incident of the time at which it began. A lost spare is noted only once it is known whether the customer is down.
 
 **Test.** `Incident.OfAPowerCutIsDatedByItsStartThoughTheShadowsHostBootsFirst`, and `tests/interop/test_power_cut_is_dated_by_its_end.py`.
 
-**Cost.** None.
+**Cost.** None. A leader that hears no node still lists nothing until one is back, as it may be the one that is cut off.

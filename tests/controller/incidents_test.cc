@@ -144,7 +144,7 @@ TEST(Incident, IsRecoveredFromTheEventsOfALeaderThatStoredNone) {
   }
 }
 
-TEST(Incident, IsNotLeftByAPartitionBeyondWhichTheCustomerWasServed) {
+TEST(Incident, HasNoOutageForAPartitionBeyondWhichTheCustomerWasServed) {
   TestSite site({.hosts = 4});
   site.provision("acme", 1);
   const Json seats = site.customer("acme-0");
@@ -155,9 +155,16 @@ TEST(Incident, IsNotLeftByAPartitionBeyondWhichTheCustomerWasServed) {
   site.isolate(near);
   site.run_for(12s);
   ASSERT_EQ(site.served(), 1);
+  const Json during = incidents_of(site).at(0);
+  site.replace_leader();
+  site.run_for(30s);
   site.heal();
   ASSERT_TRUE(site.settles());
-  EXPECT_EQ(incidents_of(site), Json::array());
+  const Json after = incidents_of(site);
+  ASSERT_EQ(after.size(), 1) << after;
+  EXPECT_EQ(after[0]["unix_ms"], during["unix_ms"]);
+  EXPECT_EQ(after[0]["customers"][0]["effect"], "lost_protection");
+  EXPECT_FALSE(after[0]["customers"][0].contains("outage_s"));
   EXPECT_EQ(site.get("/v1/events?kind=recovered")["events"], Json::array());
 }
 
@@ -192,7 +199,6 @@ TEST(Incident, OfAPowerCutIsDatedByItsStartThoughTheShadowsHostBootsFirst) {
   std::ranges::copy(site.names("io"), std::back_inserter(nodes));
   for (const std::string& node : nodes) site.power_off(node);
   site.run_for(40s);
-  EXPECT_EQ(incidents_of(site).size(), 1);
   site.start(shadow);
   site.run_for(200ms);
   std::erase(nodes, shadow);

@@ -18,12 +18,15 @@ struct Row {
   uint64_t sessions_lost = 0;
 };
 
-std::vector<Row> rows_of(const Incident& incident, Time now) {
+std::vector<Row> rows_of(Cell& cell, const Incident& incident, Time now) {
   std::vector<Row> rows;
   for (const auto& [name, victim] : incident.victims) {
     const auto counts = std::views::values(victim.lost_sessions);
-    rows.push_back({name, victim.down_since ? Effect::is_down : victim.effect,
-                    std::max(victim.outage, now - victim.down_since.value_or(now)),
+    std::optional<Time> down_since = victim.down_since;
+    if (const Customer* customer = down_since ? nullptr : cell.find(name))
+      down_since = presumed_down_since(cell, *customer, incident);
+    rows.push_back({name, down_since ? Effect::is_down : victim.effect,
+                    std::max(victim.outage, now - down_since.value_or(now)),
                     std::accumulate(counts.begin(), counts.end(), uint64_t{0})});
   }
   return rows;
@@ -59,13 +62,10 @@ Answer list_incidents(const Call& call) {
   // The answer waits for a ledger that has work, so nobody is told what the next leader would not have.
   if (cell.incidents.await_changes()) cell.ledger.then([](Outcome /*outcome*/) {});
   const Time now = cell.now();
-  const int64_t unix_ms = call.leader.options.wall_clock_ms();
-  cell.incidents.date(now, unix_ms);
-  std::optional<Incidents> presumed = with_presumed_outages(cell);
-  if (presumed) presumed->date(now, unix_ms);
+  cell.incidents.date(now, call.leader.options.wall_clock_ms());
   std::multimap<Time, std::pair<Json, std::vector<Row>>, std::greater<>> incidents;
-  for (const Incident& each : presumed ? presumed->all() : cell.incidents.all())
-    incidents.emplace(each.began_at, std::pair(heading_of(each, now), rows_of(each, now)));
+  for (const Incident& each : cell.incidents.all())
+    incidents.emplace(each.began_at, std::pair(heading_of(each, now), rows_of(cell, each, now)));
   return deferred([incidents = std::move(incidents)] {
     Json list = Json::array();
     for (const auto& [heading, rows] : std::views::values(incidents))

@@ -24,19 +24,34 @@ bool is_presumed_down(const Customer& customer, const Fleet& fleet) {
   return !fleet.up(gate) && !fleet.up(owner) && !(fleet.is_heard(gate) && fleet.is_heard(owner));
 }
 
+const Incident* incident_of_silence(const Cell& cell, const Customer& customer) {
+  const Time since = last_served_at(cell, customer).value_or(Time::min());
+  const std::vector<Incident>& all = cell.incidents.all();
+  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const Incident& each) {
+    return each.ended_at >= since && each.victims.contains(customer.name());
+  });
+  return found == all.rend() ? nullptr : &*found;
+}
+
+// The two may be serving beyond a partition. All that is sure is that nothing could be repaired.
+void note_silence(Cell& cell, const Customer& customer) {
+  const Time now = cell.now();
+  if (!is_presumed_down(customer, cell.fleet) || cell.fleet.gathering(now) ||
+      is_out_of_sight(customer, cell.fleet, now) || incident_of_silence(cell, customer) != nullptr)
+    return;
+  const std::string cause =
+      fmt::format("{} and {} are silent", customer.running()->gate.node, customer.serving()->node);
+  cell.incidents.note_lost_protection(last_served_at(cell, customer).value_or(now),
+                                      {.customer = customer.name(), .cause = cause});
+}
+
 }  // namespace
 
-std::optional<Incidents> with_presumed_outages(const Cell& cell) {
-  const Time now = cell.now();
-  std::optional<Incidents> incidents;
-  for (const auto& [id, customer] : cell.customers) {
-    if (!is_presumed_down(customer, cell.fleet) || cell.fleet.gathering(now)) continue;
-    if (!incidents) incidents = cell.incidents;
-    incidents->note_outage(
-        now, customer.name(), last_served_at(cell, customer),
-        fmt::format("{} and {} are silent", customer.running()->gate.node, customer.serving()->node));
-  }
-  return incidents;
+std::optional<Time> presumed_down_since(const Cell& cell, const Customer& customer,
+                                        const Incident& incident) {
+  if (!is_presumed_down(customer, cell.fleet) || incident_of_silence(cell, customer) != &incident)
+    return std::nullopt;
+  return last_served_at(cell, customer).value_or(incident.began_at);
 }
 
 void note_harm(Cell& cell, Customer& customer, bool is_served) {
@@ -47,6 +62,8 @@ void note_harm(Cell& cell, Customer& customer, bool is_served) {
     if (!customer.down_since) customer.down_cause = *cause;
     customer.down_since = now - longest_outage(customer, now);
     cell.incidents.note_outage(now, customer.name(), last_served_at(cell, customer), *cause);
+  } else {
+    note_silence(cell, customer);
   }
   note_lost_spares(cell, customer, nullptr);
   if (is_served) cell.incidents.end_outage(now, customer.name());

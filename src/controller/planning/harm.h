@@ -8,9 +8,8 @@ namespace perch::controller {
 
 void note_harm(Cell& cell, Customer& customer, bool is_served);
 
-// A copy of the incidents that also has the customers whose gate and owner are silent, if there are any. That
-// is shown but not recorded, as the two may be serving beyond a partition.
-std::optional<Incidents> with_presumed_outages(const Cell& cell);
+// If its gate and owner are silent, and `incident` is that of their silence. This is shown, but not recorded.
+std::optional<Time> presumed_down_since(const Cell& cell, const Customer& customer, const Incident& incident);
 
 // `next` has the members of a term that is being proposed, if any.
 void note_lost_spares(Cell& cell, Customer& customer, const Members* next);

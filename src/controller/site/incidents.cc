@@ -252,8 +252,7 @@ void Incidents::replay(const Event& event) {
 
 void Incidents::date(Time now, int64_t unix_ms) {
   for (Incident& incident : incidents_) {
-    if (!incident.unix_ms)
-      incident.unix_ms = unix_ms - (now - Time{}) / 1ms + (incident.began_at - Time{}) / 1ms;
+    if (!incident.unix_ms) incident.unix_ms = unix_ms - (now - incident.began_at) / 1ms;
   }
 }
 
