@@ -16,6 +16,9 @@ Nodes could name etcd's revision, but to find that of a stopped member takes a r
 While a controller is silent and no log that answers reaches so far, no member starts. Any majority of good disks does reach it, so the loss of a minority causes no wait.
 
 etcd tells a writer its revision and no index. Each revision takes one entry, so the supervisor samples by how much indexes lead, and adds that. The sum can fall a few entries short, but never beyond what is committed.
+Just after an election that lost a write in one run of the test, so the term is taken from each commit itself.
+
+A running member counts as falling short until it has lost its leader and read its log. At first it was given the benefit of the doubt, and one that woke from a pause outvoted the write (ZB1).
 
 A node that has restarted since, or that does not call in the 3 s for which a start waits for witnesses, is no witness. With none, [the limit](bug-unexposed-old-disk.md) applies.
 

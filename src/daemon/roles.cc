@@ -344,6 +344,7 @@ Result<> run_controller(const NodeConfig& config, Incarnation incarnation, Event
            (*supervisor)->trusts(Endpoint::parse(member).value_or(Endpoint{}).address);
   };
   const auto is_durable = [&](const etcd::pb::MemberListResponse& list) {
+    (*supervisor)->note_commit(list.header());
     return (*supervisor)->is_quorum_a_majority(etcd::members_in(list));
   };
   return run_controller(config, incarnation, loop,

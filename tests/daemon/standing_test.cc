@@ -73,7 +73,9 @@ TEST(Standing, DisksThatLackWhatANodeHasHeardOfWaitForTheMissingOne) {
   EXPECT_EQ(start_beside({running}), Start::resume) << "an earlier release tells no end";
   running.leaderless_log_end = {3, 119};
   EXPECT_EQ(start_beside({parse_standing(to_json(running)).value()}), kWait);
-  running.record.progress = 120;
+  running.leaderless_log_end = LogEnd{};
+  EXPECT_EQ(start_beside({running}), kWait) << "it has yet to miss its leader";
+  running.leaderless_log_end = {3, 120};
   EXPECT_EQ(start_beside({running}), Start::resume);
 }
 

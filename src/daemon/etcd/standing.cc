@@ -138,8 +138,6 @@ std::optional<Standing> parse_standing(std::string_view json) { return parse<Sta
 bool falls_short(const Standing& standing, const Testimony& testimony) {
   if (standing.record.cluster != testimony.cluster || !standing.has_log) return true;
   const auto& [term, index] = testimony.committed;
-  // What came in a snapshot is not among the log's entries.
-  if (standing.record.progress >= index) return false;
   const std::optional<LogEnd> end = standing.log_end ? standing.log_end : standing.leaderless_log_end;
   return end && (end->first < term || end->second < index);
 }

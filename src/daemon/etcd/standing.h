@@ -61,7 +61,7 @@ struct Standing {
   bool has_log = false;
   std::string revocation_list;      // PEM, or empty. It is signed, so it does not matter who passes it on
   std::optional<LogEnd> log_end{};  // while its member is not running
-  std::optional<LogEnd> leaderless_log_end{};  // while it runs with no leader, if a node testifies to more
+  std::optional<LogEnd> leaderless_log_end{};  // while it runs with no leader; else zero, but from 0.2.0
 };
 
 std::string to_string(State state);

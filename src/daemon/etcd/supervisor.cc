@@ -25,7 +25,7 @@ constexpr Duration kJoinPatience = 5s;       // a new cluster that all join need
 constexpr Duration kElectionPatience = 10s;  // for others to read their logs and elect a leader
 constexpr Duration kResumePatience = 30s;    // beside a majority that votes
 constexpr Duration kLongestRound = 5s;
-constexpr Duration kReadLogInterval = 5s;
+constexpr Duration kReadLogInterval = 30s;  // a leader may have come and gone between two rounds
 constexpr Duration kExitPatience = 2s;
 constexpr int kKilledBySignal = 128;  // and above, as an exit status
 
@@ -87,7 +87,8 @@ void Supervisor::run() {
       pause(stop_, kEagerInterval);
       continue;
     }
-    log_end_.reset();
+    leaderless_log_end_ = std::exchange(log_end_, std::nullopt);
+    read_log_at_ = monotonic_now();
     sits_out_since_.reset();
     publish(State::starting);
     const Result<Version> version = version_of(program_);
@@ -289,7 +290,7 @@ std::string Supervisor::watch(const Server& server) {
       record_.member = status->header().member_id();
       record_.progress = std::max(record_.progress, status->raftindex());
       leaderless_log_end_.reset();
-    } else {
+    } else if (status) {
       review_leaderless_log();
     }
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
@@ -526,8 +527,7 @@ void Supervisor::settle_doubts(std::vector<Member>& members) const {
   for (Member& each : members) each.may_be_learner &= !known_voters_.contains(each.id);
 }
 
-// The answer shows that an entry of the earlier status's term, or of a later one, is committed. And its
-// revision is at least that of the index which had been applied then.
+// The answer's revision is at least that of the index which had been applied at the earlier status.
 void Supervisor::probe(Client& member, const Result<pb::StatusResponse>& earlier) {
   const Time asked_at = monotonic_now();
   const auto answer = member.call(&pb::KV::Stub::Range, quorum_probe());
@@ -536,14 +536,22 @@ void Supervisor::probe(Client& member, const Result<pb::StatusResponse>& earlier
   const std::scoped_lock lock(mutex_);
   testimonies_.clear();
   if (!earlier || !shares_history_) return;
-  scale_ = {record_.cluster, earlier->raftterm(),
-            static_cast<int64_t>(earlier->raftappliedindex()) - answer->header().revision()};
+  scale_ = {record_.cluster, static_cast<int64_t>(earlier->raftappliedindex()) - answer->header().revision()};
 }
 
 std::optional<Testimony> Supervisor::testimony_for(int64_t revision) const {
   const std::scoped_lock lock(mutex_);
-  if (!scale_ || scale_->cluster != published_.record.cluster) return std::nullopt;
-  return Testimony{scale_->cluster, {scale_->term, std::max<int64_t>(revision + scale_->least_lead, 0)}};
+  std::optional<Testimony> testimony = last_commit_;
+  if (testimony && testimony->cluster == scale_.cluster)
+    testimony->committed.second = std::max<int64_t>(revision + scale_.least_lead, 0);
+  return testimony;
+}
+
+// The scale lags after an election, and the term then tells. etcd gives that of the last entry it has
+// applied.
+void Supervisor::note_commit(const pb::ResponseHeader& header) {
+  const std::scoped_lock lock(mutex_);
+  last_commit_ = {header.cluster_id(), {header.raft_term(), 0}};
 }
 
 void Supervisor::hear(const std::string& node, const Testimony& testimony) {
@@ -559,11 +567,6 @@ Testimonies Supervisor::testimonies() const {
 // etcd tells only how much it knows to be committed, and its log may have more.
 void Supervisor::review_leaderless_log() {
   if (leaderless_log_end_ && monotonic_now() < read_log_at_ + kReadLogInterval) return;
-  const Standing known{.record = record_, .has_log = true, .log_end = leaderless_log_end_.value_or(LogEnd{})};
-  const auto is_beyond = [&](const auto& entry) {
-    return entry.second.cluster == record_.cluster && falls_short(known, entry.second);
-  };
-  if (std::ranges::none_of(testimonies(), is_beyond)) return;
   leaderless_log_end_ = disk_.read_log_end();
   read_log_at_ = monotonic_now();
 }
@@ -576,7 +579,7 @@ void Supervisor::note_answer(Time asked_at) {
 void Supervisor::publish(State state, std::string reason) {
   state_ = state;
   Standing latest{config_.name,    state, std::move(reason), disk_.record(),
-                  disk_.has_log(), "",    log_end_,          leaderless_log_end_};
+                  disk_.has_log(), "",    log_end_,          leaderless_log_end_.value_or(LogEnd{})};
   {
     const std::scoped_lock lock(mutex_);
     published_ = std::move(latest);

@@ -35,6 +35,7 @@ class Supervisor {
 
   // What a node may testify once etcd has committed that revision.
   [[nodiscard]] std::optional<Testimony> testimony_for(int64_t revision) const;
+  void note_commit(const pb::ResponseHeader& header);  // of any answer from the member that has applied it
   void hear(const std::string& node, const Testimony& testimony);
 
  private:
@@ -50,7 +51,6 @@ class Supervisor {
   // Each revision takes an entry of the log, so the lead of indexes over revisions only grows.
   struct LogScale {
     uint64_t cluster = 0;
-    uint64_t term = 0;
     int64_t least_lead = 0;
   };
 
@@ -115,8 +115,9 @@ class Supervisor {
   mutable std::mutex mutex_;
   std::set<uint64_t> known_voters_;  // by their own controllers' word, whatever their URLs now say
   std::set<Ipv4Address> unvetted_;   // members whose controllers say that they do not vote
-  std::optional<LogScale> scale_;
-  Testimonies testimonies_;  // since the member last had a quorum
+  LogScale scale_;
+  std::optional<Testimony> last_commit_;  // with no index
+  Testimonies testimonies_;               // since the member last had a quorum
   Standing published_;
   Time answered_at_{};
   std::stop_token stop_;
