@@ -8,7 +8,7 @@ Bug PE1. Fixed. Effect: routing.
 
 **Cause.** The new config imported the old routes again before there was data, and with no earlier verdict they were `unverified`.
 
-**Fix.** Until a table has had its first data, an accepted route counts as not validated. The first data judges it. A verdict of its own for such routes would be more exact, but a host of 0.2.0 could not read it.
+**Fix.** Until a table has had its first data since validation was last turned on (ZB4), an accepted route counts as not validated. The first data judges it. A verdict of its own for such routes would be more exact, but a host of 0.2.0 could not read it.
 
 **Test.** `ThatAreInUseAreNotRejectedWhileTheFirstDataIsOnItsWay` in `tests/sandbox/origin_validation_test.cc`.
 

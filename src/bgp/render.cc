@@ -50,7 +50,7 @@ void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attri
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
   attributes.add(kMplsInUdpCommunity);
   if (rewrite.mark) attributes.add(*rewrite.mark);
-  add_tenant_mark(*rewrite.tenancy, attributes);
+  add_tenant_mark(*rewrite.tenancy, attributes, rewrite.backbone_filter);
 }
 
 void encode_aggregator(Buffer& out, Type type, routing::Aggregator aggregator, bool four_byte_as) {

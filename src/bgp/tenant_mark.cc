@@ -60,7 +60,8 @@ bool is_part_of_tenant_mark(ExtendedCommunity community) {
   return type_of(community) == kNameType || type_of(community) == kSharingType;
 }
 
-void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attributes) {
+void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attributes,
+                     const config::BackboneFilter& filter) {
   const std::string& name = tenancy.tenant;
   for (size_t start = 0; start < name.size(); start += kBodyBytes) {
     uint64_t text = 0;
@@ -68,7 +69,7 @@ void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attri
       text = text << 8 | (i < name.size() ? static_cast<uint8_t>(name[i]) : 0);
     attributes.add(community_of(kNameType, start / kBodyBytes, text));
   }
-  for (const TenantMark::Sharing& sharing : tenancy.sharings_of(attributes.extended_communities)) {
+  for (const TenantMark::Sharing& sharing : tenancy.sharings_of(attributes.extended_communities, filter)) {
     const uint64_t flags =
         (sharing.with_partners ? kWithPartners : 0) | (sharing.as_extranet ? kAsExtranet : 0);
     attributes.add(community_of(kSharingType, flags, sharing.digest));

@@ -14,7 +14,8 @@
 namespace perch::bgp {
 
 // Call once the route has all its targets.
-void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attributes);
+void add_tenant_mark(const routing::Tenancy& tenancy, routing::Attributes& attributes,
+                     const config::BackboneFilter& filter = {});
 
 // Removes the mark, which is then kept with the next hop: customers can list their routes' attributes, and
 // equal routes of different sandboxes share them.

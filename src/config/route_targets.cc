@@ -46,9 +46,17 @@ void upgrade_to_tenants(Customer& customer) {
   set_extranet_targets(customer, std::move(targets));
 }
 
+size_t room_for_partners(const BackboneFilter& filter, std::string_view tenant) {
+  const size_t free = (kMostReflectedBytes - std::min(filter.max_attribute_bytes, kMostReflectedBytes)) /
+                      sizeof(ExtendedCommunity);
+  const size_t others = 2 + (tenant.size() + 4) / 5;  // the tunnel, the sandbox's mark and the tenant's name
+  return free - std::min(free, others);
+}
+
 std::vector<ExtendedCommunity> targets_with_unnamed_partners(std::span<const ExtendedCommunity> communities,
                                                              const std::vector<SharedTarget>& shared,
-                                                             std::span<const ExtendedCommunity> extranets) {
+                                                             std::span<const ExtendedCommunity> extranets,
+                                                             size_t room) {
   if (shared.empty()) return {};
   // Each shared target takes one community in any case.
   size_t taken = 0;
@@ -56,12 +64,12 @@ std::vector<ExtendedCommunity> targets_with_unnamed_partners(std::span<const Ext
   for (const ExtendedCommunity target : communities) {
     if (!is_route_target(type_of(target))) continue;
     const auto sharing = std::ranges::find(shared, target, &SharedTarget::target);
-    taken += 1 + (sharing != shared.end() ? 1 : 0) + std::ranges::count(extranets, target);
+    taken += (sharing != shared.end() ? 1 : 0) + std::ranges::count(extranets, target);
     if (sharing != shared.end() && sharing->with.size() > 1 && std::ranges::count(sharing->with, "*") == 0)
       lists.push_back(&*sharing);
   }
   constexpr size_t kLeastRoom = 7;
-  size_t room = std::max(kMostTargetsAndPartners, taken + kLeastRoom) - taken;
+  room = std::max(room, taken + kLeastRoom) - taken;
   std::vector<ExtendedCommunity> unnamed;
   for (const SharedTarget* list : lists) {
     const size_t more = list->with.size() - 1;

@@ -22,14 +22,15 @@ void set_extranet_targets(Customer& customer, std::vector<ExtendedCommunity> tar
 // stay one VPN, which no later customer joins by mistake.
 void upgrade_to_tenants(Customer& customer);
 
-// A route names the partners of each of its shared targets, in an extended community each. With the targets
-// themselves they may be so many, which leaves 800 bytes of kMostReflectedBytes for its other attributes.
-inline constexpr size_t kMostTargetsAndPartners = 256;
+// A route names the partners of each of its shared targets, in an extended community each. It has room for so
+// many beside the most attributes that the filter passes.
+size_t room_for_partners(const BackboneFilter& filter, std::string_view tenant);
 
 // Those targets among a route's `communities` whose partners it has no room to name.
 std::vector<ExtendedCommunity> targets_with_unnamed_partners(std::span<const ExtendedCommunity> communities,
                                                              const std::vector<SharedTarget>& shared,
-                                                             std::span<const ExtendedCommunity> extranets);
+                                                             std::span<const ExtendedCommunity> extranets,
+                                                             size_t room);
 
 // Whether `name` is among those that a SharedTarget's `with` stands for.
 bool names_customer(const std::vector<std::string>& with, std::string_view name);

@@ -61,11 +61,12 @@ Tenancy Tenancy::of(const config::Customer& customer) {
   return tenancy;
 }
 
-std::vector<TenantMark::Sharing> Tenancy::sharings_of(
-    std::span<const config::ExtendedCommunity> communities) const {
+std::vector<TenantMark::Sharing> Tenancy::sharings_of(std::span<const config::ExtendedCommunity> communities,
+                                                      const config::BackboneFilter& filter) const {
   std::vector<TenantMark::Sharing> sharings;
   // The controllers take no new config that has any. For a stored one the importer's own list decides.
-  const auto unnamed = config::targets_with_unnamed_partners(communities, shared_targets, extranet_targets);
+  const auto unnamed = config::targets_with_unnamed_partners(communities, shared_targets, extranet_targets,
+                                                             config::room_for_partners(filter, tenant));
   for (const config::ExtendedCommunity target : communities) {
     const config::SharedTarget* shared = find_shared(*this, target);
     const bool with_anybody = shared != nullptr && (std::ranges::count(unnamed, target) > 0 ||

@@ -39,7 +39,7 @@ struct Tenancy {
 
   // What a route of ours says, if it has these communities.
   [[nodiscard]] std::vector<TenantMark::Sharing> sharings_of(
-      std::span<const config::ExtendedCommunity> communities) const;
+      std::span<const config::ExtendedCommunity> communities, const config::BackboneFilter& filter) const;
 
   // Whether a route with `mark` may be imported by `target`, which it carries.
   [[nodiscard]] bool admits(const TenantMark& mark, config::ExtendedCommunity target) const;

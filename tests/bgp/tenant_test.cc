@@ -99,6 +99,7 @@ TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesOnlyOthers) {
 
 TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesAllThePartnersThatItMay) {
   config::Router hub = customer(std::string(63, 'h'));
+  hub.customer.vpn.backbone_filter.max_attribute_bytes = 900;
   std::vector<std::string> spokes(63);
   for (size_t n = 0; n < spokes.size(); ++n) spokes[n] = fmt::format("spoke-{}", n);
   hub.customer.vpn.export_targets = {target(4), target(5), target(6), target()};
@@ -107,6 +108,12 @@ TEST(Tenants, CannotTakeTheRoutesOfOneThatNamesAllThePartnersThatItMay) {
   const routing::Attributes route = route_of(hub);
   EXPECT_TRUE(imports(customer("spoke-62", {"h*"}), route));
   EXPECT_FALSE(imports(customer("florist", {"h*"}), route));
+
+  // As an earlier release may have stored it. Its partners crowd out no route that its filter passes.
+  hub.customer.vpn.backbone_filter = {};
+  routing::Attributes tagged = via_ases({65001});
+  for (uint32_t n = 0; n < 480; ++n) tagged.add(config::Community{0x00010000 + n});
+  EXPECT_TRUE(imports(customer("spoke-62", {"h*"}), route_of(hub, tagged)));
 }
 
 TEST(Tenants, CanHaveMorePartnersAndTargetsThanARouteCanName) {

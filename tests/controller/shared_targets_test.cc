@@ -794,6 +794,7 @@ TEST_F(SharedTargets, NameNoMorePartnersThanARouteCan) {
     Names spokes(partners);
     for (size_t n = 0; n < partners; ++n) spokes[n] = fmt::format("spoke-{}", n);
     Json hub{{"name", "hub"}};
+    hub["vpn"]["backbone_filter"]["max_attribute_bytes"] = 990;
     for (const char* target : {"64500:1", "64500:2", "64500:3", "64500:4"}) {
       hub["vpn"]["export_targets"].push_back(target);
       hub["vpn"]["shared_targets"].push_back({{"target", target}, {"with", spokes}});

@@ -146,7 +146,12 @@ TEST_F(Origins, AreAcceptedAsUnverifiedOnceTheDataHasExpired) {
 }
 
 TEST_F(Origins, ThatAreInUseAreNotRejectedWhileTheFirstDataIsOnItsWay) {
-  start({}, OriginValidation::off);
+  start(roa_for(kFirstBranch));
+  configure(west(), [](config::Customer& customer) {
+    for (config::Neighbour& neighbour : customer.neighbours)
+      neighbour.origin_validation = OriginValidation::off;
+  });
+  set_data({});
   ASSERT_EQ(passed_on(), kRoutes);
   configure(west(), [](config::Customer& customer) {
     customer.policies[0].terms = {

@@ -321,9 +321,10 @@ std::optional<Problem> Catalog::check_partners_fit(const Edit& edit, const Plan&
   if (edit.document->backup) return std::nullopt;
   using Targets = std::vector<config::ExtendedCommunity>;
   const auto open_targets = [](const config::Customer& customer) {
-    return config::targets_with_unnamed_partners(config::targets_sent_by(customer),
-                                                 customer.vpn.shared_targets,
-                                                 customer.vpn.extranet_targets.value_or(Targets()));
+    return config::targets_with_unnamed_partners(
+        config::targets_sent_by(customer), customer.vpn.shared_targets,
+        customer.vpn.extranet_targets.value_or(Targets()),
+        config::room_for_partners(customer.vpn.backbone_filter, customer.tenant_or_name()));
   };
   for (const Change& change : plan.changes) {
     const Targets stored = change.before ? open_targets(change.before->config()) : Targets();
@@ -332,9 +333,9 @@ std::optional<Problem> Catalog::check_partners_fit(const Edit& edit, const Plan&
       return change.locate(
           {"vpn.shared_targets",
            fmt::format(
-               "a route has room for {} exported targets and partners, and those of {} do not fit; name "
-               "several at once, as in bank-*",
-               config::kMostTargetsAndPartners, config::to_string(target))});
+               "the partners of {} do not fit into a route; name several at once, as in bank-*, or lower "
+               "vpn.backbone_filter.max_attribute_bytes by 8 for each",
+               config::to_string(target))});
     }
   }
   return std::nullopt;
