@@ -81,6 +81,26 @@ TEST_F(BusyGates, AnOperatorCanInsist) {
   EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
 }
 
+TEST_F(BusyGates, OneCustomerThatNoGateCouldCarryHoldsUpNoDrain) {
+  set_rates(10'000);
+  const Names customers = customers_of("io-0");
+  site.stage.packets_per_s[customers.front()] = 700'000;
+  site.run_for(2s);
+  site.post("drain", {"io-0"});
+  EXPECT_TRUE(site.drain_becomes("done", {"io-0"}));
+}
+
+TEST(BusyHosts, AnOwnerDoesNotSwapWithAShadowWhoseHostCannotCarryIt) {
+  TestSite site({.hosts = 3, .capacity_pps = {{"host", 40'000}}});
+  site.provision("acme", 3);
+  for (const Json& customer : site.customers()) site.stage.packets_per_s[customer["name"]] = 30'000;
+  site.run_for(60s);
+  ASSERT_EQ(site.node("host-0").at("owners"), 1);
+  site.post("drain", {"host-0"});
+  EXPECT_TRUE(site.drain_becomes("blocked", {"host-0"}));
+  EXPECT_THAT(site.get("/v1/drains").dump(), HasSubstr("would get 60000 packets/s, and can carry 40000"));
+}
+
 class BusyGatesOfStatedCapacity : public BusyGates {
  protected:
   BusyGatesOfStatedCapacity() : BusyGates({{"io", 900'000}}) {}

@@ -28,7 +28,8 @@ bool is_any_rated(const Fleet& fleet) {
 }
 
 // A node with little to do is taken to be as fast as the fastest. Zero if nothing is known.
-int64_t measured_capacity(const Node& node, const Fleet& fleet) {
+int64_t capacity_pps(const Node& node, const Fleet& fleet) {
+  if (node.capacity_pps != 0 || node.record.role != Role::io) return node.capacity_pps;
   int64_t capacity = node.measured_capacity_pps;
   if (!node.is_measured_under_load) {
     for (const auto& [name, other] : fleet.nodes()) {
@@ -57,16 +58,29 @@ bool would_exceed_capacity(const Customer& customer, const Node& node, const Nod
   return load + customer.load(node.record.role) > node.capacity_pps;
 }
 
+std::string Overload::describe(const Node& node) const {
+  return fmt::format("{} would get {} packets/s, and can carry {}{}", node.name(), needed,
+                     node.capacity_pps == 0 ? "about " : "", capacity);
+}
+
 std::optional<Overload> overload_by(const Customer& customer, const Node& node, const Fleet& fleet) {
   const Role role = node.record.role;
   const int64_t packets = customer.traffic.at(role);
-  if (packets == 0 || (node.capacity_pps == 0 && role != Role::io)) return std::nullopt;
-  const int64_t base_load =
-      customer.load(role) - packets;  // which every customer is charged, and is no packets
-  const Overload overload{node.usage.load - node.usage.customers * base_load + packets,
-                          node.capacity_pps != 0 ? node.capacity_pps : measured_capacity(node, fleet)};
-  return overload.capacity != 0 && overload.needed > overload.capacity ? std::optional(overload)
-                                                                       : std::nullopt;
+  const int64_t capacity = packets == 0 ? 0 : capacity_pps(node, fleet);
+  if (capacity == 0) return std::nullopt;
+  if (packets > capacity) {
+    const Process* holder = customer.seated(role == Role::io ? Seat::gate : Seat::owner);
+    const Node* from = holder != nullptr ? fleet.running(*holder) : nullptr;
+    const int64_t at_present = from != nullptr && from != &node ? capacity_pps(*from, fleet) : 0;
+    if (at_present != 0 && packets > at_present) return std::nullopt;
+  }
+  // Every customer is charged this, and it is no packets.
+  const int64_t base_load = customer.load(role) - packets;
+  int64_t needed = node.usage.load - node.usage.customers * base_load + packets;
+  const auto& large = node.usage.large_loads;
+  for (auto each = large.upper_bound(capacity + base_load); each != large.end(); ++each)
+    needed -= (each->first - base_load) * each->second;
+  return needed > capacity ? std::optional(Overload{needed, capacity}) : std::nullopt;
 }
 
 void PeakWatch::restore(Cell& cell, int64_t unix_s) {

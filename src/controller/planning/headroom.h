@@ -28,10 +28,13 @@ inline constexpr int64_t kHarmlessLoad = 50'000;
 struct Overload {
   int64_t needed = 0;
   int64_t capacity = 0;
+
+  [[nodiscard]] std::string describe(const Node& node) const;
 };
 
 // If the customer, which is discharged, would at once be too much for the node as its owner or gate. A node
-// that states no capacity goes by what has been measured.
+// that states no capacity goes by what has been measured. A customer that is too much by itself, where it is
+// too, does not count: no waiting makes room for it, and its packets are the first to be shed.
 std::optional<Overload> overload_by(const Customer& customer, const Node& node, const Fleet& fleet);
 
 // Keeps each customer's `peak_traffic`, for the next leader too.

@@ -4,6 +4,7 @@
 #include <boost/describe/enum_to_string.hpp>
 
 #include "controller/planning/balance.h"
+#include "controller/planning/headroom.h"
 #include "controller/planning/refills.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
@@ -813,7 +814,11 @@ Result<Process> choose_or_swap(const Customer& customer, const Fleet& fleet) {
   if (owner && (customer.had_slow_copy || failed.turns(owner->node) <= failed.turns(shadow->node)))
     return owner;
   if (!fleet.up(*shadow) || fleet.draining(*shadow)) return owner;
-  if (!vacancy.may_be_overloaded && fleet.running(*shadow)->overloaded) return owner;
+  if (const Node& host = *fleet.running(*shadow); !vacancy.may_be_overloaded) {
+    const std::optional<Overload> overload = overload_by(customer, host, fleet);
+    if (overload && !owner) return fail("no other host will do: {}", overload->describe(host));
+    if (overload || host.overloaded) return owner;
+  }
   const Process& gate = customer.running()->gate;
   return fleet.is_lossy(gate, *shadow) && fleet.is_clean(gate, *customer.serving()) ? owner : *shadow;
 }

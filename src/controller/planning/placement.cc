@@ -194,9 +194,7 @@ class Search {
   }
 
   [[nodiscard]] std::string why_too_much(const Node& node) const {
-    const Overload found = overload(node).value();
-    return fmt::format("{} would get {} packets/s, and can carry {}{}", node.name(), found.needed,
-                       node.capacity_pps == 0 ? "about " : "", found.capacity);
+    return overload(node).value().describe(node);
   }
 
   [[nodiscard]] std::optional<std::string> why_worse(const Node& node) const {

@@ -3,7 +3,10 @@
 namespace perch::controller {
 namespace {
 
-void add_to(std::map<std::string, int64_t>& loads, const std::string& key, int64_t load) {
+constexpr int64_t kLargeLoad = 1000;
+
+template <class Key>
+void add_to(std::map<Key, int64_t>& loads, const Key& key, int64_t load) {
   const auto entry = loads.try_emplace(key).first;
   entry->second += load;
   if (entry->second == 0) loads.erase(entry);
@@ -16,6 +19,7 @@ void apply(const Charge& charge, int64_t sign) {
   if (charge.leaving) usage.leaving += sign * charge.memory;
   usage.load += sign * charge.load;
   if (charge.load != 0) usage.customers += sign;
+  if (charge.load >= kLargeLoad) add_to(usage.large_loads, charge.load, sign);
   usage.sessions += sign * charge.sessions;
   usage.tables += sign * charge.tables;
   if (charge.primary != nullptr) add_to(usage.inherited, charge.primarys_rack, sign * charge.inherited);
