@@ -27,8 +27,8 @@ its sandboxes read no UPDATEs. So many changes share each segment, and TCP slows
 | 32 segments and 40 ms | 2 s | 1,200 |
 | 8 segments and 10 ms, or 15 ms | 6 s | 0 |
 
-With the wider window, retransmissions began before the brake did, and then kept the gate full by themselves. That can still happen to a gate that is far
-slower than the test's. Borders and recovering sandboxes are not held back, as they have deadlines. Nor is a host whose own rounds are slow: it took its own lateness for
+With the wider window, retransmissions began before the brake did, and then kept the gate full by themselves. That [still happens](bug-gate-loses-sessions-despite-back-pressure.md)
+with many seeds. Borders and recovering sandboxes are not held back, as they have deadlines. Nor is a host whose own rounds are slow: it took its own lateness for
 the gate's, which `tests/sim/slow_host_test.cc` showed.
 
 **Test.** `tests/twins/twins_test.cc`: `GatesThatAreTooSlowForTheChurnKeepTheirSessions`.

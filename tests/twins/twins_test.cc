@@ -116,15 +116,23 @@ TEST_F(Twin, AFloodThatOverloadsGatesThatForwardHarmsNobodyElse) {
 }
 
 // Packets may be lost meanwhile, so the lab's verdict does not count.
+// Which seeds lose sessions changes with any change of timing, so it plays on until it has seen both
+// outcomes.
 TEST_F(Twin, GatesThatAreTooSlowForTheChurnKeepTheirSessions) {
-  const Result<lab::Scenario> scenario =
-      lab::load_scenario("tests/scenarios/files/gates-too-slow-for-bgp.yaml");
+  const KnownBug bug("G503b", "sessions were reset");
+  Result<lab::Scenario> scenario = lab::load_scenario("tests/scenarios/files/gates-too-slow-for-bgp.yaml");
   ASSERT_TRUE(scenario);
-  const Result<lab::Report> report = play(*scenario, {.slowdown = 10}, /*interrupt_after=*/90s);
-  ASSERT_TRUE(report);
-  EXPECT_GT(report->at("routes_churned"), 1000);
-  EXPECT_EQ(report->at("packets_misdelivered"), 0);
-  EXPECT_EQ(report->at("session_resets"), 0);
+  bool has_kept_all = false;
+  bool has_lost_some = false;
+  for (; scenario->seed <= 20 && !(has_kept_all && has_lost_some); ++scenario->seed) {
+    const Result<lab::Report> report = play(*scenario, {.slowdown = 10}, /*interrupt_after=*/90s);
+    ASSERT_TRUE(report);
+    EXPECT_GT(report->at("routes_churned"), 1000);
+    EXPECT_EQ(report->at("packets_misdelivered"), 0);
+    EXPECT_EQ(report->at("session_resets"), 0) << "sessions were reset with seed " << scenario->seed;
+    (report->at("session_resets") == 0 ? has_kept_all : has_lost_some) = true;
+  }
+  EXPECT_TRUE(has_kept_all);
 }
 
 // On so slow a core, nodes wait for longer than their peers would without busy notices.
