@@ -291,7 +291,10 @@ void overlay(Json& identities, const config::Document& document) {
       const Json stored = view;
       view.erase("public_prefixes");
       view.update(written);
-      if (view != stored || view.contains("public_prefixes")) overlay_sharing(view, customer);
+      const bool passes_on_targets =
+          view.contains("targets") && view.value("tenant", customer.name) != customer.tenant_or_name();
+      if (view != stored || passes_on_targets || view.contains("public_prefixes"))
+        overlay_sharing(view, customer);
     } else if (written.size() > 1) {
       overlay_sharing(customers.emplace_back(written), customer);
     }

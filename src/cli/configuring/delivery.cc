@@ -81,13 +81,15 @@ void hold_public_prefixes(Json& proposed, const Json& present) {
   }
 }
 
-using Uses = std::set<std::pair<std::string, std::string>>;  // site and target
+using Uses =
+    std::map<std::pair<std::string, std::string>, std::set<std::string>>;  // tenants, by site and target
 
 Uses uses_in(const Identities& fleet) {
   Uses uses;
   for (const auto& [site, identities] : fleet) {
     for (const Json& customer : identities.at("customers")) {
-      for (const std::string target : customer.value("targets", Json::array())) uses.emplace(site, target);
+      for (const std::string target : customer.value("targets", Json::array()))
+        uses[{site, target}].insert(customer.value("tenant", customer.at("name").get<std::string>()));
     }
   }
   return uses;
@@ -96,7 +98,9 @@ Uses uses_in(const Identities& fleet) {
 // Two strangers' sandboxes would refuse each other's routes, but other vendors' PEs would mix them.
 std::set<std::string> find_strangers(const Identities& before, const Identities& after) {
   Uses taken = uses_in(after);
-  for (const auto& known : uses_in(before)) taken.erase(known);
+  for (const auto& [use, tenants] : uses_in(before)) {
+    if (std::ranges::includes(tenants, taken[use])) taken.erase(use);
+  }
   std::set<std::string> found;
   const auto search = [&](const Identities& fleet, std::string_view remark) {
     for (const SharedTarget& shared : find_shared_targets(fleet)) {
