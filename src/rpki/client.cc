@@ -35,7 +35,9 @@ void Client::on_bytes(Time now, Bytes bytes) {
 
 void Client::poll(Time now) {
   if (now >= expires_at_) snapshot_.vrps.reset();
-  if (now >= loads_until_) snapshot_.is_loading = false;
+  // The last cache may take as long as it needs.
+  if (now >= loads_until_ && std::exchange(snapshot_.is_loading, false) && place_ + 1 < caches_.size())
+    on_failure(now, "it is too slow to send its data");
   if (session_) {
     after_session_step(now, session_->poll(now));
   } else if (now >= connect_at_) {

@@ -83,6 +83,19 @@ TEST_F(RpkiClient, UsesDataOnlyOnceItIsComplete) {
   EXPECT_EQ(client().take_output(), pdu(1, kSession, {6}));
 }
 
+TEST_F(RpkiClient, LeavesASlowCacheButNotTheLast) {
+  for (const Endpoint cache : {kFirst, kSecond}) {
+    run_for(0s);
+    ASSERT_EQ(client().cache(), cache);
+    receive({response()});
+    for (config::Asn asn = 1; asn < 20 && client().cache() == cache; ++asn, run_for(5s))
+      receive({announcement(asn)});
+  }
+  receive({end_of_data(5)});
+  ASSERT_NE(snapshot().vrps, nullptr);
+  EXPECT_EQ(validity_from(19), Validity::valid);
+}
+
 TEST_F(RpkiClient, StartsAfreshAtACacheReset) {
   load();
   run_for(1h);
@@ -124,7 +137,8 @@ TEST_F(RpkiClient, IsNotWaitedForWhileACacheSendsWithoutEnd) {
     run_for(Client::kLongestLoad / 6);
   }
   EXPECT_FALSE(snapshot().is_loading);
-  EXPECT_EQ(client().cache(), kFirst);
+  run_for(0s);
+  EXPECT_EQ(client().cache(), kSecond);
 }
 
 TEST_F(RpkiClient, FallsBackToVersionZero) {
