@@ -262,6 +262,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
+| PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
@@ -269,6 +270,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
+| ZB3 | [Routes that 0.2.0 has sent stay open to strangers after a live upgrade](bug-upgrade-keeps-the-old-marks.md) | open |
 
 ### Config is lost, or a whole site stops
 
@@ -653,6 +655,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PD1 | [After the hosts restarted, an office without BGP was cut off from its VPN until the other office's router was back](bug-office-without-bgp-loses-last-routes.md) | fixed |
 | PD2 | [Packets that waited for ARP through a gate's move were delivered again, if the owner and then the new gate failed](bug-waiting-packet-leaves-twice.md) | fixed |
 | PE1 | [Turning RPKI on withdrew valid routes until the hosts had loaded the data](bug-first-cache-withdraws-valid-routes.md) | fixed |
+| PE2 | [Hosts behind a slow RPKI cache never tried the next, and the site was `healthy`](bug-slow-cache-is-not-reported.md) | fixed |
 | PE3 | [The loss of gate and standby together reset sessions with the default BFD](bug-gate-and-standby-reset-bfd.md) | fixed |
 | PE3b | [The loss of gate and standby together resets sessions whose BFD is faster than 3 x 300 ms](bug-gate-and-standby-reset-fast-bfd.md) | open |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
@@ -880,6 +883,13 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z90 | [A drain that should have been blocked was called safe after a restart, an election or an easier drain](bug-drain-keeps-an-easier-verdict.md) | fixed |
 | Z91 | [The dry run of a drain that was blocked said that the host could be drained](bug-dry-run-forgets-those-who-left.md) | fixed |
 | Z92 | [Just after an undrain, a dry run could refuse a drain that would finish](bug-dry-run-refuses-after-an-undrain.md) | fixed |
+| ZD1 | [After a partition in which a customer lost no packet, `perch incidents` says that it was down](bug-partition-is-recorded-as-an-outage.md) | fixed |
+| ZD2 | [The last release's `perch status` exits 0 while an upgraded site has lost all its hosts and I/O nodes](bug-dead-site-passes-monitors.md) | fixed |
+| ZD3 | [An upgrade wipes the incident of a dead switch](bug-upgrade-forgets-an-incident.md) | fixed |
+| ZD4 | [The incident of a power cut is dated by its end if a shadow's host boots first](bug-power-cut-is-dated-by-its-end.md) | fixed |
+| ZD5 | [An outage that ends while no controller leads is recorded as lasting until one does](bug-time-without-a-leader-counts-as-outage.md) | fixed |
+| ZD6 | [A billing counter falls unmarked when a stalled gate takes over from a successor that died with the owner](bug-counter-falls-with-no-mark.md) | fixed |
+| ZD7 | [An outage in which gate and owner both fall silent and both come back is recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | open |
 | ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | open |
 
 ### A drain or patch does not finish, or disturbs a customer
@@ -938,6 +948,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
 | ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | open |
+| ZE3 | [One customer's flood blocks its gate's drain, though the other gate is empty](bug-one-flood-blocks-a-drain.md) | fixed |
 | ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | open |
 | ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | open |
 
@@ -1019,6 +1030,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G451 | [An overloaded I/O node was said to have lost its switches, and its customers overloaded the others](bug-busy-node-loses-its-switches.md) | fixed |
 | G502 | [A gate whose core was full of data lost its sessions, and did not recover](bug-data-starves-a-gates-bgp.md) | fixed |
 | G503 | [A gate that is too slow for its control traffic alone loses its sessions](bug-gate-too-slow-for-bgp.md) | fixed |
+| G503b | [A gate that is too slow for its BGP can still lose its sessions](bug-gate-loses-sessions-despite-back-pressure.md) | open |
 | G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
@@ -1066,6 +1078,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z25 | [Floods through long ACLs added up at one host, 8 ms for each gate](bug-flooders-behind-many-gates.md) | fixed |
 | Z62 | [A gate or an owner that alone is short of CPU is replaced, if its customer has BFD](bug-lone-starved-node-is-replaced.md) | limit |
 | ZE1 | [After a flood, an idle gate goes on dropping another customer's bursts](bug-share-outlasts-its-flood.md) | fixed |
+| ZE2 | [A host's drain fills a shadow's host beyond its `capacity_pps`](bug-swap-ignores-capacity.md) | fixed |
 
 ### The lab or the audit judges wrongly
 
