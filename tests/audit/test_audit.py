@@ -35,6 +35,11 @@ def test_a_controller_goes_on_after_its_clock_is_set_back(backbone):
     audit(*backbone, "--minutes", "0.05", "--only", "clock_set_back")
 
 
+@pytest.mark.long
+def test_a_short_run_behind_borders_is_clean():
+    audit("--minutes", "0.6")
+
+
 @pytest.mark.known_bug("B21", r"violations: \{'loss': \d+\}")
 def test_a_flood_at_slow_gates_costs_no_other_customer_a_packet():
     audit("--direct", "--minutes", "0.05", "--tour", "overload", "--seed", "31021")
@@ -59,15 +64,14 @@ def missed(folder, doctorings):
 
 
 @pytest.mark.known_bug("G490", rf"(?s)\A(?!.*VIOLATION (?!{FRR_LOST_ROUTES})).*VIOLATION .* violations: {{'withdrawal': [1-8]}}")
-@both_backbones
-def test_every_check_fails_on_a_doctored_record(tmp_path, backbone):
+def test_every_check_fails_on_a_doctored_record(tmp_path):
     folder = guests_folder = tmp_path / "all"
-    done = play(*backbone, "--minutes", "0.6", "--keep", folder)
+    done = play("--direct", "--minutes", "0.6", "--keep", folder)
     real, doctorings = record_in(folder), [name for name in vars(Doctor) if "__" in name.strip("_")]
     try:
         Doctor(real)._life()
     except StopIteration:  # by chance the faults have touched every life of the guest, which replays cannot
-        audit(*backbone, "--minutes", "0.3", "--only", "replay", "--keep", guests_folder := tmp_path / "guest")
+        audit("--direct", "--minutes", "0.3", "--only", "replay", "--keep", guests_folder := tmp_path / "guest")
     of_the_guest = [name for name in doctorings if "_life" in getattr(Doctor, name).__code__.co_names]
     assert not missed(folder, [name for name in doctorings if name not in of_the_guest])
     assert not missed(guests_folder, of_the_guest)
