@@ -462,7 +462,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
 | Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
 | ZC2 | [A gate's stall of 0.2 s darkened a circuit that its standby had missed](bug-short-stall-with-a-stale-standby.md) | fixed |
-| ZC3 | [With `forwarding: host`, the loss of owner, standby and leader reset sessions with BFD](bug-no-table-no-bfd-grace.md) | fixed |
+| ZC3 | [With `forwarding: host`, the loss of owner, standby and leader resets sessions with BFD](bug-no-table-no-bfd-grace.md) | open |
 
 ### Sessions reset, routes are wrong, or packets are lost
 

@@ -1,6 +1,6 @@
-# With `forwarding: host`, the loss of owner, standby and leader reset sessions with BFD
+# With `forwarding: host`, the loss of owner, standby and leader resets sessions with BFD
 
-Bug ZC3. Fixed. Effect: outage.
+Bug ZC3. Open. Effect: outage.
 
 **Found by** an independent test of the fix of [RC11](bug-owner-standby-and-leader.md), ZC3.
 
@@ -8,10 +8,9 @@ Bug ZC3. Fixed. Effect: outage.
 
 **Cause.** A gate had the routers' BFD wait only under its lease, and one with no table has none.
 
-**Tried.** On paper: leases for such a gate too. Each of its failovers would then have to wait one out.
+**What was tried.** A gate with no lease did so for the first 300 ms of its owner's silence. But a standby can take over sooner, and in the simulator's seed 397 the replaced gate then
+sent BFD beside its successor. That was undone. On paper: leases for such a gate too, which each of its failovers would have to wait out.
 
-**Fix.** A gate also does so for the first 300 ms of its owner's silence, by a clock that runs on through its own stalls. The owner reports the gate as lost only after 400 ms.
+**Until it is fixed.** Leave `forwarding` at `gate`, and heed `tables_full`.
 
 **Test.** `tests/sim/slow_failover_test.cc`: `OwnerAndStandbyLost`; `tests/interop/test_no_table_no_bfd_grace.py`.
-
-**Cost.** As for RC11: if no leader comes, these routers too notice the loss only after about 3.3 s.

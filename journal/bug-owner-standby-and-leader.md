@@ -19,4 +19,4 @@ The real case also failed whenever the lost controller was the first, in 0.2.0 t
 **Test.** `tests/sim/slow_failover_test.cc`: `OwnerAndStandbyLost`; `tests/interop/test_owner_standby_and_leader.py`.
 
 **Cost.** If no leader comes, routers notice the loss of owner and standby after up to 3.4 s, whatever their BFD. From the lease's end until the new term, packets wait at the gate, and are lost after a second.
-A gate with no table [has no lease, and goes by the clock](bug-no-table-no-bfd-grace.md).
+A gate with no table has no lease, and sends nothing.

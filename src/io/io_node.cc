@@ -586,11 +586,9 @@ void IoNode::attend(Time now, Customer& customer) {
   }
 }
 
-// A gate that has been replaced would draw the switches from its successor. One with no table has no lease
-// to rule that out.
+// Without its lease the gate may have been replaced, and would draw the switches from its successor.
 Time IoNode::prolong_bfd(Time now, Customer& customer) {
-  if (!customer.gate.awaits_leader()) return kNever;
-  if (!customer.has_table_in_force(now) && !customer.gate.is_yet_to_be_missed()) return kNever;
+  if (!customer.gate.awaits_leader() || !customer.has_table_in_force(now)) return kNever;
   const Time again_at = customer.bfd_grace.poll(
       now, [&](const wire::Frame& frame) { send_for_sandbox(now, egress_, customer, frame); });
   egress_.flush();

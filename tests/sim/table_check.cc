@@ -124,7 +124,7 @@ bool TableCheck::may_give_grace(const Machine& gate, Customer& customer) {
   const Time now = gate.true_time();
   if (known.bfd_sender == Incarnation{} || now > known.bfd_sent_at + ownership::with_clock_margin(3s))
     return false;
-  return forwards(gate, customer) || now < heard_at_.at({&gate, known.bfd_sender}) + ownership::kDownAfter;
+  return forwards(gate, customer);
 }
 
 bool TableCheck::on_forwarded(const Machine& gate, Bytes frame) {

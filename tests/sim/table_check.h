@@ -7,8 +7,7 @@
 //   - Nothing after a fence: a gate that has said that it left its term forwards no longer than it said.
 //   - Never behind the peers: no route reaches a table in use after a segment of its position has left.
 //   - Nothing after the deadline: no node forwards 120 s after it last heard the owner.
-//   - A gate repeats a host's BFD packets only for 3 s, and only with a lease or before that host can miss
-//   it.
+//   - A gate repeats a host's BFD packets only for 3 s, and only with a lease.
 
 #include <map>
 

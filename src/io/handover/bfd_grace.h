@@ -3,7 +3,7 @@
 // Keeps a customer's BFD sessions up while its gate has lost the owner and the standby together.
 //
 // Only a new term can then give the customer an owner (rule 8), on this side of a partition or on the other,
-// and that may take an election. So while it cannot have been replaced, the gate repeats the owner's last BFD
+// and that may take an election. So while the gate still has its lease, it repeats the owner's last BFD
 // packets with a larger multiplier, which takes effect at once (RFC 5880, 6.8.12). The next owner's first
 // packet restores the detection time.
 
