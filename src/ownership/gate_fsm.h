@@ -158,10 +158,6 @@ class GateFsm {
   [[nodiscard]] Epoch pledged_term() const { return pledge_.term(); }
   [[nodiscard]] bool lacks_pledge() const { return active_ && active_->lacks_pledge(); }
   [[nodiscard]] bool awaits_leader() const { return active_ && active_->awaits_leader(); }
-  // The owner was heard too lately to have told the leader, or a next gate, that it has lost this one.
-  [[nodiscard]] bool is_yet_to_be_missed() const {
-    return active_ && port_.silence(active_->owner()) < kDownAfter - kEchoSlack;
-  }
   [[nodiscard]] std::optional<Process> other_gate_of(Epoch term) const;
   [[nodiscard]] bool has_live_host() const { return active_ && !active_->all_hosts_are(Liveness::refused); }
   [[nodiscard]] bool all_hosts_are(Liveness least) const { return active_ && active_->all_hosts_are(least); }
