@@ -158,6 +158,7 @@ void Speaker::restart(Time now, std::optional<Duration> outage, const std::optio
   drop(peers_, [](const Peer& peer) { return peer.retired(); });
   PeerContext context = context_at(now);
   if (!std::exchange(running_, true)) {
+    route_handling_ = kRouteHandling;
     apply_config(context);
     if (outage) revision_ = {};  // the peers may hold what an older one let through
     for (const Peer& peer : peers_) {

@@ -90,7 +90,7 @@ class Speaker {
   [[nodiscard]] std::vector<const Peer*> awaited_routers() const;
   [[nodiscard]] bool has_work(bool with_backbone_allowance) const {
     return has_work_ || table_.has_work() || (with_backbone_allowance && has_paced_work_) ||
-           (monitor_ && monitor_->has_work());
+           (monitor_ && monitor_->has_work()) || has_outdated_routes();
   }
 
   // After an outage, static routes are relearned by their next hops. Recovery waits while this is set.
@@ -151,6 +151,10 @@ class Speaker {
   }
 
  private:
+  // Sessions outlive an upgrade, and so does what the last release made of their routes. Raise this when the
+  // same config comes to filter or to mark the backbone's routes otherwise. Release 0.2.0 saves none.
+  static constexpr uint8_t kRouteHandling = 1;
+
   // What is asked about a peer too often to go and look.
   struct Glance {
     Time deadline = kNever;
@@ -165,7 +169,7 @@ class Speaker {
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
             awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, shed_pes_.paths,
             shed_pes_.excess_stands_until);
-    archive.advisory(has_doubted_pes_);
+    archive.advisory(has_doubted_pes_, route_handling_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
 
@@ -201,6 +205,7 @@ class Speaker {
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
 
   // speaker_work.cc
+  [[nodiscard]] bool has_outdated_routes() const { return running_ && route_handling_ != kRouteHandling; }
   [[nodiscard]] bool is_behind_with_sending(uint32_t backbone_allowance) const;
   void read(PeerContext& context);
   uint32_t write(PeerContext& context, uint32_t backbone_allowance);
@@ -234,6 +239,7 @@ class Speaker {
   uint32_t next_writer_ = 0;
   uint32_t next_polled_ = 0;
   bool running_ = false;
+  uint8_t route_handling_ = 0;  // the kRouteHandling that the routes have been through, or are queued for
   bool awaits_next_hops_ = false;
   bool has_unowned_excess_ = false;  // perhaps: a limit was lowered, or memory has jumped past it
   std::optional<uint64_t> size_when_host_filled_;  // of the table

@@ -39,6 +39,10 @@ const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
+  if (has_outdated_routes()) {
+    for (Peer& peer : peers_) peer.reprocess_backbone_routes(table_);
+    route_handling_ = kRouteHandling;
+  }
   review_borders(context, config_->outline().site, peers_);
   const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);

@@ -1,4 +1,4 @@
-"""Two sites are upgraded from 0.2.0 node by node. The routes that were announced before must get the new marks."""
+"""Two sites are upgraded from 0.2.0 node by node. The routes that were announced before must meet the new rules."""
 
 import time
 from contextlib import closing
@@ -40,7 +40,6 @@ def upgrade(net):
     net.wait_until_healthy()
 
 
-@pytest.mark.known_bug("ZB3", "the florist has the bank's route")
 def test_a_tenant_that_is_not_among_nine_partners_gets_no_route(world, is_old):
     with closing(two_sites(world, is_old)) as net:
         def shared(*names):
@@ -55,7 +54,6 @@ def test_a_tenant_that_is_not_among_nine_partners_gets_no_route(world, is_old):
         assert not comes_true(lambda: HEAD in florist.router.prefixes(), 8), "the florist has the bank's route"
 
 
-@pytest.mark.known_bug("ZB3", "the florist is given it")
 def test_a_stranger_is_refused_a_prefix_that_is_being_announced(world, is_old):
     with closing(two_sites(world, is_old)) as net:
         north = net.add("north", "0.0.0.0/0", site="fra", internet="gateway")
@@ -68,3 +66,15 @@ def test_a_stranger_is_refused_a_prefix_that_is_being_announced(world, is_old):
         florist |= {"internet": "default", "public_prefixes": ["203.0.113.0/25"]}
         portal = Api(fra, new_token(fra, "portal", "provisioner"))
         assert portal.change("POST", "/v1/apply", {"customers": [florist]})[0] == 409, "the florist is given it"
+
+
+def test_a_leak_around_private_addresses_is_filtered(world, is_old):
+    with closing(two_sites(world, is_old)) as net:
+        net.add("north", "0.0.0.0/0", "192.0.0.0/8", "8.0.0.0/8", internet="gateway", asn=3356)
+        bank = net.add("bank", PUBLIC, site="fra", internet="full", public_prefixes=[PUBLIC])
+        net.apply()
+        eventually(lambda: "8.0.0.0/8" in bank.router.prefixes())
+        eventually(lambda: ("192.0.0.0/8" in bank.router.prefixes()) == is_old)
+        upgrade(net)
+        assert comes_true(lambda: "192.0.0.0/8" not in bank.router.prefixes(), 8), "the bank still has the leak"
+        assert "8.0.0.0/8" in bank.router.prefixes()
