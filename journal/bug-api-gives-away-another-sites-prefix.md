@@ -15,7 +15,7 @@ the leader asks both borders for those that overlap it, and refuses if one is a 
 
 **What no fix can cover.** A site [must take changes with no other](../docs/fleet.md). If it is cut off, or two sites are asked at once, it has the same state and input whether or not a stranger has the prefix.
 
-**What this one does not.** The holder's route must be at a border: see [the rest](bug-silent-holder-loses-its-prefix.md).
+**What this one does not.** The holder's route had to be at a border. [Claims](bug-silent-holder-loses-its-prefix.md) have since taken the routes' place in this check, and ended the last two costs below.
 
 **Test.** `KeepOtherSitesPublicPrefixesFromStrangers` in `tests/controller/borders_test.cc`; `ABorderKnowsOtherSitesPublicPrefixesThoughItsSiteHasNoGateway` in `tests/border/internet_test.cc`;
 `tests/interop/test_api_gives_away_another_sites_prefix.py`.

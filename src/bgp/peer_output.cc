@@ -116,6 +116,8 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
     public_routes_.write_presence(
         config_.router(), config_.export_view(context.table, *session_.established()).rewrite, messages);
   }
+  if (config_.is_border())
+    public_routes_.write_claims(config_.router(), !context.table.is_sweeping(id_), messages);
   if (!messages.empty()) session_.established()->write(context.now, messages);
   // A walk that finds nothing to send has still been work.
   const size_t worth = std::max(prefixes, messages.size() / kBytesForAPrefix);

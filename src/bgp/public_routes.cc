@@ -71,7 +71,6 @@ Standing standing_of(const config::Router& config, std::span<const Prefix> space
 // not its VPN is.
 Buffer retarget(const config::Router& config, Bytes attributes, std::vector<ExtendedCommunity> communities) {
   const Ipv4Address own = config.customer.identity.address.value_or(Ipv4Address{});
-  if (!is_gateway(config)) communities.push_back(holder_mark(config.customer.tenant_or_name()));
   Buffer result;
   for (Reader in(attributes); !in.empty();) {
     const Attribute attribute = read_attribute(in);
@@ -98,6 +97,28 @@ UpdateWriter public_writer(const config::Router& config, Family family, Buffer& 
           vpn(family),
           IpAddress::from(identity.address.value_or(Ipv4Address{})),
           {config::public_rd(identity), is_gateway(config) ? label : config::public_label(label)}};
+}
+
+// With the tenant's name, so that no stranger's sandbox would import it even by its target.
+Buffer claim_attributes(const config::Customer& customer) {
+  const std::string tenant(customer.tenant_or_name());
+  routing::Attributes attributes;
+  attributes.local_pref = routing::kDefaultLocalPref;
+  attributes.add(routing::kNoExport);
+  attributes.add(config::kClaimTarget);
+  attributes.add(external_sandbox_mark(customer.identity.address.value_or(Ipv4Address{})));
+  attributes.add(holder_mark(tenant));
+  add_tenant_mark({.tenant = tenant}, attributes);
+  Buffer encoded;
+  encode_attributes(encoded, attributes, /*four_byte_as=*/true);
+  return encoded;
+}
+
+UpdateWriter claim_writer(const config::Identity& identity, Family family, Buffer& out) {
+  return {out,
+          vpn(family),
+          IpAddress::from(identity.address.value_or(Ipv4Address{})),
+          {config::claim_rd(identity), config::public_label(identity.label.value_or(config::Label{}))}};
 }
 
 }  // namespace
@@ -159,6 +180,26 @@ void PublicRoutes::write_presence(const config::Router& config, routing::Rewrite
   Buffer rendered;
   render(rewrite, {Family::ipv4, routing::Protocol::static_route, attributes, edit}, rendered);
   writer.announce(retarget(config, rendered, {*presence_}), prefixes);
+}
+
+void PublicRoutes::write_claims(const config::Router& config, bool has_withdrawn_former_routes, Buffer& out) {
+  const config::Customer& customer = config.customer;
+  const std::span<const Prefix> due = is_gateway(config) ? std::span<const Prefix>() : exported_space(config);
+  if (due.empty() && claims_.empty()) return;
+  for (const Prefix& prefix : due) {
+    const bool is_new = std::ranges::count(claims_, prefix) == 0;
+    if (!is_new && claimant_ == customer.tenant_or_name()) continue;
+    if (is_new) claims_.push_back(prefix);
+    claim_writer(customer.identity, prefix.family(), out)
+        .announce(claim_attributes(customer), routing::packed({&prefix, 1}));
+  }
+  claimant_ = customer.tenant_or_name();
+  if (!has_withdrawn_former_routes) return;
+  std::erase_if(claims_, [&](const Prefix& prefix) {
+    if (std::ranges::count(due, prefix) != 0) return false;
+    claim_writer(customer.identity, prefix.family(), out).withdraw(routing::packed({&prefix, 1}));
+    return true;
+  });
 }
 
 void PublicRoutes::write(const config::Router& config, const routing::Batch& batch,

@@ -38,11 +38,13 @@ class PublicRoutes {
   // prefixes, or of a gateway's default routes, is exported.
   [[nodiscard]] bool is_presence_outdated(const config::Router& config) const;
   void write_presence(const config::Router& config, routing::Rewrite rewrite, Buffer& out);
+  // Brings the claims up to date; see config::kClaimTarget. That of a former prefix outlasts its routes.
+  void write_claims(const config::Router& config, bool has_withdrawn_former_routes, Buffer& out);
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(former_, blackholes_, has_left_its_vpn_, has_withheld_blackhole_);
-    archive.advisory(whole_, presence_);
+    archive.advisory(whole_, presence_, claims_, claimant_);
   }
 
  private:
@@ -56,6 +58,8 @@ class PublicRoutes {
   bool has_withheld_blackhole_ = false;
   std::vector<Prefix> whole_;                          // the listed prefixes that are exported as they stand
   std::optional<config::ExtendedCommunity> presence_;  // its target, while it is announced
+  std::vector<Prefix> claims_;                         // that are announced
+  std::string claimant_;                               // the tenant that they name
 };
 
 }  // namespace perch::bgp

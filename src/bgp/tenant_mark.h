@@ -6,7 +6,7 @@
 //
 //   c0 51 INDEX TEXT    five characters of the tenant's name, padded with zeros; INDEX counts from 0
 //   c0 52 FLAGS DIGEST  a target is shared: FLAGS has 1 if with a partner, and 2 if as an extranet
-//   c0 52 04 DIGEST     of the tenant of a public route, which names none, as any may import it
+//   c0 52 04 DIGEST     of the tenant, on a claim to a public prefix and on no VPN's route
 
 #include "routing/attributes.h"
 #include "routing/tenancy.h"

@@ -24,7 +24,7 @@ RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
                          std::optional<IpAddress> peer, bool as_advertised,
                          absl::FunctionRef<bool(const Prefix&)> is_wanted);
 
-// A public route from another site, and the bgp::holder_mark() of its tenant.
+// A public prefix that another site has given out, and the bgp::holder_mark() of its tenant.
 struct Claim {
   Prefix prefix;
   Ipv4Address next_hop;

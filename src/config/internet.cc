@@ -50,6 +50,7 @@ std::vector<ExtendedCommunity> exported_targets(const Site& site, const Customer
     targets.insert(targets.end(), {internet.table, internet.defaults});
   } else {
     targets.push_back(internet.customers);
+    if (!customer.public_prefixes.empty()) targets.push_back(kClaimTarget);
   }
   return targets;
 }

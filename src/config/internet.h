@@ -18,6 +18,18 @@ inline RouteDistinguisher public_rd(const Identity& identity) {
                        identity.rd == rd_by_address(address, UINT16_MAX) ? UINT16_MAX - 1 : UINT16_MAX);
 }
 
+// A sandbox announces each of its `public_prefixes` as a claim, whether or not it has a route to it, so that
+// other sites give it to no stranger. Only borders ask for this target, which is made of the dummy address of
+// RFC 7600 and so is nobody's: target:192.0.0.8:1.
+inline constexpr ExtendedCommunity kClaimTarget{0x0102'c0000008'0001};
+
+// Apart from public_rd(), so that a claim never replaces or hides a route.
+inline RouteDistinguisher claim_rd(const Identity& identity) {
+  const Ipv4Address address = identity.address.value_or(Ipv4Address{});
+  const RouteDistinguisher usual = rd_by_address(address, UINT16_MAX - 2);
+  return identity.rd == usual ? rd_by_address(address, UINT16_MAX - 3) : usual;
+}
+
 // A sandbox takes packets only from PEs whose routes it imports. So one that has Internet traffic to send,
 // but may have no route to draw any, announces this: the dummy address of RFC 7600, to which nobody sends.
 inline Prefix presence_prefix() { return {IpAddress::from(Ipv4Address{0xc0000008}), 32}; }

@@ -101,6 +101,29 @@ class Internet : public Sites {
     return fates;
   }
 
+  // Each border of the other site has exactly these claims of the west's tenant within `space`.
+  void expect_claims(const char* space, const std::vector<std::string>& prefixes) {
+    for (const Router* border : borders) {
+      if (border->config().site.number == west->config().site.number) continue;
+      const nlohmann::json page = border->show(now, "claims", {{"prefix", space}});
+      std::vector<std::string> claimed;
+      for (const auto& claim : page["claims"]) {
+        claimed.push_back(claim["prefix"]);
+        EXPECT_EQ(claim["holder"],
+                  config::to_string(bgp::holder_mark(west->config().customer.tenant_or_name())));
+      }
+      EXPECT_EQ(claimed, prefixes);
+    }
+  }
+
+  void give_silent_prefixes() {
+    west->configure(now, [](config::Customer& customer) {
+      for (const char* text : {"198.51.100.0/24", "2001:db8:7::/48"})
+        customer.public_prefixes.push_back(prefix(text));
+    });
+    run_for(1s);
+  }
+
   std::array<Router*, 2> gateways{};
 };
 
@@ -210,10 +233,55 @@ TEST_F(Internet, ABorderKnowsOtherSitesPublicPrefixesThoughItsSiteHasNoGateway) 
   for (Router& router : routers) {
     if (!router.config().border()) continue;
     const nlohmann::json claims = router.show(now, "claims", {{"prefix", "203.0.113.0/27"}})["claims"];
-    ASSERT_EQ(claims.size(), router.config().site.number == west->config().site.number ? 0 : 2);
+    ASSERT_EQ(claims.size(), router.config().site.number == west->config().site.number ? 0 : 1);
     for (const auto& claim : claims)
       EXPECT_EQ(claim["holder"],
                 config::to_string(bgp::holder_mark(west->config().customer.tenant_or_name())));
+  }
+}
+
+TEST_F(Internet, APrefixWithNoRouteIsClaimedUntilItIsGivenUpAndDrawsNoPackets) {
+  stranger->configure(
+      now, [](config::Customer& customer) { customer.vpn.import_targets.push_back(config::kClaimTarget); });
+  give_silent_prefixes();
+  expect_claims("198.51.100.0/25", {"198.51.100.0/24"});
+  expect_claims("2001:db8:7::/64", {"2001:db8:7::/48"});
+  EXPECT_EQ(routes_at(gateways[0]), 3);
+  EXPECT_EQ(routes_at(stranger), 2 * (kTableRoutes + 2));
+  EXPECT_EQ(fate_of(gateways[1], {"8.0.1.1", "198.51.100.1"}), at(gateways[1]));
+
+  give_shadow(west);
+  west->hand_over(now);
+  west->configure(now, [](config::Customer& customer) { customer.public_prefixes.pop_back(); });
+  run_for(1s);
+  expect_claims("2001:db8:7::/64", {});
+  west->configure(now, [](config::Customer& customer) { customer.tenant = "heir"; });
+  run_for(1s);
+  expect_claims("198.51.100.0/25", {"198.51.100.0/24"});
+  west->shut_down(now);
+  run_for(1s);
+  expect_claims("198.51.100.0/25", {});
+}
+
+TEST_F(Internet, ASandboxWithAnEmptyTableClaimsItsPrefixes) {
+  for (Router* gateway : gateways) gateway->shut_down(now);
+  west->configure(now, [](config::Customer& customer) {
+    customer.static_routes = {};
+    customer.vpn.import_targets = {};
+  });
+  run_for(1s);
+  give_silent_prefixes();
+  expect_claims("198.51.100.0/25", {"198.51.100.0/24"});
+}
+
+TEST_F(Internet, AClaimOutlastsItsSandboxsRestart) {
+  give_silent_prefixes();
+  west->crash();
+  run_for(1s);
+  west->start_replacement(now, 1s);
+  for (int second = 0; second < 130; ++second) {
+    run_for(1s);
+    expect_claims("198.51.100.0/25", {"198.51.100.0/24"});
   }
 }
 

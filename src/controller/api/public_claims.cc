@@ -104,7 +104,7 @@ Result<> PublicClaims::judge(const Survey& survey, const Prefix& prefix, const c
       if (length < prefix.length ? claimed != around : !prefix.contains(claimed)) break;
       if (claim.holder == own) continue;
       return fail(
-          "{}, of the public_prefixes of {}, overlaps {}, which another tenant announces in another site, "
+          "{}, of the public_prefixes of {}, overlaps {}, which another tenant claims in another site, "
           "from {}",
           prefix, config::abridged(customer.name), claimed, claim.next_hop);
     }

@@ -1,7 +1,7 @@
 #pragma once
 
-// Keeps a customer from being given a public prefix that another tenant announces in another site. Sites
-// share no config, but they do share routes: a border holds all public ones, and each has its tenant's mark.
+// Keeps a customer from being given a public prefix that another tenant has in another site. Sites
+// share no config, but they do share routes: a border holds all claims (config::kClaimTarget).
 //
 // A site needs no other, so a change goes ahead on what the borders know, even if they cannot be asked.
 
