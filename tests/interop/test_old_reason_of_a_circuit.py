@@ -9,7 +9,6 @@ from world import eventually
 
 @pytest.mark.parametrize("undone_by", ["rollback", "enable"], ids=["rollback", "control"])
 @pytest.mark.long
-@pytest.mark.known_bug("ZF4", "why_disabled")
 def test_a_reason_ends_with_its_disable(world, undone_by):
     with closing(Network(world)) as net:
         [circuit] = net.add("acme").config["circuits"]
@@ -23,3 +22,23 @@ def test_a_reason_ends_with_its_disable(world, undone_by):
         [row] = eventually(
             lambda: [each for each in net.site.json("show circuits acme")["circuits"] if each.get("disabled")])
         assert "why_disabled" not in row, row
+
+
+def test_a_reason_outlasts_other_changes_until_an_apply_brings_the_circuit_back(world):
+    with closing(Network(world)) as net:
+        [circuit] = net.add("acme").config["circuits"]
+
+        def reason():
+            [row] = eventually(
+                lambda: [each for each in net.site.json("show circuits acme")["circuits"] if each.get("disabled")])
+            return row.get("why_disabled", "")
+
+        net.apply()
+        net.site.perch(f"disable acme {circuit['name']} --message unpaid")
+        circuit.update(shutdown=True, mtu=1400)
+        net.apply()
+        assert reason().startswith("unpaid (revision ")
+        for shutdown in False, True:
+            circuit["shutdown"] = shutdown
+            net.apply()
+        assert reason() == ""

@@ -12,7 +12,11 @@ namespace {
 
 constexpr std::string_view kCircuit = "circuit ";
 
-using Reasons = std::map<std::string, std::string>;  // by circuit
+struct Reason {
+  std::string text;
+  Revision revision{};
+};
+using Reasons = std::map<std::string, Reason>;  // by circuit
 
 // A circuit's config has no place for the text of `perch disable`, so it is in the revision's comment.
 Reasons reasons_in(const History& history, const config::Customer& customer) {
@@ -28,9 +32,34 @@ Reasons reasons_in(const History& history, const config::Customer& customer) {
     const std::string circuit(comment.substr(0, colon));
     reasons.erase(circuit);
     if (signature.action == "disable" && colon != std::string_view::npos)
-      reasons[circuit] = fmt::format("{} (revision {})", comment.substr(colon + 2), raw(revision));
+      reasons[circuit] = {std::string(comment.substr(colon + 2)), revision};
   }
   return reasons;
+}
+
+bool is_shut_down(const config::Customer& customer, const std::string& circuit) {
+  const auto found = std::ranges::find(customer.circuits, circuit, &config::Circuit::name);
+  return found != customer.circuits.end() && found->shutdown;
+}
+
+// A reason ends with whatever has brought its circuit back, such as an apply or a rollback. The function is
+// slow, and safe on any thread.
+std::function<Reasons()> standing_reasons(const History& history, const config::Customer& customer) {
+  Reasons given = reasons_in(history, customer);
+  std::erase_if(given, [&](const auto& entry) { return !is_shut_down(customer, entry.first); });
+  if (given.empty()) return nullptr;
+  Revision first = given.begin()->second.revision;
+  for (const auto& [circuit, reason] : given) first = std::min(first, reason.revision);
+  return [given = std::move(given), replaced = history.replaced_after(first, customer.name)] {
+    Reasons standing = given;
+    for (const auto& version : replaced()) {
+      std::erase_if(standing, [&](const auto& entry) {
+        const auto& [revision, before] = version;
+        return revision > entry.second.revision && !(before && is_shut_down(before->config, entry.first));
+      });
+    }
+    return standing;
+  };
 }
 
 void add_circuits(const config::Customer& customer, const Reasons& reasons, Json& rows) {
@@ -43,7 +72,9 @@ void add_circuits(const config::Customer& customer, const Reasons& reasons, Json
                     {"mtu", circuit.mtu},
                     {"disabled", true}});
     config::add_circuit_key(rows.back(), circuit.vni);
-    if (reasons.contains(circuit.name)) rows.back()["why_disabled"] = reasons.at(circuit.name);
+    if (!reasons.contains(circuit.name)) continue;
+    const Reason& reason = reasons.at(circuit.name);
+    rows.back()["why_disabled"] = fmt::format("{} (revision {})", reason.text, raw(reason.revision));
   }
 }
 
@@ -89,9 +120,10 @@ Reply adding_disabled_rows(const Call& call, std::shared_ptr<const CustomerRecor
       std::ranges::none_of(customer->config.circuits, &config::Circuit::shutdown))
     return reply;
   // A customer's own token may not read the history.
-  const Reasons reasons = call.request.caller.access == Access::customer
-                              ? Reasons{}
-                              : reasons_in(call.leader.catalog.history(), customer->config);
+  const std::function<Reasons()> reasons =
+      call.request.caller.access == Access::customer
+          ? nullptr
+          : standing_reasons(call.leader.catalog.history(), customer->config);
   return [customer = std::move(customer), what, peer = call.argument("peer"), reasons,
           reply = std::move(reply)](Response response) {
     if (response.status != 200) return reply(std::move(response));
@@ -99,7 +131,7 @@ Reply adding_disabled_rows(const Call& call, std::shared_ptr<const CustomerRecor
       Json page = parse_shallow(response.render ? response.render() : response.body);
       if (!page.contains(what) || !page[what].is_array() || page.contains("next")) return page;
       if (what == "circuits") {
-        add_circuits(customer->config, reasons, page[what]);
+        add_circuits(customer->config, reasons ? reasons() : Reasons{}, page[what]);
       } else {
         add_peers(customer->config, IpAddress::parse(peer), page[what]);
       }

@@ -301,6 +301,26 @@ std::function<std::optional<Changes>()> History::changes_in(const RevisionRecord
   return retrospect;
 }
 
+std::function<History::Versions()> History::replaced_after(Revision revision,
+                                                           const std::string& customer) const {
+  std::map<Revision, std::shared_ptr<const std::string>> undos;
+  for (auto later = revisions_.upper_bound(revision); later != revisions_.end(); ++later) {
+    for_each_name(later->second, [&](const std::string& name) {
+      if (name == customer)
+        undos[later->first] = undos_.contains(later->first) ? undos_.at(later->first) : nullptr;
+    });
+  }
+  return [undos = std::move(undos), customer] {
+    Versions versions;
+    for (const auto& [later, encoded] : undos) {
+      auto& version = versions[later];
+      if (!encoded) continue;
+      if (auto undo = decode<UndoRecord>(*encoded)) version = shared(undo->customers[customer]);
+    }
+    return versions;
+  };
+}
+
 const RevisionRecord* History::open_trial() const {
   const RevisionRecord* latest = revisions_.empty() ? nullptr : &revisions_.rbegin()->second;
   return latest && latest->trial == Trial::open ? latest : nullptr;

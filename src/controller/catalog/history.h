@@ -57,6 +57,12 @@ class History {
   // Finds out what a revision did, if that is still kept. The function is slow, and safe on any thread.
   [[nodiscard]] std::function<std::optional<Changes>()> changes_in(const RevisionRecord& record) const;
 
+  // The customer's config before each revision after `revision` that touched it; null if there was none, or
+  // it is no longer kept. The function is slow, and safe on any thread.
+  using Versions = std::map<Revision, std::shared_ptr<const CustomerRecord>>;
+  [[nodiscard]] std::function<Versions()> replaced_after(Revision revision,
+                                                         const std::string& customer) const;
+
   [[nodiscard]] const RevisionRecord* open_trial() const;
   [[nodiscard]] Duration trial_left() const { return trial_ends_at_ - cell_.now(); }
   void end_trial(Trial verdict);
