@@ -31,7 +31,7 @@ route withdrawn. But the lab counted 8 failed moves of 3,187, in one run on thre
 
 **Until it is fixed.** Upgrade the controllers first, and then the hosts [by hand](../docs/releases.md#large-borders-of-020).
 
-**Cost.** Each large border restarts once. While the site has hosts of both kinds, one on 0.2.0 that loses its shadow gets no other. A hello has one more field.
+**Cost.** Each large border restarts once. From the drain of its first host until then, it has no shadow. A hello has one more field.
 
 **Test.** `tests/interop/test_upgrade_stalls_a_borders_hosts.py` shows what is left. The step is in `tests/interop/test_upgrade_step_for_large_borders.py` and
 `tests/controller/borders_test.cc`.

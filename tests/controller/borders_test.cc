@@ -130,6 +130,91 @@ TEST(Borders, ThatAreLargeAreCopiedWhileTheOnlyUpgradedHostIsOff) {
   EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
 }
 
+std::string holder_of_a(TestSite& site, const char* seat) { return borders_of(site)[0][seat]; }
+
+bool has_shadow(const Json& border) { return !border.value("shadow", Json()).is_null(); }
+
+void drain_unprotected(TestSite& site, const std::string& host) {
+  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", Names{host}}, {"unprotected", true}}).status, 200);
+  ASSERT_TRUE(site.drain_becomes("done", {host}));
+}
+
+void expect_to_outlive_two_crashes(TestSite& site) {
+  for (const char* seat : {"shadow", "owner"}) {
+    const std::string host = holder_of_a(site, seat);
+    site.machine(host).kill();
+    site.run_for(10s);
+    site.start(host);
+    site.run_for(10s);
+    ASSERT_TRUE(has_shadow(borders_of(site)[0])) << seat;
+  }
+  EXPECT_EQ(site.stage.cold_starts, 0);
+}
+
+// With three hosts, there is no place for the shadow until its host is back.
+TEST(Borders, ThatAreLargeRegainAShadowWhileAnotherHostIsDrainedUnprotected) {
+  for (const int hosts : {3, 4}) {
+    SCOPED_TRACE(hosts);
+    TestSite site({.hosts = hosts});
+    add_borders_on_earlier_hosts(site, 20 << 20);
+    ASSERT_EQ(site.post("drain", {"host-2"}).status, 200);
+    ASSERT_TRUE(site.drain_becomes("done", {"host-2"}));
+    drain_unprotected(site, "host-2");
+    site.machine("host-2").kill();
+    expect_to_outlive_two_crashes(site);
+  }
+}
+
+TEST(Borders, ThatAreLargeRegainAShadowBesideAnUpgradedHost) {
+  TestSite site({.hosts = 5});
+  add_borders_on_earlier_hosts(site, 20 << 20);
+  const std::set<std::string> used = nodes_of(borders_of(site), {"owner", "shadow"});
+  ASSERT_EQ(used.size(), 4);
+  for (const std::string& host : site.names("host")) {
+    if (!used.contains(Json(host).dump())) upgrade(site, host);
+  }
+  expect_to_outlive_two_crashes(site);
+  EXPECT_EQ(hosts_used(site), 4);
+}
+
+TEST(Borders, ThatAreLargeDoWithoutAShadowThatWasGivenUpUntilItsDrainIsCalledOff) {
+  TestSite site;
+  add_borders_on_earlier_hosts(site, 20 << 20);
+  const std::string host = holder_of_a(site, "shadow");
+  drain_unprotected(site, host);
+  for (const std::string& controller : site.names("controller")) restart(site, controller);
+  EXPECT_FALSE(has_shadow(borders_of(site)[0]));
+  ASSERT_EQ(site.post("undrain", {host}).status, 200);
+  EXPECT_TRUE(site.within(10s, [&] { return has_shadow(borders_of(site)[0]); }));
+}
+
+// Each host finds a new leader, which knows of the patch only what the requests say.
+TEST(Borders, ThatAreLargeMoveLiveInAPatchThatTakesTheHostsBack) {
+  Names order{"host-0", "host-1", "host-2", "host-3"};
+  do {
+    SCOPED_TRACE(Json(order).dump());
+    TestSite site;
+    site.stage.border_bytes = 20 << 20;
+    add_borders(site);
+    Json request{{"for_patch", true}};
+    for (const std::string& host : order) {
+      for (const std::string& controller : site.names("controller")) restart(site, controller);
+      ASSERT_TRUE(host == order.back() || !has_mixed_border(site));
+      request["nodes"] = Names{host};
+      const Json forecast = site.call("POST", "/v1/drain?dry_run=true", request).body;
+      ASSERT_EQ(forecast["drains"][0]["state"], "draining") << forecast;
+      ASSERT_EQ(site.call("POST", "/v1/drain", request).status, 200);
+      ASSERT_TRUE(site.drain_becomes("done", {host})) << host << site.get("/v1/drains");
+      site.stage.with_whole_borders.insert(host);
+      restart(site, host);
+      ASSERT_EQ(site.post("undrain", {host}).status, 200);
+      request["toward"].push_back(host);
+    }
+    ASSERT_EQ(site.stage.cold_starts, 0);
+    ASSERT_TRUE(site.within(10s, [&] { return are_settled(site); }));
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(Borders, ThatGrowLargeGetAShadowOfTheirOwnersKind) {
   TestSite site({.hosts = 3});
   add_borders_on_earlier_hosts(site, 0);

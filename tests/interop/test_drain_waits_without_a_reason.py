@@ -18,7 +18,6 @@ def lose(switch, address, packets):
 
 
 @pytest.mark.parametrize("is_lossy", [True, False], ids=["light_loss", "control_no_loss"])
-@pytest.mark.known_bug("ZA4", "took_s < 12")
 def test_a_drain_that_cannot_go_on_says_why(world, is_lossy):
     with closing(Network(world, io_apart=True)) as net:
         site, switch = net.site, net.add("head", "10.1.0.0/16", tenant="bank", vpn=vpn(1)).router.machine
@@ -36,3 +35,4 @@ def test_a_drain_that_cannot_go_on_says_why(world, is_lossy):
         took_s = time.monotonic() - start
         print(f"seen: after {took_s:.1f} s: {said!r};", [each["kind"] for each in net.problems()])
         assert took_s < 12
+        assert ("loses packets to switch" in said) == is_lossy

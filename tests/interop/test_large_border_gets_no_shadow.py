@@ -21,9 +21,7 @@ def upgrade(site, name):
     eventually(lambda: build() != before)
 
 
-@pytest.mark.parametrize("absent", [
-    "tried_the_new_build", "control",
-    pytest.param("drained_unprotected", marks=pytest.mark.known_bug("ZF2", "borders restarted empty"))])
+@pytest.mark.parametrize("absent", ["tried_the_new_build", "control", "drained_unprotected"])
 def test_a_host_that_is_switched_off_costs_no_border_its_shadow(world, absent):
     def act(site, _reflector):
         upgrade(site, "controller-0")

@@ -95,5 +95,28 @@ TEST_F(DeadLink, ADrainSendsNobodyToANodeThatHasFoundItsOwnPathLossy) {
   EXPECT_EQ(finish().total().packets_lost, 0U);
 }
 
+// The parameter is whether the drain is a patch's, which waits instead.
+class DrainBesideAnUnconfirmedLoss : public DeadLink, public testing::WithParamInterface<bool> {};
+
+TEST_P(DrainBesideAnUnconfirmedLoss, NamesThePathAtOnceAndEndsOnceThatIsMended) {
+  const Json request{{"nodes", {gate()}}, {"for_patch", GetParam()}};
+  const Ipv4Address lossy = holder_of("standby").address();
+  const Ipv4Address its_switch = switch_address(lab::SwitchRole::customers);
+  underlay.set_filter([=, this](Ipv4Address from, const Datagram& datagram) {
+    return from == its_switch && datagram.peer.address == lossy && random.chance(0.3);
+  });
+  timeline.run_for(4s);
+  insist("drain", request);
+  timeline.run_for(500ms);
+  const Json drain = call("GET", "drains").at("drains").at(0);
+  EXPECT_EQ(drain.at("state"), GetParam() ? "draining" : "blocked");
+  EXPECT_NE(drain.dump().find(fmt::format("packets to switch {}", its_switch)), std::string::npos) << drain;
+  underlay.set_filter({});
+  timeline.run_for(40s);
+  EXPECT_EQ(call("GET", "drains").at("drains").at(0).at("state"), "done");
+}
+
+INSTANTIATE_TEST_SUITE_P(ForPatch, DrainBesideAnUnconfirmedLoss, testing::Bool());
+
 }  // namespace
 }  // namespace perch::sim

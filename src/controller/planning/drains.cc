@@ -5,6 +5,7 @@
 #include "controller/planning/relief.h"
 #include "controller/planning/repair.h"
 #include "controller/planning/standby.h"
+#include "controller/site/better_paths.h"
 #include "ownership/solo.h"
 
 namespace perch::controller {
@@ -41,6 +42,16 @@ std::optional<std::string> obstacle_of_bfd(const Customer& customer, const Node&
 std::optional<std::string> obstacle_to_orders(const Customer& customer, const Fleet& fleet, Time now) {
   const Process* member = member_beyond_relief(customer, fleet, now);
   return member ? std::optional(member->node + " does not reach the controllers") : std::nullopt;
+}
+
+std::optional<std::string> wait_for_path(const Customer& customer, const Node& drained, const Cell& cell) {
+  const Move* move = customer.move(Seat::gate);
+  if (!move || move->from != drained.name() || move->phase == Phase::handover || !customer.running())
+    return std::nullopt;
+  const Node* target = cell.fleet.running(move->to);
+  const auto doubted = target ? doubted_switch(cell, customer, *target) : std::nullopt;
+  if (!doubted) return std::nullopt;
+  return fmt::format("it waits, as {} may be losing packets to switch {}", target->name(), *doubted);
 }
 
 bool waits_its_turn(const Customer& customer) {
@@ -404,6 +415,8 @@ DrainProgress Drains::progress(const Node& node) const {
     if (awaits_mac_moves(customer, cell_.fleet, cell_.now()) && customer.running()->gate == node.process())
       progress.blocked.push_back(
           {customer.name(), "it waits, as its MAC address has moved four times in 180 s"});
+    if (auto wait = wait_for_path(customer, node, cell_))
+      progress.blocked.push_back({customer.name(), *std::move(wait)});
   }
   const bool awaits_tick = terms_of(node) != DrainMark::none && terms_of(node) != found->second.judged_by;
   if (progress.state == State::done && (awaits_tick || found->second.sessions.is_waiting(cell_)))

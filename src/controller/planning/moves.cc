@@ -637,28 +637,12 @@ bool is_flooded_by_leaves(const Cell& cell, const Customer& customer) {
          (Epoch{report->mac_sequence()} <= first && cell.now() < customer.revised_at + kFirstRouteTakes);
 }
 
-// It takes the leader many probes to confirm that, and until then the node could still be chosen.
-bool may_have_lossier_path(const Cell& cell, const Customer& customer, const Node& target) {
-  const Node* gate = cell.fleet.running(customer.running()->gate);
-  if (gate == nullptr || !gate->up || !gate->paths.has_passed_for(customer.config()) ||
-      gate->paths.poor.used_by(customer.config()))
-    return false;
-  SwitchSet lossier;
-  for (const auto& [address, path] : target.paths.reported) {
-    if (path.grade() == proto::GRADE_CLEAN || gate->paths.verdict(address) != node::LinkVerdict::up) continue;
-    path.has_sole_loser() ? lossier.insert_for(address, Vni{path.sole_loser().vni()})
-                          : lossier.insert(address, cell.switches.is_core(address));
-  }
-  return lossier.used_by(customer.config()).has_value();
-}
-
 const Process* ready_target(const Cell& cell, const Customer& customer, Seat seat) {
   const Move* move = customer.move(seat);
   if (!move || move->phase != Phase::copying || move->cause == kPrepare || !cell.fleet.up(move->to))
     return nullptr;
   if (!cell.fleet.running(move->to)->paths.has_passed_for(customer.config())) return nullptr;
-  if (seat == Seat::gate && may_have_lossier_path(cell, customer, *cell.fleet.running(move->to)))
-    return nullptr;
+  if (seat == Seat::gate && doubted_switch(cell, customer, *cell.fleet.running(move->to))) return nullptr;
   if (seat == Seat::gate && would_lose_last_routes(cell, customer, move->to)) return nullptr;
   if (seat == Seat::gate && is_flooded_by_leaves(cell, customer)) return nullptr;
   return seat == Seat::gate || customer.in_step(move->to) ? &move->to : nullptr;

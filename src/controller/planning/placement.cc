@@ -124,13 +124,27 @@ bool may_be_large_border(const Customer& customer) {
          (customer.footprint() >= kLargeBorderBytes || customer.down_since || customer.recovering());
 }
 
+bool is_upgraded(const Node& host) { return host.up && host.has_border_changes == true; }
+
+// The patch that holds the site has left it with 0.2.0, so that is where the site is going.
+bool is_taken_back(const Node& host) { return host.favoured && host.has_border_changes == false; }
+
 // An upgrade from 0.2.0 begins with such a drain, before any host has another build.
-bool is_amid_upgrade(const Fleet& fleet) {
-  return std::ranges::any_of(fleet.nodes(), [](const auto& entry) {
-    const Node& node = entry.second;
-    return node.record.role == Role::host && ((node.up && node.has_border_changes == true) ||
-                                              node.record.drain == DrainMark::allow_unprotected);
+bool is_drained_unprotected(const Node& host) { return host.record.drain == DrainMark::allow_unprotected; }
+
+bool any_host(const Fleet& fleet, bool (*matches)(const Node&)) {
+  return std::ranges::any_of(fleet.nodes(), [&](const auto& entry) {
+    return entry.second.record.role == Role::host && matches(entry.second);
   });
+}
+
+bool has_host_drained_unprotected(const Members& members, const Fleet& fleet) {
+  bool found = false;
+  members.for_each_host([&](const Process& host) {
+    const Node* node = fleet.find(host.node);
+    found |= node != nullptr && is_drained_unprotected(*node);
+  });
+  return found;
 }
 
 class Search {
@@ -177,16 +191,36 @@ class Search {
     if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     if (needs_room && (node.full || node.usage.memory + footprint_ > capacity(node))) return Misfit::memory;
-    const Process* source = vacancy_.must_be_no_worse ? customer_.serving() : vacancy_.company.owner;
-    const bool stalls =
-        host && (would_stall(customer_, source, node.process(), fleet_) || is_vain_copy(node));
+    const bool stalls = host && ((mixes_builds(node) && !must_go_back_to(node)) || is_vain_copy(node));
     return stalls ? Misfit::stall : Misfit::none;
   }
 
-  // Even a copy between two hosts of 0.2.0 stalls them once, and the border is soon to restart anyway.
+  [[nodiscard]] bool mixes_builds(const Node& host) const {
+    const Process* source = vacancy_.must_be_no_worse ? customer_.serving() : vacancy_.company.owner;
+    return would_stall(customer_, source, host.process(), fleet_);
+  }
+
+  // The border has to cross between the builds sooner or later, and its seat can no longer stay where it is.
+  [[nodiscard]] bool must_go_back_to(const Node& host) const {
+    if (!is_taken_back(host) || !vacancy_.must_be_no_worse) return false;
+    const Process* holder = customer_.seated(vacancy_.seat);
+    const Node* from = holder ? fleet_.running(*holder) : nullptr;
+    return !from || !from->in_service();
+  }
+
+  // Even a copy between two hosts of 0.2.0 stalls them once, and in an upgrade the border is soon to restart
+  // anyway. A shadow that a fault has taken is worth that stall. But it keeps off the other border's hosts,
+  // or the upgrade could restart both borders together.
   [[nodiscard]] bool is_vain_copy(const Node& host) const {
-    return vacancy_.must_be_no_worse && host.has_border_changes == false && may_be_large_border(customer_) &&
-           !customer_.has_copy(host.process()) && is_amid_upgrade(fleet_);
+    if (!vacancy_.must_be_no_worse || host.has_border_changes != false || !may_be_large_border(customer_) ||
+        customer_.has_copy(host.process()) || is_taken_back(host))
+      return false;
+    if (has_host_drained_unprotected(*customer_.running(), fleet_)) return true;
+    const bool gave_up_shadow = customer_.record.gave_up_shadow;
+    if (!any_host(fleet_, is_upgraded)) return gave_up_shadow && any_host(fleet_, is_drained_unprotected);
+    const Process* shadow = customer_.standing_shadow();
+    const bool replaces_lost_shadow = vacancy_.seat == Seat::shadow && !(shadow && fleet_.up(*shadow));
+    return gave_up_shadow || !replaces_lost_shadow || meets_other_border(customer_, &host);
   }
 
   [[nodiscard]] std::optional<Overload> overload(const Node& node) const {
@@ -210,7 +244,20 @@ class Search {
     if (holder && would_cost_standby(node, *holder))
       return fmt::format("{} reaches no I/O node that could be its standby", node.name());
     if (vacancy_.seat != Seat::gate) return std::nullopt;
-    return worse_paths(customer_, node, holder ? fleet_.running(*holder) : nullptr);
+    const Node* gate = holder ? fleet_.running(*holder) : nullptr;
+    if (auto worse = worse_paths(customer_, node, gate)) return worse;
+    return gate ? unconfirmed_loss(node, *gate) : std::nullopt;
+  }
+
+  // A move to such a node would wait for the leader's verdict, for longer than `perch drain` may stand still.
+  // A patch and a node that is stopping do wait, as a drain that is blocked would end them.
+  [[nodiscard]] std::optional<std::string> unconfirmed_loss(const Node& node, const Node& gate) const {
+    if (gate.leaving || !gate.draining() || gate.mark() == DrainMark::for_patch) return std::nullopt;
+    const auto lossier = node.paths.lossy.used_by(customer_.config(), [&](Ipv4Address address) {
+      return gate.paths.verdict(address) == node::LinkVerdict::up;
+    });
+    if (!lossier || !has_sound_paths(customer_, gate)) return std::nullopt;
+    return fmt::format("{} reports that it loses packets to switch {}", node.name(), *lossier);
   }
 
   [[nodiscard]] std::optional<std::string> fault_of_links(const Node& node) const {
@@ -245,6 +292,7 @@ class Search {
   // The least is chosen, so the first field weighs most.
   struct Rank {
     bool has_untested_path = false;
+    bool mixes_builds = false;
     bool is_overloaded = false;
     bool would_restart_again = false;  // a border, when that host is upgraded
     std::tuple<bool, bool, bool> flaws;
@@ -285,6 +333,7 @@ class Search {
     const int risk = rack_risk(company, fleet_);
     const bool is_gate = vacancy_.seat == Seat::gate;
     return {.has_untested_path = !node.paths.has_passed_for(customer_.config()),
+            .mixes_builds = !is_gate && mixes_builds(node),
             .is_overloaded = node.overloaded,
             .would_restart_again = vacancy_.seat == Seat::owner && may_be_large_border(customer_) &&
                                    node.has_border_changes == false,
@@ -588,6 +637,11 @@ bool would_stall(const Customer& customer, const Process* one, const Process& ot
   const Node* second = fleet.running(other);
   return first && second && first->has_border_changes.has_value() && second->has_border_changes.has_value() &&
          first->has_border_changes != second->has_border_changes;
+}
+
+bool gives_up_shadow(const Customer& customer, const Members& next, const Fleet& fleet) {
+  return customer.is_border() && !next.shadow && customer.latest() &&
+         (customer.record.gave_up_shadow || has_host_drained_unprotected(*customer.latest(), fleet));
 }
 
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {

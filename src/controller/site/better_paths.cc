@@ -1,5 +1,7 @@
 #include "controller/site/better_paths.h"
 
+#include "controller/site/cell.h"
+
 namespace perch::controller {
 namespace {
 
@@ -56,6 +58,23 @@ bool has_paths_of_gate(const Customer& customer, const Node& node, const Node* g
     return !has_answered || gate == nullptr || is_sound(gate->paths) ||
            node.paths.lost.addresses().contains(address);
   });
+}
+
+bool has_sound_paths(const Customer& customer, const Node& gate) {
+  return gate.up && gate.paths.has_passed_for(customer.config()) &&
+         !gate.paths.poor.used_by(customer.config());
+}
+
+std::optional<Ipv4Address> doubted_switch(const Cell& cell, const Customer& customer, const Node& target) {
+  const Node* gate = cell.fleet.running(customer.running()->gate);
+  if (gate == nullptr || !has_sound_paths(customer, *gate)) return std::nullopt;
+  SwitchSet lossier;
+  for (const auto& [address, path] : target.paths.reported) {
+    if (path.grade() == proto::GRADE_CLEAN || gate->paths.verdict(address) != node::LinkVerdict::up) continue;
+    path.has_sole_loser() ? lossier.insert_for(address, Vni{path.sole_loser().vni()})
+                          : lossier.insert(address, cell.switches.is_core(address));
+  }
+  return lossier.used_by(customer.config());
 }
 
 std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate) {

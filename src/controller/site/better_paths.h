@@ -8,6 +8,8 @@
 
 namespace perch::controller {
 
+struct Cell;
+
 // The member that should take the seat over: the standby for the gate, or the shadow for the owner. Neither
 // needs a copy, and their links are measured all the time.
 const Process* better_linked(const Customer& customer, Seat seat, const Fleet& fleet);
@@ -21,5 +23,12 @@ bool has_paths_of_gate(const Customer& customer, const Node& node, const Node* g
 
 // Why `node` would serve the customer worse than `gate` does, by its paths to the switches, if it would.
 std::optional<std::string> worse_paths(const Customer& customer, const Node& node, const Node* gate);
+
+// The gate reaches all the customer's switches, and the leader has found none of those paths lossy.
+bool has_sound_paths(const Customer& customer, const Node& gate);
+
+// A switch to which the gate's path is clean, and the target's is not by its own word. It takes the leader
+// many probes to confirm that, and a move of the gate waits meanwhile.
+std::optional<Ipv4Address> doubted_switch(const Cell& cell, const Customer& customer, const Node& target);
 
 }  // namespace perch::controller

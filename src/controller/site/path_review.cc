@@ -184,10 +184,16 @@ void PathReview::review_node(Node& node) {
 
 void PathReview::review_quality(Node& node) {
   SwitchSet poor;
+  SwitchSet lossy;
   std::map<Ipv4Address, NodePaths::Narrow> narrow;
   for (const auto& [address, path] : node.paths.reported) {
     const bool is_core = cell_.switches.is_core(address);
     if (path.mtu() != 0) narrow[address] = {path.mtu(), is_core};
+    if (path.grade() == proto::GRADE_LOSSY && path.has_sole_loser()) {
+      lossy.insert_for(address, Vni{path.sole_loser().vni()});
+    } else if (path.grade() == proto::GRADE_LOSSY || path.grade() == proto::GRADE_FLAPPING) {
+      lossy.insert(address, is_core);
+    }
     if (!node.up || path.grade() == proto::GRADE_CLEAN || !reached_cleanly_.contains(address)) continue;
     const bool was_poor = node.paths.poor.addresses().contains(address);
     if (!was_poor && !checks_.loses_more(node, address)) continue;
@@ -199,6 +205,7 @@ void PathReview::review_quality(Node& node) {
   }
   if (poor != node.paths.poor || narrow != node.paths.narrow) cell_.replan_customers_of(node);
   node.paths.poor = std::move(poor);
+  node.paths.lossy = std::move(lossy);
   node.paths.narrow = std::move(narrow);
 }
 

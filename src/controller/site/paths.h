@@ -61,6 +61,7 @@ struct NodePaths {
   SwitchSet unproven;  // another node reaches them, and this one has not said that it does, and with what MTU
   SwitchSet lost;      // those of them that this one has failed to reach for a while
   SwitchSet poor;      // this one's path loses packets or flaps, and another node's is clean
+  SwitchSet lossy;     // this one says that its path loses packets or flaps, whatever the leader finds
   SwitchSet unlisted;  // this one is missing from a flood list there; kept by FloodLists
 
   struct Narrow {

@@ -64,7 +64,12 @@ struct TermRecord {
   bool left_preferred = false;    // for good: by a drain, a move or that host's death
   std::set<Incarnation> crashes;  // of hosts that were working for it
   size_t pardoned = 0;            // so many of them no longer count
-  bool had_router = false;  // a session with one, which a sandbox that starts from config would not know
+  bool had_router = false;      // a session with one, which a sandbox that starts from config would not know
+  bool gave_up_shadow = false;  // a border's, for a drain with --unprotected, and it has had none since
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field == &gave_up_shadow ? kTenantFormat : Format{};
+  }
 };
 
 // An outage is counted up to this, which also stands for one whose beginning nobody knows.
