@@ -21,6 +21,7 @@ void Client::set_caches(Time now, const std::vector<Endpoint>& caches) {
   version_ = RtrSession::kNewestVersion;
   session_.reset();
   failures_.clear();
+  has_left_slow_cache_ = false;
   back_off_ = kLeastBackOff;
   connect_at_ = caches.empty() ? kNever : now;
 }
@@ -36,8 +37,11 @@ void Client::on_bytes(Time now, Bytes bytes) {
 void Client::poll(Time now) {
   if (now >= expires_at_) snapshot_.vrps.reset();
   // The last cache may take as long as it needs.
-  if (now >= loads_until_ && std::exchange(snapshot_.is_loading, false) && place_ + 1 < caches_.size())
-    on_failure(now, "it is too slow to send its data");
+  if (now >= loads_until_ && std::exchange(snapshot_.is_loading, false) && place_ + 1 < caches_.size() &&
+      session_) {
+    has_left_slow_cache_ = true;
+    return on_failure(now, "it is too slow to send its data");  // the next call connects; see cache()
+  }
   if (session_) {
     after_session_step(now, session_->poll(now));
   } else if (now >= connect_at_) {
@@ -73,11 +77,13 @@ void Client::on_failure(Time now, std::string_view cause) {
   } else {
     failures_.push_back(fmt::format("{}: {}", caches_[place_], cause));
     if (++place_ < caches_.size()) return;
-    snapshot_.problem = fmt::to_string(fmt::join(failures_, "; "));
+    // The load goes on from the slow one, for as long as that takes.
+    if (!has_left_slow_cache_) snapshot_.problem = fmt::to_string(fmt::join(failures_, "; "));
     snapshot_.is_loading = false;
   }
   place_ = 0;
   failures_.clear();
+  has_left_slow_cache_ = false;
   connect_at_ = now + back_off_;
   back_off_ = std::min(2 * back_off_, kMostBackOff);
 }

@@ -34,6 +34,7 @@ class Client {
   std::optional<RtrSession> session_;
   Buffer output_;
   std::vector<std::string> failures_;  // in this round of the caches
+  bool has_left_slow_cache_ = false;   // likewise
   Time connect_at_ = kNever;
   Duration back_off_{};
   Time loads_until_{};

@@ -96,6 +96,25 @@ TEST_F(RpkiClient, LeavesASlowCacheButNotTheLast) {
   EXPECT_EQ(validity_from(19), Validity::valid);
 }
 
+TEST_F(RpkiClient, ClosesASlowCachesConnectionAndGoesBackToItIfTheNextIsDead) {
+  Client own;
+  Time now{};
+  own.set_caches(now, {kFirst, kSecond});
+  own.poll(now);
+  own.poll(now += Client::kLongestLoad);
+  EXPECT_EQ(own.cache(), std::nullopt);
+  own.poll(now);
+  ASSERT_EQ(own.cache(), kSecond);
+  own.on_failure(now, "refused");
+  EXPECT_EQ(own.snapshot().problem, "");
+  for (const Endpoint cache : {kFirst, kSecond}) {
+    own.poll(now += 1s);
+    ASSERT_EQ(own.cache(), cache);
+    own.on_failure(now, "refused");
+  }
+  EXPECT_NE(own.snapshot().problem, "");
+}
+
 TEST_F(RpkiClient, StartsAfreshAtACacheReset) {
   load();
   run_for(1h);
