@@ -8,8 +8,7 @@ Bug PB4. Fixed. Effect: routing.
 
 **Cause.** Each MAC/IP route counts as a neighbour advertisement, and so as a sign of life.
 
-**Fix.** The gate marks what it makes of a route by a destination address of its own (`src/wire/station_hint.h`). For a neighbour that has missed requests, the sandbox only asks again.
-A router's own unsolicited advertisement still counts, as it does show that the router lives.
+**Fix.** The gate marks what it makes of a route by a destination address of its own (`src/wire/station_hint.h`). A dead neighbour is only asked again, [as after any announcement](bug-deaf-next-hop-stays-alive.md).
 
 **Test.** `tests/node/evpn_test.cc`: `OnlyItsOwnAnswerRevivesADeadNextHop`; `tests/interop/test_evpn_route_revives_a_dead_next_hop.py`.
 

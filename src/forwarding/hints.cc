@@ -23,12 +23,12 @@ Passage::Outcome Passage::receive_hint(const wire::EthernetFrame& ethernet) {
     });
     if (found != all.end()) known = &*found;
   }
-  if (known == nullptr || (known->mac == hint->mac && known->via == leaf)) return std::nullopt;
+  if (known == nullptr || (known->mac == hint->mac && known->via == leaf && !known->is_dead()))
+    return std::nullopt;
 
   if (const Outcome drop = refer_to_control(known->address)) return drop;
   neighbours.ask_everywhere(*in_, known->address, out_);
-  const bool may_be_dead = !known->resolved || known->missed > 0;
-  if (!hint->is_certain || (hint->address && may_be_dead)) {
+  if (!hint->is_certain || !known->resolved) {
     referral_ = {};
   } else if (!hint->address) {
     referral_.kind = Referral::Kind::moved;

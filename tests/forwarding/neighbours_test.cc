@@ -65,6 +65,25 @@ TEST(Neighbours, AreRefreshedWithoutAGap) {
   EXPECT_EQ(out.take().size(), 6000u);
 }
 
+TEST(Neighbours, ANextHopThatAsksButNeverAnswersIsDeadUntilItDoes) {
+  const std::map<IpAddress, Sent> requests{
+      {ip("192.0.2.2"),
+       arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.2"), ip("192.0.2.1"))},
+      {ip("2001:db8:a::2"), solicitation("2001:db8:a::2", "2001:db8:a::1", mac(0x99))}};
+  for (const auto& [address, request] : requests) {
+    Edge edge;
+    edge.stations.erase(address);
+    for (int second = 0; second < 40; ++second, edge.run_for(1s)) {
+      edge.send(request);
+      EXPECT_TRUE(second < 22 || edge.links.find_neighbour(kWest, address)->is_dead()) << second;
+    }
+    edge.stations[address] = {mac(0x99)};
+    edge.send(request);
+    edge.run_for(10ms);
+    EXPECT_FALSE(edge.links.find_neighbour(kWest, address)->is_dead());
+  }
+}
+
 TEST(Neighbours, AreFoundAgainAfterMovingWithoutAWord) {
   Edge edge;
   edge.stations[ip("198.51.100.2")] = {mac(0x41), kOtherSwitch};

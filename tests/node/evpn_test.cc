@@ -266,6 +266,19 @@ TEST(BehindEvpn, OnlyItsOwnAnswerRevivesADeadNextHop) {
   EXPECT_EQ(site.forward(), site.router);
 }
 
+TEST(BehindEvpn, PacketsFollowTheRouteOfARouterThatIsBeingAskedFor) {
+  int seconds_to_death = 0;
+  for (EvpnSite site; seconds_to_death < 30 && site.forward(); ++seconds_to_death) {
+    site.router.reset();
+    site.run_for(1s);
+  }
+  EvpnSite site;
+  site.router.reset();
+  site.run_for((seconds_to_death - 2) * 1s);
+  site.announce({kSecond, kRight}, 1, /*with_address=*/true);
+  EXPECT_EQ(site.forward(), (Place{kSecond, kRight}));
+}
+
 TEST(BehindEvpn, AGateStartsAboveTheRoutesThatOthersHaveForItsSandbox) {
   for (const Ipv4Address vtep : {kLeft, kOtherGate}) {
     EvpnSite site;
