@@ -274,7 +274,7 @@ TEST(BehindEvpn, PacketsFollowTheRouteOfARouterThatIsBeingAskedFor) {
   }
   EvpnSite site;
   site.router.reset();
-  site.run_for((seconds_to_death - 2) * 1s);
+  for (int second = 0; second < seconds_to_death - 2 && site.forward(); ++second) site.run_for(1s);
   site.announce({kSecond, kRight}, 1, /*with_address=*/true);
   EXPECT_EQ(site.forward(), (Place{kSecond, kRight}));
 }
