@@ -140,6 +140,18 @@ PERCH_INLINED bool passes_urpf(const Tables& /*memory*/, Ref way_back, bool is_s
   return perch_passes_urpf(way_back, is_strict, circuit) != 0;
 }
 
+// The fast path refuses in seven places, and each would have the loop over a PE's buckets.
+PERCH_GLOBAL_FUNCTION int perch_refuse(DecisionWords* words, int reason) {
+  if (words == nullptr) return static_cast<int>(Verdict::punt);
+  const Tables memory;
+  if (!memory) return static_cast<int>(Verdict::punt);
+  return static_cast<int>(fib::refuse(memory, packet_in(words), static_cast<fib::Drop>(reason)));
+}
+
+PERCH_INLINED Verdict refuse(const Tables& /*memory*/, Packet& p, fib::Drop reason) {
+  return static_cast<Verdict>(perch_refuse(words_of(p), static_cast<int>(reason)));
+}
+
 // How much longer the headers before the IP packet are on the way out.
 PERCH_INLINED int growth_of(const Packet& p) {
   return tag_bytes_of(CircuitKey{p.out_vni}) + fib::link_header_bytes(p) - p.packet_at;
@@ -155,27 +167,31 @@ PERCH_INLINED Ref other_gateway(const Tables& /*memory*/, Ref gateways, uint32_t
 }
 
 // User space makes bundles and outer fragments, and its sockets make the kernel resolve a next hop.
-PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) {
+PERCH_GLOBAL_FUNCTION int perch_can_send(DecisionWords* words) {
+  if (words == nullptr) return 0;
+  const Packet& p = packet_in(words);
   const Uplink* own = element_of<Uplink>(&uplink);
   const bool is_gso = p.more_segments != 0;
-  if (own == nullptr || p.is_bundled != 0) return false;
-  auto& decision = reinterpret_cast<Decision&>(p);
+  if (own == nullptr || p.is_bundled != 0) return 0;
+  auto& decision = reinterpret_cast<Decision&>(*words);
   // The device would look for the headers where they were.
   const int growth = growth_of(p);
-  if (growth != 0 && (is_gso || decision.is_checksum_left_to_device != 0)) return false;
+  if (growth != 0 && (is_gso || decision.is_checksum_left_to_device != 0)) return 0;
   const NextHop* hop = &own->next_hops[Uplink::first_slot(p.switch_address)];
   for (uint32_t tried = 1; shared(hop->switch_address) != p.switch_address; ++hop) {
-    if (tried++ == Uplink::kSlotsTried) return false;
+    if (tried++ == Uplink::kSlotsTried) return 0;
   }
   uint64_t port = p.is_fragment != 0 ? 0 : 1 + fib::outer_flow_hash(p) % Uplink::kFlowPorts;
   port ^= shared(hop->detours[port]);
-  if (port >= NextHop::kPorts) return false;
+  if (port >= NextHop::kPorts) return 0;
   decision.source_port = own->ports[port];
   const uint64_t mtu_and_mac = shared(hop->mtu_and_mac[port]);
   decision.next_hop_mac = mtu_and_mac;
   const uint32_t headers = kFrameAt - UdpHeaders::kEthernetBytes + p.packet_at + growth;
   return headers + (is_gso ? p.segment_bytes : p.packet_bytes) <= mtu_and_mac >> 48;
 }
+
+PERCH_INLINED bool can_send(const Tables& /*memory*/, Packet& p) { return perch_can_send(words_of(p)) != 0; }
 
 // Steps 3 to 5.
 PERCH_GLOBAL_FUNCTION int perch_forward(DecisionWords* words) {
