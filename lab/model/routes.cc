@@ -96,7 +96,10 @@ bool Routes::was_unread(RouteIndex route, Time at) const {
 
 bool Routes::is_in_doubt_since(RouteIndex route, Time sent) const {
   const RouteChange* change = last_change(route);
-  return change != nullptr && (change->came_or_went(sent, kNever) || was_unread(route, sent));
+  if (change == nullptr) return false;
+  // look_up() does not see a change that is under way if a longer route hid it, which may have gone since.
+  const bool was_under_way = change->toggled && change->under_way(sent);
+  return was_under_way || change->came_or_went(sent, kNever) || was_unread(route, sent);
 }
 
 bool Routes::overtaken(Time sent, Time until, const ShortPrefix& address) const {

@@ -180,6 +180,27 @@ TEST_F(NestedRoutes, AShorterPrefixCountsIfTheLongerCameBackOnlyAfterTheArrival)
   EXPECT_TRUE(overtaken());
 }
 
+TEST_F(NestedRoutes, AShorterPrefixIsInDoubtWhileItsWithdrawalHasNotReachedTheSandbox) {
+  withdraw(shorter, kSent - 5s);
+  routes.await(shorter);
+  withdraw(longer, kSent + 700ms);
+  EXPECT_TRUE(routes.is_in_doubt_since(shorter, kSent));
+}
+
+TEST_F(NestedRoutes, AShorterPrefixIsNotInDoubtOnceAPeerHasHeardOfItsWithdrawal) {
+  withdraw(shorter, kSent - 1s);
+  routes.await(shorter);
+  routes.stop_awaiting(kSent - 60ms, shorter, /*heard=*/true);
+  withdraw(longer, kSent + 700ms);
+  EXPECT_FALSE(routes.is_in_doubt_since(shorter, kSent));
+}
+
+TEST_F(NestedRoutes, NewAttributesThatAreUnderWayPutNoRouteInDoubt) {
+  announce(shorter, kSent - 1s);
+  routes.await(shorter);
+  EXPECT_FALSE(routes.is_in_doubt_since(shorter, kSent));
+}
+
 TEST(Plan, SpreadsASiteEvenlyOverItsShards) {
   const Scenario scenario = *load_scenario("scenarios/drain-150.yaml");
   const Plan plan(scenario, 3);
