@@ -33,6 +33,13 @@ def test_a_gate_must_forward_by_what_a_peer_has_heard(at, arrives, is_wrong):
     assert any(tables.check_route_probes(made, excuses())) == is_wrong
 
 
+@pytest.mark.parametrize("ordered_after, at, is_wrong", [(12.9, 13.001, False), (12.9, 11.9, True), (30, 13.001, True)])
+def test_a_withdrawal_that_was_noted_late_counts_from_when_a_peer_heard_it(ordered_after, at, is_wrong):
+    made = story(route_probes=[{"customer": CUSTOMER.name, "at": 40, "sent": [[at, 7]], "arrived": []}],
+                 withdrawn=[{"prefix": CUSTOMER.churned_route(6), "at": ordered_after}, {"prefix": ROUTE, "at": 35}])
+    assert any(tables.check_route_probes(made, excuses())) == is_wrong
+
+
 @pytest.mark.parametrize("old_until_s, checks", [(0.07, []), (0.09, ["two_gates"]), (None, ["substance"])])
 def test_a_paused_gate_must_stop_before_its_successor_starts(old_until_s, checks):
     probes = [{"via": via, "sent": FAULT_AT + after_s, "arrived": FAULT_AT + after_s + 0.001}

@@ -24,6 +24,21 @@ def route_probes(story):
             yield at, story.customer.churned_route(route), number in arrived
 
 
+def date_withdrawals(entries: list[dict], heard: dict[str, float]) -> dict[str, float]:
+    """The latest time at which BIRD can have withdrawn each prefix.
+
+    An entry is written after the withdrawal, long after if the recorder stalls. FRR's capture gives a closer date,
+    unless that was before the machine's previous entry, when BIRD had not yet been told to."""
+    dates: dict[str, float] = {}
+    previous: dict[str | None, float] = {}
+    for entry in entries:
+        prefix, at, machine = entry["prefix"], entry["at"], entry.get("machine")
+        heard_at = heard.get(prefix, math.inf)
+        dates[prefix] = heard_at if previous.get(machine, at) < heard_at < at else at
+        previous[machine] = at
+    return dates
+
+
 def check_route_probes(story, excuses):
     """A packet that is sent once FRR has heard of a change is forwarded by that change.
 
@@ -33,7 +48,7 @@ def check_route_probes(story, excuses):
         for times, prefixes in (announced, update.announced), (withdrawn, update.withdrawn):
             for prefix in prefixes:
                 times.setdefault(prefix, update.at)
-    ended = {entry["prefix"]: entry["at"] for entry in story.record.diary["withdrawn"]}
+    ended = date_withdrawals(story.record.diary["withdrawn"], withdrawn)
     lost_at = [packet.at for packet in story.lost]
     for at, prefix, arrived in route_probes(story):
         is_stale = arrived and at > withdrawn.get(prefix, math.inf)
