@@ -110,6 +110,19 @@ def test_outlasts_an_election(perch_for, controller):
     perch_for(controller(NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
 
 
+@pytest.mark.known_bug("G613", "no controller could answer")
+def test_outlasts_the_election_after_all_controllers_have_restarted(perch_for, controller):
+    asked = []
+
+    def leads_after_12_s(_):
+        asked.append(time.monotonic())
+        # Time in which `perch` or this server was kept from running does not count.
+        waited_s = sum(min(later - earlier, 1) for earlier, later in itertools.pairwise(asked))
+        return DELETED if waited_s > 12 else NO_QUORUM
+
+    perch_for(controller(leads_after_12_s))("delete", "site")
+
+
 def test_tries_again_however_late_the_first_try_fails(perch_for, controller):
     """As it seems to a `perch` that was stopped in the middle of a request."""
     perch_for(controller(HANG_UP_LATE, DELETED))("delete", "site")
