@@ -28,6 +28,29 @@ void Outbox::open(node::Fabric& fabric, node::Watch gate, CustomerId customer, E
   released_through_ = table_through_ = 0;
   alone_ = seems_alone_ = awaits_first_copy_ = shadow_has_all_ = is_following_ = false;
   slow_at_.reset();
+  revision_leaving_.reset();
+}
+
+void Outbox::close() {
+  const Revision sent = revision_sent_;
+  *this = {};
+  revision_sent_ = sent;
+}
+
+Revision Outbox::revision_sent(Revision written) {
+  if (written <= revision_sent_ || (empty() && unwritten_.empty())) {
+    revision_leaving_.reset();
+    return revision_sent_ = written;
+  }
+  const std::list<Held>& oldest = awaiting_table_.empty() ? held_ : awaiting_table_;
+  if (revision_leaving_ &&
+      (oldest.empty() || oldest.front().provenance.position.index > revision_leaving_->position.index)) {
+    revision_sent_ = std::min(revision_leaving_->revision, written);
+    revision_leaving_.reset();
+  }
+  if (!revision_leaving_ && written > revision_sent_ && unwritten_.empty())
+    revision_leaving_ = wire::Provenance{written_.position, written};
+  return revision_sent_;
 }
 
 bool Outbox::on_written(Time now, const wire::Provenance& provenance) {

@@ -16,7 +16,7 @@ namespace perch::host {
 class Outbox {
  public:
   void open(node::Fabric& fabric, node::Watch gate, CustomerId customer, Epoch epoch);
-  void close() { *this = {}; }
+  void close();
 
   // A shadow that is still copying is not waited for, as a rule. A new sandbox is copied in a moment, and
   // then even its first sessions outlive a crash.
@@ -33,6 +33,10 @@ class Outbox {
   // Has the batch that is being written wait for the shadow, even if it makes no segment.
   void hold_next_batch() { unwritten_.push({}); }
   [[nodiscard]] bool has_released(uint64_t batch) const { return released_through_ >= batch; }
+
+  // The sandbox has written all the segments that its revision `written` calls for. Returns the latest
+  // revision of which they have also left.
+  Revision revision_sent(Revision written);
 
   // No segment of a later batch than this leaves.
   void set_gates_table(Time now, uint64_t applied_through);
@@ -76,6 +80,8 @@ class Outbox {
   uint64_t table_through_ = 0;
   wire::Provenance written_;  // of the last batch
   uint64_t released_through_ = 0;
+  Revision revision_sent_{};
+  std::optional<wire::Provenance> revision_leaving_;  // with its last batch
   bool shadow_has_all_ = false;
   bool is_following_ = false;
   std::optional<Time> slow_at_;  // the last time, until it has been prompt for a while

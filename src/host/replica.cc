@@ -345,7 +345,7 @@ bool Replica::take_change() {
                      fsm_.epoch(),
                      fsm_.latest_term(),
                      holding_.latest_outline().revision,
-                     summary.revision,
+                     outbox_.revision_sent(summary.revision),
                      summary.recovering,
                      fsm_.has_left_latest_term(),
                      fsm_.pledged_term(),
@@ -369,7 +369,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   if (!follower_.refusal().empty()) report.set_refusal(follower_.refusal());
   if (sandbox() == nullptr) return;
   const sandbox::Summary summary = sandbox()->summary();
-  report.set_revision_in_effect(raw(summary.revision));
+  report.set_revision_in_effect(raw(outbox_.revision_sent(summary.revision)));
   report.set_routes(summary.routes);
   report.set_memory_bytes(summary.memory_bytes + holding_.journal().bytes());
   report.set_sessions(summary.sessions);
