@@ -21,3 +21,16 @@ def test_a_stall_of_both_gate_and_owner_stays_on_record(world):
         process.signal(signal.SIGCONT)
     wait_until_protected(site)
     assert any(row.get("outage_s", 0) > 2.5 for row in effects_on(site, "acme")), "no outage is on record"
+
+
+@pytest.mark.parametrize("returns", ["owner", "gate"], ids=["owner", "control_gate"])
+@pytest.mark.known_bug("PT3", "no outage is on record")
+def test_so_does_one_from_which_only_one_of_them_returns(world, returns):
+    _, site, _ = start_acme(world)
+    seated = site.customer("acme")
+    for seat in "gate", "owner":
+        site.processes[seated[seat]].signal(signal.SIGSTOP)
+    time.sleep(6)
+    site.processes[seated[returns]].signal(signal.SIGCONT)
+    time.sleep(6)
+    assert any(row.get("outage_s", 0) > 5 for row in effects_on(site, "acme")), "no outage is on record"
