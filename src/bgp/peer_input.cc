@@ -221,7 +221,18 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
     via.next_hop.label = tag.label;
     if (is_reflector()) via.unusable = why_unusable(update, tag, next_hop.has_value());
     prefixes = slice.take(prefixes, [&](std::span<const Prefix> rest, Cost allowance) {
-      return context.table.announce(id_, via, update.attributes, rest, allowance);
+      routing::Table& table = context.table;
+      if (!config_.limits_prefixes()) return table.announce(id_, via, update.attributes, rest, allowance);
+      // What enters the table is advertised, so the slice ends with the prefix that breaks the limit.
+      const Cost until = table.spent() + allowance;
+      const size_t limit = config_.prefix_limit();
+      size_t taken = 0;
+      do {
+        const size_t room = limit - std::min<size_t>(limit, received_routes(table));
+        const auto part = rest.subspan(taken, std::min(room + 1, rest.size() - taken));
+        taken += table.announce(id_, via, update.attributes, part, until - table.spent());
+      } while (taken < rest.size() && table.spent() < until && received_routes(table) <= limit);
+      return taken;
     });
     refused_.remove(via.rd, prefixes);
     if (!is_kept) note_discarded(via, update.attributes, prefixes);
