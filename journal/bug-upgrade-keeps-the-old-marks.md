@@ -9,6 +9,7 @@ Bug ZB3. Fixed. Effect: isolation.
 **Cause.** Sessions outlive the upgrade, and nothing sent the old routes again with their new marks. Imports had the same fault: 192.0.0.0/8 from the Internet, which 0.2.0 accepts, stayed in use.
 
 **Fix.** A sandbox saves a number for how its build handles the backbone's routes. If it takes over a state with another, or with none, its first slice of work runs those routes through the import rules again, and begins to send its own again.
+Neighbours are sent theirs only if the choice of a floating route or of our next hop can have differed, and a floating route that is no longer offered is withdrawn.
 The number is advisory, so 0.2.0 takes the sandbox back and forgets it, and the next upgrade does all this again. A check in `resume()` would have missed moves, which are not an input.
 
 **Test.** `tests/interop/test_upgrade_keeps_the_old_marks.py`.

@@ -183,12 +183,6 @@ void Peer::resume(Time now, Duration outage) {
   helper_.last_update = now;
 }
 
-void Peer::reprocess_backbone_routes(routing::Table& table) {
-  if (!is_reflector()) return;
-  table.renumber(id_, {});  // it is on no circuit, so this only runs its routes through the rules
-  if (exporting_) refreshes_ = {true, true};
-}
-
 // The BFD of a peer that restarts may fail with its BGP while it goes on forwarding (RFC 5882, 4.3). So
 // routes that are stale already are not flushed, but lose to any other path. They go if ARP fails too.
 void Peer::on_bfd_down(PeerContext& context, bool by_packet) {

@@ -81,8 +81,8 @@ class Peer {
   [[nodiscard]] std::optional<Time> last_heard_if_told() const;
   void restart(PeerContext& context);
   void resume(Time now, Duration outage);
-  // Imports a reflector's routes again, and sends it ours again.
-  void reprocess_backbone_routes(routing::Table& table);
+  // Puts right what another release made of its routes. `floating` has the floating static routes' prefixes.
+  void reprocess_routes(PeerContext& context, std::span<const Prefix> floating);  // peer_output.cc
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now) { session_.on_bfd_up(now); }
   // It has stopped answering ARP or neighbour discovery.

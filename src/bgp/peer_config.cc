@@ -176,12 +176,17 @@ std::optional<IpAddress> PeerConfig::own_next_hop(Family family) const {
   if (is_reflector()) return IpAddress::from(router().customer.identity.address.value_or(Ipv4Address{}));
   const IpAddress& local = config_->local_address_of(neighbour_);
   if (local.family == family && (family == Family::ipv4 || !local.is_link_local())) return local;
+  std::optional<IpAddress> loopback;
+  std::optional<IpAddress> link_local;
+  if (local.family == family) link_local = local;
   for (const Prefix& own : circuit().addresses) {
-    if (own.family() == family && !own.address.is_link_local()) return own.address;
+    if (own.family() != family) continue;
+    if (!own.address.is_link_local() && own.length != address_bits(family)) return own.address;
+    std::optional<IpAddress>& first = own.address.is_link_local() ? link_local : loopback;
+    if (!first) first = own.address;
   }
-  if (local.family == family) return local;
-  const auto link_local = std::ranges::find(circuit().addresses, family, &Prefix::family);
-  return link_local == circuit().addresses.end() ? std::nullopt : std::optional(link_local->address);
+  // A router on the circuit refuses a next hop that is in none of its subnets (RFC 2545, 3).
+  return !link_local || (loopback && neighbour().multihop != 0) ? loopback : link_local;
 }
 
 bool PeerConfig::reaches(const IpAddress& next_hop, bool is_multihop) const {

@@ -124,6 +124,31 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
 }
 
+// A neighbour is left alone unless the choice of a path or of our next hop can have differed.
+void Peer::reprocess_routes(PeerContext& context, std::span<const Prefix> floating) {
+  if (retired()) return;
+  // It is on no circuit, so this only runs its routes through the import rules.
+  if (is_reflector()) context.table.renumber(id_, {});
+  if (!exporting_) return;
+  const auto is_loopback = [](const Prefix& own) { return own.length == address_bits(own.family()); };
+  if (!is_reflector() && floating.empty() && std::ranges::none_of(config_.addresses(), is_loopback)) return;
+  refreshes_ = {true, true};
+
+  // Each build chooses the best paths of its copy anew. So the peer may hold a floating route that the table
+  // believes it was never sent, and no refresh would withdraw that.
+  Channel& channel = *session_.established();
+  Buffer messages;
+  for (const Prefix& prefix : floating) {
+    const AfiSafi kind = is_reflector() ? vpn(prefix.family()) : unicast(prefix.family());
+    if (!channel.families().has(kind) || explain(prefix, context.table).attributes) continue;
+    const Buffer packed = routing::packed({&prefix, 1});
+    UpdateWriter(messages, kind, {}, {advertised_rd()}).withdraw(packed);
+    if (config_.is_border())
+      public_routes_.write(config_.router(), {prefix.family(), {}, packed, 1}, {}, messages);
+  }
+  if (!messages.empty()) channel.write(context.now, messages);
+}
+
 const PublicRoutes* Peer::public_routes() const {
   return exporting_ && config_.is_border() ? &public_routes_ : nullptr;
 }

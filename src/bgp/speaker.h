@@ -152,7 +152,7 @@ class Speaker {
 
  private:
   // Sessions outlive an upgrade, and so does what the last release made of their routes. Raise this when the
-  // same config comes to filter or to mark the backbone's routes otherwise. Release 0.2.0 saves none.
+  // same config comes to filter, choose or mark routes otherwise. Release 0.2.0 saves none.
   static constexpr uint8_t kRouteHandling = 1;
 
   // What is asked about a peer too often to go and look.

@@ -35,12 +35,24 @@ const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
   return kNone;
 }
 
+// Those that compete with two other paths or more. Against one, every release chooses alike.
+std::vector<Prefix> contested_floating_routes(const config::Packed& config, const routing::Table& table) {
+  std::vector<Prefix> prefixes;
+  for (const config::StaticRoute& route : config.static_routes()) {
+    if (route.distance <= config::kEbgpDistance) continue;
+    const routing::RoutePage page = table.read(route.prefix, 1);
+    if (!page.routes.empty() && page.routes.front().paths.size() > 2) prefixes.push_back(route.prefix);
+  }
+  return prefixes;
+}
+
 }  // namespace
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
   if (has_outdated_routes()) {
-    for (Peer& peer : peers_) peer.reprocess_backbone_routes(table_);
+    const std::vector<Prefix> floating = contested_floating_routes(*config_, table_);
+    for (Peer& peer : peers_) peer.reprocess_routes(context, floating);
     route_handling_ = kRouteHandling;
   }
   review_borders(context, config_->outline().site, peers_);
