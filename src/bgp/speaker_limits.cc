@@ -60,8 +60,11 @@ Budget Speaker::budget() const {
 bool Speaker::must_send_first(const PeerContext& context) const {
   const uint64_t backlog_bytes = table_.impending_backlog_bytes();
   if (backlog_bytes == 0 || context.usage().has_room_for(backlog_bytes)) return false;
-  return std::ranges::any_of(
-      peers_, [&](const Peer& peer) { return !is_paced(peer) && peer.can_send_updates(table_); });
+  return std::ranges::any_of(peers_, [&](const Peer& peer) {
+    if (is_paced(peer) || !peer.can_send_updates(table_)) return false;
+    // A sweep may itself be waiting for the table.
+    return !table_.is_revising() || !table_.is_sweeping(peer.id()) || table_.is_behind(peer.id());
+  });
 }
 
 // Queues grow with withdrawals too, so closing the sessions that send routes would not bound them. So one

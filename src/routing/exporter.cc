@@ -4,6 +4,7 @@
 
 #include "routing/backlog.h"
 #include "routing/stretches.h"
+#include "routing/upkeep.h"
 
 namespace perch::routing {
 namespace {
@@ -18,7 +19,37 @@ constexpr Cost kReconcileCost = 60;
 
 constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 
+// Whether a new import policy or site of origin has yet to reach one of the paths. It will within one lap.
+bool awaits_new_edit(TableState& table, const Prefix& prefix, Entry entry) {
+  return std::ranges::any_of(table.paths.paths_of(entry), [&](PathId path) {
+    const PeerId peer = table.paths.source_of(path).peer;
+    if (peer == kNoPeer || !table.peer(peer).revisit || !table.peer(peer).configured ||
+        !table.paths[path].verdict.accepted())
+      return false;
+    const Held<PathId> anew = import_anew(table, prefix, path);
+    return *anew != kNoPath &&
+           (table.paths[*anew].edit != table.paths[path].edit || !table.paths[*anew].verdict.accepted());
+  });
+}
+
 }  // namespace
+
+// One revision may change both a tag that import sets and the export rule that matches it. A path with the
+// new tag must not be judged by the old view. So where the views disagree on sending it at all, the peer
+// keeps what it has until the sweep comes. The withdrawal of a prefix never waits.
+bool Exporter::awaits_sweep(const Prefix& prefix, PathId path) {
+  const Stretch& held = stretch_of(prefix);
+  const Stretch& due = out_.stretches.front();
+  return out_.sweeping() && held.view->families[prefix.family()] && held.view != due.view &&
+         attributes({held, path}, prefix).empty() != attributes({due, path}, prefix).empty();
+}
+
+// Nor may the sweep judge a path with the old tag by the new view.
+bool Exporter::awaits_import(const Prefix& prefix, Entry entry) {
+  const Stretch& held = out_.stretches[1];
+  return table_.upkeep && held.view->families[prefix.family()] && held.view != out_.stretches[0].view &&
+         awaits_new_edit(table_, prefix, entry);
+}
 
 Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit)
     : table_(table),
@@ -41,6 +72,8 @@ void Exporter::run() {
     size_t share = std::min(limit, kWalkSlice);
     if (out_.sweeping() && !backlog_.empty()) share = (share + 1) / 2;
     if (!backlog_.empty()) drain_backlog(share);
+    // The backlog may hold only what waits for the sweep, and must not use up every pull.
+    if (out_.sweeping() && !backlog_.empty() && must_stop()) sweep(1);
     while (out_.sweeping() && share > 0 && !must_stop()) share -= std::min(share, sweep(share));
     if (has_fed_all_buckets()) {
       if (backlog_.empty() || out_.backlog_from == Prefix{}) end_feed(table_, id_);
@@ -71,7 +104,8 @@ void Exporter::read_log(size_t limit) {
     prefixes += change.count;
     if (is_walking()) out_.overtaken_by += change.count;
     cost += change.count + kChangeCost;
-    if (should_stop()) return;
+    // Once a prefix is in the backlog, its later changes must follow it there.
+    if (should_stop() || !backlog_.empty()) return;
   }
 }
 
@@ -83,7 +117,7 @@ void Exporter::send_change(const Change& change) {
 // What does not fit this pull goes to the backlog.
 void Exporter::send_one_by_one(const Change& change, bool is_from_feed) {
   change.for_each_prefix([&](const Prefix& prefix) {
-    if (must_stop()) return defer(table_, id_, prefix, change);
+    if (must_stop() || awaits_sweep(prefix, change.after)) return defer(table_, id_, prefix, change);
     const Stretch& stretch = stretch_of(prefix);
     const PathId held =
         is_from_feed ? kNoPath : overtake_feed(table_, id_, prefix, change.before, change.after);
@@ -135,6 +169,7 @@ void Exporter::drain_backlog(size_t limit) {
     }
     const Stretch& stretch = stretch_of(prefix);
     const PathId offer = table_.paths.offer_of(Entry(table_.entries.get(prefix)));
+    if (awaits_sweep(prefix, offer)) continue;
     overtake_feed(table_, id_, prefix, kNoPath, offer);
     reconcile(prefix, {stretch, backlog_path(value)}, {stretch, offer}, false);
     take_from_backlog(table_, id_, prefix);
@@ -157,7 +192,11 @@ size_t Exporter::sweep(size_t limit) {
   size_t work = 1;
   if (held.resend[family] || held.view != due.view) {
     // The table need not have a default route for the peer to be owed one.
-    if (from.length == 0) sweep_prefix(from, Entry(table_.entries.get(from)));
+    if (from.length == 0) {
+      const Entry entry(table_.entries.get(from));
+      if (awaits_import(from, entry)) return limit;
+      sweep_prefix(from, entry);
+    }
     if (std::max(length_limit(*held.view, family), length_limit(*due.view, family)) > 1) {
       work += sweep_range(from, end, limit);
     }
@@ -175,7 +214,7 @@ size_t Exporter::sweep_range(Prefix from, std::optional<Prefix>& end, size_t lim
   table_.spent += kReconcileCost * (slice.items.size() + behind.items.size()) / 2;
   size_t done = 0;
   const auto take = [&](const Prefix& prefix, Entry entry) {
-    if (done++ > 0 && should_stop()) {
+    if ((done++ > 0 && should_stop()) || awaits_import(prefix, entry)) {
       end = prefix;
       return false;
     }

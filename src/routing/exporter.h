@@ -48,6 +48,8 @@ class Exporter {
   size_t sweep(size_t limit);
   size_t sweep_range(Prefix from, std::optional<Prefix>& end, size_t limit);
   void prefetch(const PrefixMap::Slice& slice, size_t index) const;
+  bool awaits_sweep(const Prefix& prefix, PathId path);
+  bool awaits_import(const Prefix& prefix, Entry entry);
   void sweep_prefix(const Prefix& prefix, Entry entry);
 
   // exporter_feed.cc
