@@ -258,7 +258,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN35 | [A restore gives a customer two owners, if its gate is newer than the backup and cut off](bug-restore-misses-a-new-gate.md) | fixed |
 | KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | fixed |
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
-| KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | open |
+| KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
 | KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
@@ -270,7 +270,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
-| ZB3 | [Routes that 0.2.0 has sent stay open to strangers after a live upgrade](bug-upgrade-keeps-the-old-marks.md) | open |
+| ZB3 | [Routes that 0.2.0 has sent stay open to strangers after a live upgrade](bug-upgrade-keeps-the-old-marks.md) | fixed |
 
 ### Config is lost, or a whole site stops
 
@@ -589,6 +589,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G591 | [A host aborts if an old gate is heard again while a sandbox is being copied](bug-copy-meets-an-announcement.md) | fixed |
 | G602 | [A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own](bug-half-drained-gateway-keeps-its-specifics.md) | fixed |
 | G605 | [Packets were lost for 0.3 ms when a gate that had stalled in a move woke](bug-returning-gate-drops-frames.md) | fixed |
+| G606 | [Behind EVPN, a replaced router's second address can keep the old MAC](bug-evpn-second-address-keeps-the-old-mac.md) | fixed |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
@@ -658,6 +659,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE2 | [Hosts behind a slow RPKI cache never tried the next, and the site was `healthy`](bug-slow-cache-is-not-reported.md) | fixed |
 | PE3 | [The loss of gate and standby together reset sessions with the default BFD](bug-gate-and-standby-reset-bfd.md) | fixed |
 | PE3b | [The loss of gate and standby together resets sessions whose BFD is faster than 3 x 300 ms](bug-gate-and-standby-reset-fast-bfd.md) | open |
+| PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
+| PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | open |
+| PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -684,6 +688,12 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
+| RT2 | [Routes beyond `max_prefix` are advertised, and cut another office off](bug-prefix-limit-leaks.md) | fixed |
+| RT3 | [An IPv6 loopback on a link-local circuit makes the router drop every route](bug-loopback-becomes-the-next-hop.md) | fixed |
+| RT5 | [A next hop that can send but not receive keeps its traffic](bug-deaf-next-hop-stays-alive.md) | fixed |
+| RT6 | [A revision's export rules are applied to routes imported under the last one](bug-half-applied-revision.md) | fixed |
+| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | open |
+| RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | open |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
 | RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | fixed |
 | RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | fixed |
@@ -833,6 +843,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PC2 | [Lowering `core.mtu` left the BMP collector without routes for seconds](bug-lower-core-mtu-empties-the-collector.md) | fixed |
 | PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | fixed |
 | PE5 | [In a fleet, `perch patch --skip host-1` left out the healthy host-1 of every other site too](bug-skip-leaves-out-every-sites-node.md) | fixed |
+| PF1 | [Resets that come of a stall of all hosts are put down to the path](bug-stall-is-blamed-on-the-path.md) | open |
+| PF2 | [Just after a recovery's restore, running customers are listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | open |
+| PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
+| PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | open |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
@@ -890,7 +904,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ZD5 | [An outage that ends while no controller leads is recorded as lasting until one does](bug-time-without-a-leader-counts-as-outage.md) | fixed |
 | ZD6 | [A billing counter falls unmarked when a stalled gate takes over from a successor that died with the owner](bug-counter-falls-with-no-mark.md) | fixed |
 | ZD7 | [An outage in which gate and owner both fall silent and both come back is recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | open |
-| ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | open |
+| ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | fixed |
 
 ### A drain or patch does not finish, or disturbs a customer
 
@@ -936,6 +950,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP7 | [A resumed patch left nodes on another build than it named](bug-going-back-with-resume.md) | fixed |
 | OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | fixed |
 | PC1 | [A drain could cut the borders off from their reflector, and say "safe to switch off"](bug-path-to-a-borders-reflector-is-not-watched.md) | fixed |
+| PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](bug-flooding-switch-blocks-a-drain.md) | open |
+| PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](bug-command-restarts-twice.md) | open |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
@@ -947,10 +963,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB2 | [A change of a neighbour's config stopped a patch](bug-config-change-stops-a-patch.md) | fixed |
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
-| ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | open |
+| ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | fixed |
 | ZE3 | [One customer's flood blocks its gate's drain, though the other gate is empty](bug-one-flood-blocks-a-drain.md) | fixed |
-| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | open |
-| ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | open |
+| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | fixed |
+| ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | fixed |
 
 ### A restore, rollback or recovery does not work by itself
 
@@ -1034,6 +1050,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G513 | [A border that was short of CPU read nothing from its busiest clients for a hold time](bug-slow-border-silences-a-client.md) | fixed |
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
+| G610 | [The gate's program took 87% of the steps that the verifier of Linux 6.12 allows](bug-gate-nearly-exhausts-the-verifier.md) | fixed |
+| G613 | [On busy machines, a command gives up before controllers that have all restarted have a leader](bug-command-gives-up-on-restarted-controllers.md) | open |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
@@ -1099,6 +1117,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G570 | [A simulated run with borders could not be replayed from its seed](bug-simulation-with-borders-does-not-repeat.md) | fixed |
 | G592 | [On many machines the lab reported config as lost that had taken effect](bug-lab-changes-config-unannounced.md) | fixed |
 | G600 | [A program whose code had a certain length could not be started](bug-program-does-not-load.md) | fixed |
+| G611 | [The lab convicted a packet that followed a route whose withdrawal had not arrived](bug-lab-convicts-a-hidden-unread-withdrawal.md) | fixed |
+| G612 | [The audit convicted a gate for lacking a route that had been withdrawn](bug-audit-dates-a-withdrawal-late.md) | fixed |
 | KN113 | [The lab excuses any loss while a reflector is cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | open |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
