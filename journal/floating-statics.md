@@ -8,6 +8,7 @@ A review found that a customer without BGP could not have a backup: a static rou
 
 Within BGP, Perch compares eBGP and iBGP paths by their attributes, so a distance cannot be one more step among those: three paths could beat each other in a circle.
 BGP therefore chooses first, and its best path competes with the static routes at 20 or 200, the numbers that engineers know.
+That only its best path competes [proved wrong](bug-floating-routes-flap-or-never-yield.md).
 
 That alone fails between PEs in two ways.
 

@@ -70,22 +70,36 @@ uint32_t distance_of_bgp(const Path& path, const Source& source) {
   return std::max<uint32_t>(config::kIbgpDistance, as_floating);
 }
 
-// BGP competes as a whole, with the distance of its own best path.
-void keep_best_protocol(Contest& contest, const Paths& paths, std::span<const PathId> ids) {
+// A static route gives way if any BGP path has a lower distance. It must not be only the best one that
+// counts: another PE's backup could then hide the path that both should give way to, and as each PE
+// advertises only its winner, the two backups would flap or hold each other up. The Internet's paths compete
+// last and apart, since any other BGP path would beat them, even one that has lost to the static route.
+void keep_best_protocol(Contest& contest) {
   using C = const Candidate&;
   const auto is_bgp = [](C c) { return c.source->protocol >= Protocol::ebgp; };
   if (std::ranges::all_of(contest.left(), is_bgp)) return;
   contest.keep_lowest(Step::protocol, [&](C c) {
     return is_bgp(c) || c.source->is_floating() ? Protocol::ebgp : c.source->protocol;
   });
-  PathIds of_bgp;
-  for (C c : contest.left()) {
-    if (is_bgp(c)) of_bgp.push_back(ids[c.index]);
-  }
-  const PathId best = choose(paths, of_bgp, 1).best;
-  const uint32_t distance = best == kNoPath ? 0 : distance_of_bgp(paths[best], paths.source_of(best));
+  enum class Group : uint8_t { local, vpn, internet };
+  const auto group_of = [&](C c) {
+    return !is_bgp(c) ? Group::local : c.source->via.next_hop.is_internet ? Group::internet : Group::vpn;
+  };
+  const auto distance_of = [&](Group group) {
+    uint32_t lowest = UINT32_MAX;
+    for (C c : contest.left()) {
+      if (group_of(c) != group) continue;
+      lowest =
+          std::min<uint32_t>(lowest, is_bgp(c) ? distance_of_bgp(*c.path, *c.source) : c.source->distance);
+    }
+    return lowest;
+  };
+  const uint32_t local = distance_of(Group::local);
+  const Group winner = distance_of(Group::vpn) < local        ? Group::vpn
+                       : distance_of(Group::internet) < local ? Group::internet
+                                                              : Group::local;
   contest.keep_lowest(Step::distance, [&](C c) {
-    return std::pair<uint32_t, bool>(is_bgp(c) ? distance : c.source->distance, is_bgp(c));
+    return group_of(c) != winner || (!is_bgp(c) && c.source->distance != local);
   });
 }
 
@@ -130,7 +144,7 @@ Choice choose(const Paths& paths, std::span<const PathId> ids, uint8_t max_paths
   choice.forwards.resize(ids.size(), false);
   Contest contest(paths, ids, choice);
   if (contest.left().empty()) return choice;
-  keep_best_protocol(contest, paths, ids);
+  keep_best_protocol(contest);
   keep_equal_cost(contest);
   contest.sort(tie_breaks);
 

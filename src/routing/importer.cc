@@ -91,6 +91,8 @@ PathId Importer::path_for_presence() {
 
 Held<PathId> Importer::accept(config::Set edit) {
   Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down), validity_};
+  // A silent router's route must lose at other PEs too, or they would never advertise their backups.
+  if (verdict.kind == Verdict::Kind::silent_next_hop) edit.local_pref = 0;
   if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.

@@ -85,6 +85,8 @@ struct Ledger {
   std::vector<TrueUpkeep> true_upkeep;  // one at most, and only in a saved ledger
   bool has_doubted_origins = false;     // some may be filtered for want of the RPKI data
   bool has_had_rpki_data = false;
+  bool has_present_offers = false;   // see earlier_offers.h
+  bool walk_keeps_partners = false;  // no change of which PEs' routes are imported awaits the walk
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -100,7 +102,8 @@ struct Ledger {
   void fields(Archive& archive) {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
-    archive.advisory(border_pair, true_upkeep, has_doubted_origins, has_had_rpki_data);
+    archive.advisory(border_pair, true_upkeep, has_doubted_origins, has_had_rpki_data, has_present_offers,
+                     walk_keeps_partners);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

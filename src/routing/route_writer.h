@@ -10,7 +10,7 @@ namespace perch::routing {
 // that step out once, and logs them as one change.
 class RouteWriter {
  public:
-  explicit RouteWriter(TableState& table) : table_(table) {}
+  explicit RouteWriter(TableState& table);
   ~RouteWriter() { publish_change(); }
 
   // Adds or replaces the path of that name; kNoPath removes it.
@@ -18,6 +18,9 @@ class RouteWriter {
 
   // `paths` are in the order of their names.
   void set(const Prefix& prefix, PathIds paths);
+
+  // Changes no route. Peers hold `sent`, and are to be sent the prefix's offer if that differs.
+  void replace_offer(const Prefix& prefix, PathId sent);
 
  private:
   struct Step {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "routing/backlog.h"
+#include "routing/earlier_offers.h"
 #include "routing/exporter.h"
 #include "routing/importer.h"
 #include "routing/local_routes.h"
@@ -56,23 +57,27 @@ void free_what_was_read(TableState& table) {
   }
 }
 
-// The first flush after a config counts as revising, however late it comes. A failover begins with one.
-bool only_flushes_routers(const TableState& table) {
-  return table.unwritten_routes.empty() && table.upkeep && !table.upkeep->thorough &&
-         std::ranges::none_of(table.peers, [](const Peer& peer) {
-           return peer.protocol != Protocol::ebgp &&
-                  peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received > 0;
-         });
+// A router's routes make nobody a partner. A failover begins with a flush of those.
+bool flushes_a_reflector(const TableState& table) {
+  return std::ranges::any_of(table.peers, [](const Peer& peer) {
+    return peer.protocol != Protocol::ebgp &&
+           peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received > 0;
+  });
+}
+
+bool admit_same_partners(const ImportRules& a, const ImportRules& b) {
+  return a.targets == b.targets && a.tenancy == b.tenancy && a.policy == b.policy;
 }
 
 }  // namespace
 
-Table::Table() : state_(std::make_unique<TableState>()) {}
+Table::Table() : state_(std::make_unique<TableState>()) { state_->has_present_offers = true; }
 Table::Table(Table&&) noexcept = default;
 Table& Table::operator=(Table&&) noexcept = default;
 Table::~Table() = default;
 
 void Table::configure(const config::Customer& customer) {
+  correct_earlier_offers(*state_);
   const std::vector<PrefixList> lists(customer.prefix_lists.begin(), customer.prefix_lists.end());
   const PrefixListsByName lists_by_name = index_by_name(lists);
   decltype(state_->policies) policies;
@@ -198,10 +203,12 @@ bool Table::is_congested() const { return is_log_full(*state_); }
 void Table::set_import_rules(PeerId id, ImportRules rules) {
   Peer& peer = state_->peer(id);
   if (*peer.rules == rules) return;
+  const bool keeps_partners = peer.protocol == Protocol::ebgp || admit_same_partners(*peer.rules, rules);
   peer.rules = state_->share(std::move(rules));
   if (peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0) return;
   peer.revisit = true;
   request_revisit(*state_);
+  state_->walk_keeps_partners &= keeps_partners;
 }
 
 void Table::renumber(PeerId id, std::span<const Prefix> addresses) {
@@ -352,7 +359,8 @@ Cost Table::spent() const { return state_->spent; }
 
 bool Table::has_work() const {
   return state_->upkeep || state_->untidy || !state_->unwritten_routes.empty() ||
-         state_->rechecks.has_work() || state_->revalidation.position || state_->border_pair.has_work();
+         state_->rechecks.has_work() || state_->revalidation.position || state_->border_pair.has_work() ||
+         !state_->has_present_offers;
 }
 
 bool Table::is_revising() const {
@@ -373,6 +381,7 @@ bool Table::is_freeing_backlogs() const {
 // Tidying goes first, as it frees what the walk would add to. But new routes can keep the table untidy for
 // ever, so the walk waits only when they do too.
 void Table::work() {
+  correct_earlier_offers(*state_);
   tidy();
   if (is_congested()) return;
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
@@ -474,7 +483,10 @@ Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address send
 }
 
 // A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
-bool Table::allows_transit() const { return !is_revising() || only_flushes_routers(*state_); }
+bool Table::allows_transit() const {
+  if (!state_->upkeep || !is_revising()) return true;
+  return state_->walk_keeps_partners && !flushes_a_reflector(*state_);
+}
 
 void Table::set_fib_log(FibLog* log) { state_->fib_log = log; }
 

@@ -127,6 +127,7 @@ void flush_default_routes(TableState& table) {
 
 void finish_revisit(TableState& table) {
   table.upkeep->thorough = false;
+  table.walk_keeps_partners = true;
   for (Peer& peer : table.peers) {
     peer.revisit = false;
     peer.addresses = std::vector<Prefix>();
@@ -193,7 +194,10 @@ void mark_revised(TableState& table) {
 }
 
 void request_flush(TableState& table) {
-  if (!table.upkeep) table.upkeep.emplace();
+  if (!table.upkeep) {
+    table.upkeep.emplace();
+    table.walk_keeps_partners = true;
+  }
   table.upkeep->end = table.upkeep->position;
   table.upkeep->wraps = true;
 }

@@ -133,6 +133,22 @@ TEST_F(Strangers, AreSentOnWhileARoutersRoutesAreFlushedButNotAReflectors) {
   EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
 }
 
+TEST_F(Strangers, AreSentOnDuringAWalkThatEndsNoPartnership) {
+  announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
+  const auto is_sent_on = MatchesRegex(".* at 203.0.113.33, udp .*");
+  edge.table.set_bfd_down({{kWest, ip("192.0.2.9")}});
+  EXPECT_THAT(from_acme("10.33.0.1"), is_sent_on);
+  routing::ImportRules rules{.policy = routing::Policy::accept_all(), .silent_next_hops = {ip(kBank).v4()}};
+  edge.table.set_import_rules(reflector, rules);
+  ASSERT_TRUE(edge.table.is_revising());
+  EXPECT_THAT(from_acme("10.33.0.1"), is_sent_on);
+
+  rules.targets = {{kBanks}};
+  edge.table.set_import_rules(reflector, rules);
+  edge.table.set_bfd_down({});
+  EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
+}
+
 TEST_F(Strangers, AreKeptApartIfOnlyAPolicyAddsTheTarget) {
   config.customer.vpn.import_targets = config.customer.vpn.export_targets = {kBanks};
   config.customer.policies = {{"tag", {{.set = {.add_communities = {.extended = {kAcmes}}}}}}};

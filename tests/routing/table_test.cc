@@ -48,6 +48,43 @@ class TableTest : public ::testing::Test {
   uint32_t peers_ = 0;
 };
 
+// Default routes: a floating one, another PE's of the same distance, and the Internet's.
+class FloatingDefault : public TableTest {
+ protected:
+  FloatingDefault() {
+    config::Customer customer;
+    customer.static_routes = {{.prefix = kDefault, .distance = 250}};
+    table.configure(customer);
+    finish_work(table);
+    Attributes floating;
+    floating.local_pref = 6;
+    table.announce(
+        reflector,
+        {.rd = config::RouteDistinguisher{1}, .next_hop = {NextHop::Kind::backbone, address("100.64.0.1")}},
+        floating, {&kDefault, 1});
+  }
+
+  void add_the_internets() {
+    Via via{.rd = config::RouteDistinguisher{2},
+            .next_hop = {NextHop::Kind::backbone, address("100.64.0.2")}};
+    via.next_hop.is_internet = true;
+    table.announce(reflector, via, through({3356}), {&kDefault, 1});
+  }
+
+  static inline const Prefix kDefault = prefix("0.0.0.0/0");
+  const PeerId reflector = add_peer(Protocol::ibgp);
+};
+
+TEST_F(FloatingDefault, GivesWayToTheInternetsThoughAnotherPeHasOneToo) {
+  EXPECT_EQ(table.default_route(Family::ipv4).front().kind, NextHop::Kind::discard);
+  add_the_internets();
+  EXPECT_TRUE(table.default_route(Family::ipv4).front().is_internet);
+  announce(add_peer(Protocol::ebgp, {.policy = Policy::accept_all(), .bfd_down = true}), through({1}),
+           {kDefault});
+  EXPECT_TRUE(table.default_route(Family::ipv4).front().is_internet)
+      << "a silent router's is the last resort";
+}
+
 TEST_F(TableTest, SaysWhyEachPathWonLostOrWasFiltered) {
   const Policy picky = policy_of({{.name = "bogons", .action = config::Action::reject}});
   announce(add_peer(), through({1, 2}));

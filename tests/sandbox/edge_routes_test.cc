@@ -88,6 +88,48 @@ TEST(FloatingRoute, SettlesWhenTwoPesHaveOne) {
   EXPECT_THAT(next_hops(vpn, vpn.west, kOffice), ElementsAre(kEastPe));
 }
 
+TEST(FloatingRoute, SettlesWhenTheRouterBesideItIsDrained) {
+  Vpn vpn;
+  const std::string branch = to_string(Vpn::route(1, 0));
+  set_routes(vpn, vpn.west, {{prefix(branch), {ip("192.168.2.2")}, 210}});
+  set_routes(vpn, vpn.east, {{prefix(branch), {ip("192.168.0.2")}, 220}});
+  vpn.run_for(10s);
+  vpn.west.configure(vpn.now,
+                     [](config::Customer& customer) { customer.neighbours[0].graceful_shutdown = true; });
+  for (int round = 0; round < 100; ++round) vpn.run_round();
+  for (int round = 0; round < 100; ++round) {
+    vpn.run_round();
+    ASSERT_THAT(next_hops(vpn, vpn.west, branch), ElementsAre(kEastPe));
+    ASSERT_THAT(next_hops(vpn, vpn.east, branch), ElementsAre("192.168.0.2"));
+  }
+}
+
+TEST(FloatingRoute, TakesOverFromASilentRouterAtAnotherPe) {
+  for (const char* export_policy : {"out", "primary"}) {
+    SCOPED_TRACE(export_policy);
+    Vpn vpn({.every_feature = false});
+    const std::string branch = to_string(Vpn::route(1, 0));
+    vpn.branch(1).configure(vpn.now, [](config::Customer& customer) { customer.neighbours[0].hold_s = 600; });
+    vpn.west.configure(vpn.now, [&](config::Customer& customer) {
+      customer.neighbours[0].hold_s = 600;
+      customer.policies.push_back({"primary", {{.set = {.local_pref = 200}}}});
+      customer.vpn.export_policy = export_policy;
+    });
+    set_routes(vpn, vpn.east, {{prefix(branch), {ip("192.168.0.2")}, 254}});
+    vpn.run_for(20s);
+    ASSERT_THAT(next_hops(vpn, vpn.east, branch), ElementsAre(kWestPe));
+    cut(vpn, 101);
+    vpn.run_for(75s);
+    EXPECT_THAT(next_hops(vpn, vpn.east, branch), ElementsAre("192.168.0.2"));
+    EXPECT_THAT(next_hops(vpn, vpn.west, branch), ElementsAre(kEastPe));
+    move_west(vpn);
+    vpn.drops = {};
+    vpn.run_for(10s);
+    EXPECT_THAT(next_hops(vpn, vpn.west, branch), ElementsAre("192.168.1.2"));
+    EXPECT_THAT(next_hops(vpn, vpn.east, branch), ElementsAre(kWestPe));
+  }
+}
+
 TEST(FloatingRoute, DoesNotOverlayTheGatesLastRoutesAfterACrash) {
   Vpn vpn;
   set_routes(vpn, vpn.west, {{prefix(kOffice), {}, 250}});
