@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 
 @pytest.mark.parametrize("loses_disks, pauses", [(True, True), (True, False), (False, True)],
                          ids=["recovery_with_a_silent_node", "recovery", "control_restart_and_replace"])
-@pytest.mark.known_bug("PF2", "epoch 0")
 def test_a_running_customer_keeps_its_epoch_and_state(tmp_path, loses_disks, pauses):
     with Site(tmp_path, hosts=3, io_nodes=2) as site:
         site.apply({"site": site.config(borders=True), "customers": [site.customer(f"c{n}", 7 + n) for n in range(4)]})

@@ -11,6 +11,19 @@
 namespace perch::controller {
 namespace {
 
+// A restore has taken its term from a gate that still runs, and its members have yet to report on it.
+bool is_unreported(const Customer& customer, const Cell& cell) {
+  const Members* latest = customer.latest();
+  return cell.era.is_gathering && latest && customer.record.started == Epoch{} &&
+         latest->epoch < cell.era.first_epoch_of(customer.id) && cell.fleet.up(latest->gate);
+}
+
+Epoch shown_epoch(const Customer& customer, const Cell& cell) {
+  if (customer.active != Epoch{} || !is_unreported(customer, cell)) return customer.active;
+  const Term& term = *customer.record.term;
+  return term.earlier.empty() ? term.members.epoch : term.earlier.front().epoch;
+}
+
 constexpr size_t kMaxBlockersShown = 20;
 
 Json name_or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
@@ -106,7 +119,7 @@ std::string_view state_of(const Customer& customer, const Cell& cell) {
     return are_heard || fleet.gathering(cell.now()) ? "unknown" : "down";
   }
   if (!customer.waiting_for.empty()) return "waiting";
-  if (customer.record.started == Epoch{}) return "starting";
+  if (customer.record.started == Epoch{}) return is_unreported(customer, cell) ? "unknown" : "starting";
   // The members' reports of a handover do not arrive together. That excuses none who are all silent.
   const bool is_heard =
       customer.serving() && (fleet.up(*customer.serving()) || fleet.up(customer.running()->gate));
@@ -122,7 +135,7 @@ Whereabouts whereabouts_of(const Cell& cell, const Customer& customer) {
       .is_protected = is_protected(customer, cell.fleet, cell.now()),
       .is_protected_as_site_allows = is_protected_as_site_allows(customer, cell.fleet, cell.now()),
       .shadow_in_step = has_fresh_shadow(customer, cell.fleet, cell.now()),
-      .epoch = customer.active,
+      .epoch = shown_epoch(customer, cell),
       .gate = name_of(company.gate),
       .owner = name_of(company.owner),
       .shadow = name_of(company.shadow),
