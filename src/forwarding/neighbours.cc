@@ -229,20 +229,20 @@ void Neighbours::ask_for_addresses_of(Time now, const Interface& on, MacAddress 
 }
 
 std::optional<IpAddress> Neighbours::heard(Time now, const Interface& on, Neighbour* neighbour,
-                                           const MacAddress& mac, Ipv4Address via, bool is_answer) {
+                                           const MacAddress& mac, Ipv4Address via, bool is_answer,
+                                           wire::FrameSink& out) {
   if (neighbour == nullptr) return std::nullopt;
-  const bool is_news = !neighbour->resolved || neighbour->mac != mac || neighbour->via != via;
+  const bool is_new = !neighbour->resolved || (neighbour->mac != mac && !neighbour->is_dead());
   if (neighbour->resolved && neighbour->mac != mac) ask_for_addresses_of(now, on, neighbour->mac);
   follow(on, neighbour->address, mac, via);
   if (!neighbour->resolved || neighbour->mac != mac || neighbour->via != via) log_change(on, *neighbour);
   neighbour->mac = mac;
   neighbour->via = via;
   // Only an answer shows that frames also reach the station (RFC 4861, 7.3.1).
-  if (!is_answer && neighbour->resolved && neighbour->is_dead()) {
-    schedule(*neighbour, now);
+  if (!is_answer && !is_new) {
+    if (neighbour->missed > 0 || neighbour->is_silent()) ask(on, *neighbour, out);
     return std::nullopt;
   }
-  if (!is_answer && !is_news) return std::nullopt;
   mark_alive(now, on, *neighbour);
   set_unanswered(on, *neighbour, 0);
   const Duration refresh = refresh_interval(on, *neighbour);
@@ -261,7 +261,7 @@ std::optional<IpAddress> Neighbours::on_arp(Time now, const Interface& in, Ipv4A
     wire::add_arp_reply(out, {in.vni, via}, interfaces_->mac(), arp);
   const IpAddress sender = IpAddress::from(arp.sender);
   return heard(now, in, for_us ? find_or_learn(in, sender) : find_mutable(in, sender), arp.sender_mac, via,
-               for_us && arp.operation == wire::ArpOperation::reply);
+               for_us && arp.operation == wire::ArpOperation::reply, out);
 }
 
 // RFC 4861, 7.2.3 to 7.2.5.
@@ -277,12 +277,13 @@ std::optional<IpAddress> Neighbours::on_nd(Time now, const Interface& in, const 
     // An anycast or proxied address never overrides. By now RFC 4861 would have dropped a silent entry.
     const bool replaces = (message.flags & wire::kNdOverride) != 0 || (is_answer && neighbour->is_silent());
     if (neighbour->resolved && mac != neighbour->mac && !replaces) return std::nullopt;
-    return heard(now, in, neighbour, mac, back.port.via, is_answer);
+    return heard(now, in, neighbour, mac, back.port.via, is_answer, out);
   }
   if (!interfaces_->owns(in, message.target)) return std::nullopt;
   wire::add_nd_reply(out, back, packet.source, message.target);
   if (packet.source.is_unspecified() || !message.mac) return std::nullopt;
-  return heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via, /*is_answer=*/false);
+  return heard(now, in, find_or_learn(in, packet.source), *message.mac, back.port.via, /*is_answer=*/false,
+               out);
 }
 
 void Neighbours::follow(const Interface& in, const IpAddress& address, const MacAddress& mac,

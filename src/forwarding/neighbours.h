@@ -160,7 +160,7 @@ class Neighbours {
   void review(Time now, const Interface& interface);
   void schedule(Neighbour& neighbour, Time at);
   std::optional<IpAddress> heard(Time now, const Interface& on, Neighbour* neighbour, const MacAddress& mac,
-                                 Ipv4Address via, bool is_answer);
+                                 Ipv4Address via, bool is_answer, wire::FrameSink& out);
   void ask_for_addresses_of(Time now, const Interface& on, MacAddress old_mac);
   void ask(const Interface& on, const Neighbour& neighbour, wire::FrameSink& out) const;
   void ask_those_due(Time now, wire::FrameSink& out, IsBgpNextHop is_bgp_next_hop);

@@ -70,10 +70,11 @@ TEST(Neighbours, ANextHopThatAsksButNeverAnswersIsDeadUntilItDoes) {
       {ip("192.0.2.2"),
        arp(Edge::hop_on(kWest), wire::ArpOperation::request, ip("192.0.2.2"), ip("192.0.2.1"))},
       {ip("2001:db8:a::2"), solicitation("2001:db8:a::2", "2001:db8:a::1", mac(0x99))}};
-  for (const auto& [address, request] : requests) {
+  for (auto [address, request] : requests) {
     Edge edge;
     edge.stations.erase(address);
     for (int second = 0; second < 40; ++second, edge.run_for(1s)) {
+      request.port.via = second % 2 == 0 ? kSwitch : kOtherSwitch;
       edge.send(request);
       EXPECT_TRUE(second < 22 || edge.links.find_neighbour(kWest, address)->is_dead()) << second;
     }
@@ -82,6 +83,20 @@ TEST(Neighbours, ANextHopThatAsksButNeverAnswersIsDeadUntilItDoes) {
     edge.run_for(10ms);
     EXPECT_FALSE(edge.links.find_neighbour(kWest, address)->is_dead());
   }
+}
+
+TEST(Neighbours, OneThatSpeaksAfterItsLastRequestIsAskedOnceMore) {
+  Edge edge;
+  const IpAddress address = ip("192.0.2.2");
+  const Edge::Station station = edge.stations.extract(address).mapped();
+  const auto neighbour = [&] { return *edge.links.find_neighbour(kWest, address); };
+  for (int step = 0; step < 300 && neighbour().missed < 3; ++step, edge.run_for(100ms))
+    eastward(edge, "10.2.0.1");
+  ASSERT_EQ(neighbour().missed, 3);
+  edge.stations[address] = station;
+  edge.send(
+      arp({{kWest, kSwitch}, station.mac, kOurMac}, wire::ArpOperation::request, address, ip("192.0.2.1")));
+  EXPECT_EQ(neighbour().missed, 0);
 }
 
 TEST(Neighbours, AreFoundAgainAfterMovingWithoutAWord) {
