@@ -688,11 +688,14 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
+| RT1, RT7 | [Floating routes at two PEs flapped for ever, or never gave way to the Internet](bug-floating-routes-flap-or-never-yield.md) | fixed |
 | RT2 | [Routes beyond `max_prefix` are advertised, and cut another office off](bug-prefix-limit-leaks.md) | fixed |
 | RT3 | [An IPv6 loopback on a link-local circuit makes the router drop every route](bug-loopback-becomes-the-next-hop.md) | fixed |
+| RT4 | [A router found dead kept its traffic if the backup was at another PE](bug-silent-router-beats-a-far-backup.md) | fixed |
 | RT5 | [A next hop that can send but not receive keeps its traffic](bug-deaf-next-hop-stays-alive.md) | fixed |
 | RT6 | [A revision's export rules are applied to routes imported under the last one](bug-half-applied-revision.md) | fixed |
 | RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | open |
+| RT9 | [Any walk of a table dropped the packets that it passed on between PEs](bug-walk-stops-transit.md) | fixed |
 | RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | open |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
 | RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | fixed |
@@ -844,7 +847,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | fixed |
 | PE5 | [In a fleet, `perch patch --skip host-1` left out the healthy host-1 of every other site too](bug-skip-leaves-out-every-sites-node.md) | fixed |
 | PF1 | [Resets that come of a stall of all hosts are put down to the path](bug-stall-is-blamed-on-the-path.md) | open |
-| PF2 | [Just after a recovery's restore, running customers are listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | open |
+| PF2 | [Just after a recovery's restore, running customers were listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | fixed |
 | PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
 | PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | open |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |

@@ -101,7 +101,7 @@ UpdateWriter public_writer(const config::Router& config, Family family, Buffer& 
 
 // With the tenant's name, so that no stranger's sandbox would import it even by its target.
 Buffer claim_attributes(const config::Customer& customer) {
-  const std::string tenant(customer.tenant_or_name());
+  const std::string& tenant = customer.tenant_or_name();
   routing::Attributes attributes;
   attributes.local_pref = routing::kDefaultLocalPref;
   attributes.add(routing::kNoExport);
