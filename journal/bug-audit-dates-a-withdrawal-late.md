@@ -13,4 +13,6 @@ All of the run's processes stood still for 22 s between the two, so the entry sa
 
 **Test.** `tests/audit/test_tables.py`: `test_a_withdrawal_that_was_noted_late_counts_from_when_a_peer_heard_it`.
 
-**Cost.** None known.
+**Cost.** If Perch wrongly withdraws the very prefix that the recorder withdraws next, and does so after the recorder's previous entry, this check takes that for BIRD's withdrawal.
+It then excuses all later losses to that prefix, and `check_withdrawals` covers only steady routes. The window is one step of the churn, 0.25 s, plus any stall of the recorder before its command.
+Dating a withdrawal by BIRD's own capture would be exact.

@@ -19,8 +19,8 @@ But its table still had the /24 below, and would have sent the packet to the bac
 **Cause.** The lab's. The /20 was the longest match that the sandbox knew. A packet is judged apart if its route is changing when it is sent, but that lookup stops at the longest match.
 Since 3e233cc9, a change during the flight excuses only an exit to which it can lead. That rule took a shorter route for gone as soon as its withdrawal had been sent.
 
-**Fix.** `Routes::is_in_doubt_since` also counts a route whose coming or going was under way when the packet was sent, by the rule that holds for the longest match. A change must still have overtaken the packet. No limit changed.
+**Fix.** `Routes::is_in_doubt_since` also counts a route whose coming or going was under way when the packet was sent. That ends 50 ms after the first peer has heard of it. A review found that our first rule lasted until all had. A change must still have overtaken the packet. No limit changed.
 
-**Test.** `tests/lab/model_test.cc`: `NestedRoutes.AShorterPrefixIsInDoubtWhileItsWithdrawalHasNotReachedTheSandbox`. The two tests after it show that a withdrawal that a peer has heard of excuses nothing, and nor do new attributes.
+**Test.** `tests/lab/model_test.cc`: `NestedRoutes.AShorterPrefixIsInDoubtWhileItsWithdrawalHasNotReachedTheSandbox`. The three tests after it show that a withdrawal that a peer has heard of excuses nothing, and nor do new attributes.
 
 **Cost.** None known.

@@ -47,6 +47,7 @@ bool Routes::may_change(Time now, RouteIndex route) const {
 
 void Routes::stop_awaiting(Time now, RouteIndex route, bool heard) {
   RouteChange& change = changes_[route];
+  if (heard && !change.heard) change.heard_at = now;
   change.heard = change.heard || heard;
   if (--change.awaited == 0) change.settled = now + (change.heard ? kForwardingLag : kUnobserved);
 }
@@ -97,8 +98,10 @@ bool Routes::was_unread(RouteIndex route, Time at) const {
 bool Routes::is_in_doubt_since(RouteIndex route, Time sent) const {
   const RouteChange* change = last_change(route);
   if (change == nullptr) return false;
+  // The gate has a change once any peer has heard of it, however long the others take.
+  const bool was_in_effect = change->heard && sent >= change->heard_at + kForwardingLag;
   // look_up() does not see a change that is under way if a longer route hid it, which may have gone since.
-  const bool was_under_way = change->toggled && change->under_way(sent);
+  const bool was_under_way = change->toggled && change->under_way(sent) && !was_in_effect;
   return was_under_way || change->came_or_went(sent, kNever) || was_unread(route, sent);
 }
 

@@ -32,7 +32,8 @@ struct RouteChange : RouteState {
   uint8_t suspended_by = 0;  // sessions that are far behind, and have yet to read it
   uint8_t unread_by = 0;     // sessions whose acknowledgements have yet to show it read
   Time suspended_until = Time::min();
-  Time read_at = kNever;  // by the latest of the others
+  Time heard_at = kNever;  // by the first peer, if `heard`
+  Time read_at = kNever;   // by the latest of the others
   Time sent{};
   Time settled{};                // from when packets must follow it, once nobody awaits it
   Time lagged_at = Time::min();  // when a session was last seen to be slow to read it

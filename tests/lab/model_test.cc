@@ -195,6 +195,17 @@ TEST_F(NestedRoutes, AShorterPrefixIsNotInDoubtOnceAPeerHasHeardOfItsWithdrawal)
   EXPECT_FALSE(routes.is_in_doubt_since(shorter, kSent));
 }
 
+TEST_F(NestedRoutes, APeerThatHasYetToHearOfAWithdrawalProlongsNoDoubt) {
+  withdraw(shorter, kSent - 1s);
+  routes.await(shorter);
+  routes.await(shorter);
+  routes.stop_awaiting(kSent - 60ms, shorter, /*heard=*/true);
+  EXPECT_FALSE(routes.is_in_doubt_since(shorter, kSent));
+  routes.stop_awaiting(kSent + 100ms, shorter, /*heard=*/true);
+  EXPECT_FALSE(routes.is_in_doubt_since(shorter, kSent));
+  EXPECT_TRUE(routes.is_in_doubt_since(shorter, kSent - 20ms));
+}
+
 TEST_F(NestedRoutes, NewAttributesThatAreUnderWayPutNoRouteInDoubt) {
   announce(shorter, kSent - 1s);
   routes.await(shorter);
