@@ -37,9 +37,10 @@ void RpkiData::measure(Metrics& metrics) const {
               snapshot_.vrps ? snapshot_.vrps->size() : 0);
   constexpr Metrics::Family kProblem{"rpki_problem",
                                      "Whether none of the site's RPKI caches serves the host."};
-  const bool is_lost = has_caches_ && !is_loading_ && !snapshot_.problem.empty();
+  const bool has_tried_all = has_caches_ && !is_loading_;
+  const bool is_lost = has_tried_all && !snapshot_.problem.empty();
   metrics.add(kProblem, is_lost && snapshot_.vrps, "problem", "rpki_caches_lost");
-  metrics.add(kProblem, is_lost && !snapshot_.vrps, "problem", "no_rpki_data");
+  metrics.add(kProblem, has_tried_all && !snapshot_.vrps, "problem", "no_rpki_data");
 }
 
 }  // namespace perch::host
