@@ -1,18 +1,17 @@
 # A patch back to 0.2.0 stops half way if the borders are large
 
-Bug ZF1. Fixed. Effect: drain.
+Bug ZF1. Open. Effect: drain.
 
 **Found by** an independent test of [the upgrade step for large borders](bug-upgrade-stalls-a-borders-hosts.md), ZF1.
 
 **How it showed.** With four hosts and borders of 4.8 MiB, the third host could not be drained. Both borders were then on the last two.
 
-**Cause.** The leader copied no such border between the two builds, whichever way the site was going.
+**Cause.** The leader copies no such border between the two builds, and cannot know which way the site is going. The rule stays, since without it the way up resets customers' sessions.
 
-**Fix.** A patch tells the leader which hosts it has done, now also in its dry runs. If one of those runs 0.2.0, the site is going back. A border's seat that must
-leave its host, and has no host of its own build left, then moves there live.
+**Until it is fixed.** Take the controllers back first. If the patch has stopped, take them back, and use `--resume`. Do not go on with `--unprotected`, which restarts both borders together.
 
-**Tried.** Letting any drain of an upgraded host do so was argued. On the way up, that would have turned a drain that is blocked into one that resets sessions.
+**Tried.** The leader took a host that a patch had left with 0.2.0 as the sign of a way back, and let borders move there. The patch then finished, but
+[a patch that changed no build reset customers' sessions](bug-patch-of-a-mixed-site-is-taken-for-the-way-back.md). That was worse, so it was undone.
+A fix needs to know which build each host had before the patch, also after a change of leader.
 
-**Test.** `Borders.ThatAreLargeMoveLiveInAPatchThatTakesTheHostsBack` and `tests/interop/test_way_back_with_large_borders.py`.
-
-**Cost.** Hosts [stall](bug-upgrade-stalls-a-borders-hosts.md) while a border is on both builds, as they do under a leader of 0.2.0. A drain by hand says nothing of the direction, and is still blocked.
+**Test.** `tests/interop/test_way_back_with_large_borders.py`.

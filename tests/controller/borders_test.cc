@@ -188,31 +188,22 @@ TEST(Borders, ThatAreLargeDoWithoutAShadowThatWasGivenUpUntilItsDrainIsCalledOff
   EXPECT_TRUE(site.within(10s, [&] { return has_shadow(borders_of(site)[0]); }));
 }
 
-// Each host finds a new leader, which knows of the patch only what the requests say.
-TEST(Borders, ThatAreLargeMoveLiveInAPatchThatTakesTheHostsBack) {
-  Names order{"host-0", "host-1", "host-2", "host-3"};
-  do {
-    SCOPED_TRACE(Json(order).dump());
-    TestSite site;
-    site.stage.border_bytes = 20 << 20;
-    add_borders(site);
-    Json request{{"for_patch", true}};
-    for (const std::string& host : order) {
-      for (const std::string& controller : site.names("controller")) restart(site, controller);
-      ASSERT_TRUE(host == order.back() || !has_mixed_border(site));
-      request["nodes"] = Names{host};
-      const Json forecast = site.call("POST", "/v1/drain?dry_run=true", request).body;
-      ASSERT_EQ(forecast["drains"][0]["state"], "draining") << forecast;
-      ASSERT_EQ(site.call("POST", "/v1/drain", request).status, 200);
-      ASSERT_TRUE(site.drain_becomes("done", {host})) << host << site.get("/v1/drains");
-      site.stage.with_whole_borders.insert(host);
-      restart(site, host);
-      ASSERT_EQ(site.post("undrain", {host}).status, 200);
-      request["toward"].push_back(host);
-    }
-    ASSERT_EQ(site.stage.cold_starts, 0);
-    ASSERT_TRUE(site.within(10s, [&] { return are_settled(site); }));
-  } while (std::ranges::next_permutation(order).found);
+TEST(Borders, ThatAreLargeStayOffEarlierHostsThatAPatchHasOnlyRestarted) {
+  TestSite site;
+  site.stage.border_bytes = 20 << 20;
+  add_borders(site);
+  const Names earlier{"host-0", "host-1"};
+  for (const std::string& host : earlier) {
+    ASSERT_EQ(site.post("drain", {host}).status, 200);
+    ASSERT_TRUE(site.drain_becomes("done", {host}));
+    site.stage.with_whole_borders.insert(host);
+    restart(site, host);
+    ASSERT_EQ(site.post("undrain", {host}).status, 200);
+  }
+  const Json request{{"nodes", Names{"host-2"}}, {"for_patch", true}, {"toward", earlier}};
+  ASSERT_EQ(site.call("POST", "/v1/drain", request).status, 200);
+  EXPECT_FALSE(site.within(20s, [&] { return has_mixed_border(site); }));
+  EXPECT_TRUE(site.drain_becomes("blocked", {"host-2"}));
 }
 
 TEST(Borders, ThatGrowLargeGetAShadowOfTheirOwnersKind) {

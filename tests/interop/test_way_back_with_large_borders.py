@@ -11,6 +11,7 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("rds", [4000, 3000], ids=["border_of_5_mib", "control_under_4_mib"])
+@pytest.mark.known_bug("ZF1", "too large to be copied")
 def test_a_patch_takes_the_hosts_back(world, rds):
     def act(site, _reflector):
         site.perchd = f"{programs_of(RELEASE_0_2)}/perchd"

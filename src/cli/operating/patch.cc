@@ -242,16 +242,9 @@ class SitePatch {
     return names;
   }
 
-  [[nodiscard]] Json drain_request(const Names& nodes) const {
-    Json request{{"nodes", nodes}, {"for_patch", true}};
-    for (const Json& node : site_.nodes) {
-      if (node.at("role") != "controller" && entry(node.at("name")).stage == Stage::done)
-        request["toward"].push_back(node.at("name"));
-    }
-    return request;
+  Json rehearse(const Names& nodes) {
+    return begin_drains(client_, {{"nodes", nodes}, {"for_patch", true}}, /*dry_run=*/true);
   }
-
-  Json rehearse(const Names& nodes) { return begin_drains(client_, drain_request(nodes), /*dry_run=*/true); }
 
   void wait_until_drainable(const Names& nodes) {
     Json drains;
@@ -314,8 +307,12 @@ class SitePatch {
   // ---- The steps
 
   void drain(const Names& nodes, const Names& next) {
-    Json request = drain_request(nodes);
+    Json request{{"nodes", nodes}, {"for_patch", true}};
     if (!next.empty()) request["next"] = next;
+    for (const Json& node : site_.nodes) {
+      if (node.at("role") != "controller" && entry(node.at("name")).stage == Stage::done)
+        request["toward"].push_back(node.at("name"));
+    }
     Json drains = begin_drains(client_, request, /*dry_run=*/false);
     wait_until_drained(nodes, drains);
     wait_until_all_is_well();

@@ -40,11 +40,8 @@ Result<std::vector<Node*>, Response> nodes_in(const Call& call) {
   return body ? nodes_in(call, *body) : body.error();
 }
 
-Json dry_run(const Call& call, const std::vector<Node*>& nodes, DrainMark mark, std::vector<Node*> toward) {
-  std::erase_if(toward, std::mem_fn(&Node::favoured));
-  for (Node* node : toward) node->favoured = true;
+Json dry_run(const Call& call, const std::vector<Node*>& nodes, DrainMark mark) {
   const DryRun outcome = call.leader.drains.rehearse(nodes, mark);
-  for (Node* node : toward) node->favoured = false;
   Json answer{{"drains", Json::array()}, {"short", Json::array()}, {"unrated", Json::array()}};
   for (size_t i = 0; i < nodes.size(); ++i)
     answer["drains"].push_back(drain_view(call.cell(), *nodes[i], outcome.drains[i]));
@@ -137,10 +134,10 @@ Answer drain(const Call& call) {
   if (for_patch == true) mark = DrainMark::for_patch;
   Drains& drains = call.leader.drains;
   if (awaits_restore(call.cell())) return config_is_lost();
-  if (call.flag("dry_run")) return ok(dry_run(call, *nodes, mark, *toward));
+  if (call.flag("dry_run")) return ok(dry_run(call, *nodes, mark));
   // A patch has had its dry run. Anybody else is told now what the drain will leave short.
   const bool is_news = for_patch == false && !std::ranges::all_of(*nodes, &Node::draining);
-  Json answer = is_news ? dry_run(call, *nodes, mark, *toward) : Json::object();
+  Json answer = is_news ? dry_run(call, *nodes, mark) : Json::object();
   for (Node* node : *toward) node->favoured = true;
   for (Node* node : *next) node->wave = std::max(node->wave, Wave::next);
   for (Node* node : *nodes) {

@@ -126,9 +126,6 @@ bool may_be_large_border(const Customer& customer) {
 
 bool is_upgraded(const Node& host) { return host.up && host.has_border_changes == true; }
 
-// The patch that holds the site has left it with 0.2.0, so that is where the site is going.
-bool is_taken_back(const Node& host) { return host.favoured && host.has_border_changes == false; }
-
 // An upgrade from 0.2.0 begins with such a drain, before any host has another build.
 bool is_drained_unprotected(const Node& host) { return host.record.drain == DrainMark::allow_unprotected; }
 
@@ -191,7 +188,7 @@ class Search {
     if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     if (needs_room && (node.full || node.usage.memory + footprint_ > capacity(node))) return Misfit::memory;
-    const bool stalls = host && ((mixes_builds(node) && !must_go_back_to(node)) || is_vain_copy(node));
+    const bool stalls = host && (mixes_builds(node) || is_vain_copy(node));
     return stalls ? Misfit::stall : Misfit::none;
   }
 
@@ -200,20 +197,12 @@ class Search {
     return would_stall(customer_, source, host.process(), fleet_);
   }
 
-  // The border has to cross between the builds sooner or later, and its seat can no longer stay where it is.
-  [[nodiscard]] bool must_go_back_to(const Node& host) const {
-    if (!is_taken_back(host) || !vacancy_.must_be_no_worse) return false;
-    const Process* holder = customer_.seated(vacancy_.seat);
-    const Node* from = holder ? fleet_.running(*holder) : nullptr;
-    return !from || !from->in_service();
-  }
-
   // Even a copy between two hosts of 0.2.0 stalls them once, and in an upgrade the border is soon to restart
   // anyway. A shadow that a fault has taken is worth that stall. But it keeps off the other border's hosts,
   // or the upgrade could restart both borders together.
   [[nodiscard]] bool is_vain_copy(const Node& host) const {
     if (!vacancy_.must_be_no_worse || host.has_border_changes != false || !may_be_large_border(customer_) ||
-        customer_.has_copy(host.process()) || is_taken_back(host))
+        customer_.has_copy(host.process()))
       return false;
     if (has_host_drained_unprotected(*customer_.running(), fleet_)) return true;
     const bool gave_up_shadow = customer_.record.gave_up_shadow;
@@ -292,7 +281,6 @@ class Search {
   // The least is chosen, so the first field weighs most.
   struct Rank {
     bool has_untested_path = false;
-    bool mixes_builds = false;
     bool is_overloaded = false;
     bool would_restart_again = false;  // a border, when that host is upgraded
     std::tuple<bool, bool, bool> flaws;
@@ -333,7 +321,6 @@ class Search {
     const int risk = rack_risk(company, fleet_);
     const bool is_gate = vacancy_.seat == Seat::gate;
     return {.has_untested_path = !node.paths.has_passed_for(customer_.config()),
-            .mixes_builds = !is_gate && mixes_builds(node),
             .is_overloaded = node.overloaded,
             .would_restart_again = vacancy_.seat == Seat::owner && may_be_large_border(customer_) &&
                                    node.has_border_changes == false,
