@@ -23,20 +23,24 @@ def two_sites(world, is_old):
     return net
 
 
+def install(site, perchd):
+    site.perchd = perchd
+    for node in site.addresses:
+        serves = not node.startswith("controller")
+        if serves:
+            site.perch(f"drain {node}")
+        site.kill(node)
+        site.start(node)
+        time.sleep(1)
+        eventually(lambda: all(each["state"] in ("up", "drained") for each in site.json("nodes")["nodes"]))
+        if serves:
+            site.perch(f"undrain {node}")
+
+
 def upgrade(net):
     net.wait_until_healthy()
     for site in net.sites.values():
-        site.perchd = "perchd"
-        for node in site.addresses:
-            serves = not node.startswith("controller")
-            if serves:
-                site.perch(f"drain {node}")
-            site.kill(node)
-            site.start(node)
-            time.sleep(1)
-            eventually(lambda: all(each["state"] in ("up", "drained") for each in site.json("nodes")["nodes"]))
-            if serves:
-                site.perch(f"undrain {node}")
+        install(site, "perchd")
     net.wait_until_healthy()
 
 

@@ -1,0 +1,14 @@
+# A public prefix that is given up after a way back to 0.2.0 stays claimed
+
+Bug VA3. Open. Effect: status.
+
+**Found by** an independent test of [the fix for KN37b](bug-silent-holder-loses-its-prefix.md), VA3.
+
+**How it showed.** A site was upgraded and taken back to 0.2.0. A bank gave up its prefix, and the site was upgraded again. Another site was refused that prefix: "another tenant claims".
+
+**Cause.** A sandbox's list of the claims that it has sent is advisory, so 0.2.0 drops it. The sessions to the borders live on, and nobody withdraws the claim.
+The fix for KN37b stays, as it keeps strangers from being given a prefix.
+
+**Until it is fixed.** Run `perch clear CUSTOMER ADDRESS` for the former holder, with each border's address in turn. The refusal names that customer's address.
+
+**Test.** `test_a_prefix_that_was_given_up_under_0_2_0_is_free` in `tests/interop/test_public_routes_between_builds.py`. No fix has been tried.
