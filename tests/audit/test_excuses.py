@@ -268,6 +268,15 @@ def test_a_drain_may_find_no_standby_while_the_only_one_is_still_graded_lossy(lo
     assert operations.is_blocked_for_cause(SimpleNamespace(layout=LAYOUT), made, drain) == is_excused
 
 
+@pytest.mark.long
+@pytest.mark.known_bug("G615", "convicted before the path is measured again")
+@pytest.mark.parametrize("after_s", [4.3, 2], ids=["as_recorded", "control"])
+def test_a_drain_may_find_no_standby_until_a_mended_path_has_been_measured_again(after_s):
+    made = excuses(cut([], [], "narrow_uplink") | {"side": ["io-2"]})
+    drain = {"machine": "io-1", "at": FAULT_AT + 20 + after_s, "said": "  io-1: audit-0: no other I/O node can be its standby"}
+    assert operations.is_blocked_for_cause(SimpleNamespace(layout=LAYOUT), made, drain), "convicted before the path is measured again"
+
+
 @pytest.mark.parametrize("is_shown", [False, True])
 def test_an_owners_crash_beside_a_cut_shadow_excuses_a_reset_only_once_the_api_has_shown_the_cut(is_shown):
     made = excuses(cut(["host-0"], ["host-1"], "cut_owner_from_shadow"), down("host-0", start=FAULT_AT + 1, at=FAULT_AT + 1),
