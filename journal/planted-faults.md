@@ -54,3 +54,8 @@ A miss means only 400 to 600 seeds of that ordeal. Those five have no patch, and
 The lost mark needs one term that changes both the gate and the owner. A gate's move needs no copy and is nearly always
 committed first, so the test has to hold both moves up. It also showed that the mark stays unknown after the split has healed:
 the old gate then hands over cleanly, and the sessions restart all the same.
+
+## With borders as the simulator's default
+
+`restart-time-too-long` was not caught in 8,000 seeds with borders, nor `second-loss-restarts-the-clock` in 1,000. Presumably a border's own deadline ends the stale routes, whatever the sandbox offers.
+Both patches now name direct peering, for which they were written. It catches them at seeds 6 and 21.
