@@ -31,6 +31,15 @@ routing::PathReport report_on(TableKey key, const Source::Kind& kind, const Path
           .attributes = update.attributes};
 }
 
+std::optional<config::ExtendedCommunity> holder_of_claim(const Path& path) {
+  for (Reader list(bgp::find_attribute(path.attributes, bgp::AttributeType::extended_communities));
+       !list.empty();) {
+    const config::ExtendedCommunity community{list.u64()};
+    if (bgp::is_holder_mark(community)) return community;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
@@ -50,6 +59,7 @@ RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
         continue;
       }
       const Path path = table.path_of(record);
+      if (holder_of_claim(path)) continue;
       route.paths.push_back(report_on(key, kind, path, record.rank != Record::Rank::alternate));
       cost += kReportedByteCost * path.attributes.size();
     }
@@ -79,11 +89,7 @@ ClaimListing list_claims(const Rib& rib, RoutePosition from, size_t most_claims,
     if (table.source(best.source).kind.from_client) return;
     const Path path = table.path_of(best);
     cost += path.attributes.size();
-    for (Reader list(bgp::find_attribute(path.attributes, bgp::AttributeType::extended_communities));
-         !list.empty();) {
-      const config::ExtendedCommunity community{list.u64()};
-      if (bgp::is_holder_mark(community)) return listing.claims.push_back({prefix, path.next_hop, community});
-    }
+    if (const auto holder = holder_of_claim(path)) listing.claims.push_back({prefix, path.next_hop, *holder});
   };
   const TableKey first{from.rd, from.prefix.family()};
   rib.visit_watched(first, [&](TableKey key, const RdTable& table) {

@@ -19,7 +19,7 @@ struct RouteListing {
 };
 
 // One slice, of `most_routes` at most. With `peer`, only the paths that it has sent, or with `as_advertised`
-// is sent.
+// is sent. Claims lead nowhere, and are left out, as in a sandbox's listing.
 RouteListing list_routes(const Rib& rib, RoutePosition from, size_t most_routes,
                          std::optional<IpAddress> peer, bool as_advertised,
                          absl::FunctionRef<bool(const Prefix&)> is_wanted);

@@ -27,7 +27,6 @@ def assert_shown_as_sent(net, name, prefix):
         return set(re.findall(r"target:[\d.:]+", net.site.perch(command)))
 
     sent = targets(f"show routes border:a {prefix} --peer {next(c.address for c in net.customers if c.name == name)}")
-    sent.discard("target:192.0.0.8:1")  # of the claim, which the border lists beside the route
     shown = targets(f"explain {name} {prefix}"), targets(
         f"show routes {name} {prefix} --peer {BORDERS['ams'][0]} --advertised")
     assert sent and shown == (sent, sent)
