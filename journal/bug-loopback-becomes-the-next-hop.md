@@ -13,3 +13,4 @@ Bug RT3. Fixed. Effect: routing.
 **Test.** `tests/interop/test_loopback_becomes_the_next_hop.py`.
 
 **Cost.** At the upgrade from 0.2.0, a router on a circuit with a loopback is sent its routes once more.
+In one run with IPv6 over an IPv4 session, on a circuit with only a /128 and a link-local address, OpenBGPD resolved the link-local next hop on the wrong interface. It used to be sent the /128. Its forwarding was not tested.
