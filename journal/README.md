@@ -267,6 +267,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
+| VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | open |
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
@@ -590,6 +591,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G602 | [A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own](bug-half-drained-gateway-keeps-its-specifics.md) | fixed |
 | G605 | [Packets were lost for 0.3 ms when a gate that had stalled in a move woke](bug-returning-gate-drops-frames.md) | fixed |
 | G606 | [Behind EVPN, a replaced router's second address can keep the old MAC](bug-evpn-second-address-keeps-the-old-mac.md) | fixed |
+| G614 | [When a gate's path to a switch narrows, an open BGP session stalls at its next large update and is reset](bug-path-narrows-under-a-session.md) | open |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
@@ -719,6 +721,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
+| VA5 | [A gateway on 0.2.0 whose policy removes all communities announces 192.0.0.8/32 to its upstream](bug-earlier-gateway-announces-the-dummy-route.md) | open |
+| VB1 | [Two applies in quick succession can briefly send routes that each revision forbids](bug-two-revisions-leak-routes.md) | open |
+| VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](bug-echo-of-a-silent-route-flaps.md) | open |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
@@ -800,6 +805,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | fixed |
+| G616 | [A customer whose owner is cut off from its gate is shown with all its sessions established](bug-down-customer-shows-its-sessions.md) | open |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
@@ -874,6 +880,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
+| VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](bug-claim-outlives-the-way-back.md) | open |
+| VC2 | [A host that goes back to a slow RPKI cache raises no alert](bug-slow-cache-raises-no-alert.md) | fixed |
 | WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | fixed |
 | WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | fixed |
 | WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | fixed |
@@ -963,12 +971,13 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U14 | [A patch that is resumed in one site deletes the log of another](bug-resumed-patch-deletes-another-sites-log.md) | fixed |
 | U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
 | U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
+| VC1, VC3 | [A patch that changes no build is taken for the way back to 0.2.0, and resets sessions](bug-patch-of-a-mixed-site-is-taken-for-the-way-back.md) | fixed |
 | XB2 | [A change of a neighbour's config stopped a patch](bug-config-change-stops-a-patch.md) | fixed |
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
 | ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | fixed |
 | ZE3 | [One customer's flood blocks its gate's drain, though the other gate is empty](bug-one-flood-blocks-a-drain.md) | fixed |
-| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | fixed |
+| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | open |
 | ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | fixed |
 
 ### A restore, rollback or recovery does not work by itself
@@ -1055,6 +1064,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
 | G610 | [The gate's program took 87% of the steps that the verifier of Linux 6.12 allows](bug-gate-nearly-exhausts-the-verifier.md) | fixed |
 | G613 | [On busy machines, a command gives up before controllers that have all restarted have a leader](bug-command-gives-up-on-restarted-controllers.md) | open |
+| G617 | [A session with fast BFD is reset when the machine that a site shares with its router stalls](bug-machine-stall-resets-fast-bfd.md) | open |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
@@ -1122,6 +1132,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G600 | [A program whose code had a certain length could not be started](bug-program-does-not-load.md) | fixed |
 | G611 | [The lab convicted a packet that followed a route whose withdrawal had not arrived](bug-lab-convicts-a-hidden-unread-withdrawal.md) | fixed |
 | G612 | [The audit convicted a gate for lacking a route that had been withdrawn](bug-audit-dates-a-withdrawal-late.md) | fixed |
+| G615 | [The audit convicts a drain that is blocked until a mended path has been measured again](bug-audit-convicts-a-drain-after-a-narrow-path.md) | open |
 | KN113 | [The lab excuses any loss while a reflector is cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | open |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
