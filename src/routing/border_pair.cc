@@ -17,6 +17,7 @@ constexpr seconds kWalkIntervalInARevisit = 1s;
 // They are saved in one step. All further RDs share one entry, which makes a peer lag in more of them.
 constexpr size_t kMostRds = 1024;
 constexpr config::RouteDistinguisher kOtherRds{UINT64_MAX};
+constexpr size_t kMostListed = 8192;  // these too are saved in one step
 
 constexpr Cost kSliceCost = 200 * kMicrosecond;
 constexpr Cost kVisitCost = 20;
@@ -235,6 +236,7 @@ class BorderPair::Change {
   Held<PathId> with_hold(PathId path, uint16_t hold) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
     pair_.release_at_ = std::min(pair_.release_at_, end_of(hold, pair_.now_));
+    pair_.list(prefix_);
     return table_.paths.held_back(path, hold);
   }
 
@@ -261,6 +263,7 @@ void BorderPair::put(TableState& table, RouteWriter& writer, const Prefix& prefi
   table.spent += kComparisonCost;
   Change change(*this, table, writer, prefix, name);
   path != kNoPath ? change.announce(path) : change.withdraw();
+  unlist_if_free(table, prefix);
   if (!lost_ || lost_->peer() == name.peer) return;
   const PathName twins_name{lost_->peer(), name.rd};
   const PathId twin = find_path(table.paths, Entry(table.entries.get(prefix)), twins_name);
@@ -299,7 +302,7 @@ void BorderPair::review(TableState& table, Time now, Peers peers) {
     release_all(1 - side);
   }
   if (!position_ && now >= release_at_) {
-    position_ = Prefix{};
+    start_walk();
     release_at_ = kNever;
   }
   // A revisit may filter the copy for which another is held back.
@@ -318,7 +321,33 @@ void BorderPair::release_all(size_t side) {
     paces.of[1 - side].owed_withdrawals = 0;
   }
   sides_[side].is_released = true;
+  start_walk();
+}
+
+void BorderPair::start_walk() {
   position_ = Prefix{};
+  has_overflowed_ = false;
+  if (!are_all_listed_) held_.clear();
+}
+
+void BorderPair::list(const Prefix& prefix) {
+  if (held_.size() < kMostListed) {
+    held_.insert(prefix);
+  } else if (!held_.contains(prefix)) {
+    are_all_listed_ = false;
+    has_overflowed_ = true;
+  }
+}
+
+void BorderPair::unlist_if_free(TableState& table, const Prefix& prefix) {
+  const auto found = held_.find(prefix);
+  if (found == held_.end()) return;
+  bool is_free = true;
+  table.paths.for_each_path(Entry(table.entries.get(prefix)), [&](PathId path) {
+    table.spent += kVisitCost;
+    is_free &= table.paths[path].verdict.hold() == 0;
+  });
+  if (is_free) held_.erase(found);
 }
 
 void BorderPair::release_slice(TableState& table) {
@@ -328,7 +357,7 @@ void BorderPair::release_slice(TableState& table) {
   RouteWriter writer(table);
   std::vector<std::pair<Prefix, PathName>> due;
   Cost planned = 0;
-  position_ = table.entries.visit(position_.value_or(Prefix{}), [&](const Prefix& prefix, uint64_t value) {
+  const auto visit = [&](const Prefix& prefix, uint64_t value) {
     if (planned >= kSliceCost) return false;
     paths.for_each_path(Entry(value), [&](PathId path) {
       planned += kVisitCost;
@@ -339,6 +368,7 @@ void BorderPair::release_slice(TableState& table) {
       if (!has(name.peer)) return;
       planned += kComparisonCost;
       table.spent += kComparisonCost;
+      list(prefix);
       if (const Time end = end_of(hold, now_);
           end > now_ && !sides_[name.peer == sides_[0].peer ? 0 : 1].is_released &&
           !Change(*this, table, writer, prefix, name).is_hold_needless()) {
@@ -349,9 +379,26 @@ void BorderPair::release_slice(TableState& table) {
       planned += kHoldCost + table.peer(name.peer).rules->policy.route_cost(paths.imported_weight(path));
     });
     return true;
-  });
-  for (const auto& [prefix, name] : due) Change(*this, table, writer, prefix, name).end_hold();
-  if (!position_) sides_[0].is_released = sides_[1].is_released = false;
+  };
+  if (are_all_listed_) {
+    auto next = held_.lower_bound(*position_);
+    while (next != held_.end() && visit(*next, table.entries.get(*next))) {
+      planned += kHoldCost;
+      table.spent += kHoldCost;
+      const Prefix prefix = *next++;
+      unlist_if_free(table, prefix);
+    }
+    position_ = next != held_.end() ? std::optional(*next) : std::nullopt;
+  } else {
+    position_ = table.entries.visit(*position_, visit);
+  }
+  for (const auto& [prefix, name] : due) {
+    Change(*this, table, writer, prefix, name).end_hold();
+    unlist_if_free(table, prefix);
+  }
+  if (position_) return;
+  sides_[0].is_released = sides_[1].is_released = false;
+  are_all_listed_ = !has_overflowed_;
 }
 
 }  // namespace perch::routing

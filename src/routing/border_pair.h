@@ -18,6 +18,7 @@
 // journal/bug-route-goes-back-in-time.md has the designs that lost.
 
 #include <map>
+#include <set>
 
 #include "routing/lost_border.h"
 #include "routing/route.h"
@@ -49,7 +50,7 @@ class BorderPair {
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive(sides_, rds_, position_, release_at_, now_, lost_);
+    archive(sides_, rds_, position_, release_at_, now_, lost_, held_, are_all_listed_, has_overflowed_);
     archive.require(Time{} <= now_ && now_ < kNever - 1h);
   }
 
@@ -77,6 +78,9 @@ class BorderPair {
   Paces* find_paces(config::RouteDistinguisher rd);
   Paces& note_paces(config::RouteDistinguisher rd);
   void release_all(size_t side);
+  void start_walk();
+  void list(const Prefix& prefix);
+  void unlist_if_free(TableState& table, const Prefix& prefix);
 
   std::array<Side, 2> sides_;
   std::map<config::RouteDistinguisher, Paces> rds_;
@@ -84,6 +88,12 @@ class BorderPair {
   Time release_at_ = kNever;        // when the next begins
   Time now_{};
   std::optional<LostBorder> lost_;
+
+  // Nearly every change makes a short hold, so a walk goes by this list of the prefixes that may have one.
+  // While it lacks some, the walk goes through the whole table and makes the list anew.
+  std::set<Prefix> held_;
+  bool are_all_listed_ = false;
+  bool has_overflowed_ = false;  // since the latest walk began
 };
 
 }  // namespace perch::routing

@@ -106,6 +106,41 @@ TEST_P(EitherLeads, AWithdrawnRouteStaysWithdrawn) {
   EXPECT_THAT(seen[0], ElementsAre(1, kNone));
 }
 
+TEST_P(EitherLeads, EndingHoldsCostsNoMoreInALargeTable) {
+  const auto cost_of_churn = [&](Version first) {
+    const Cost before = table.spent();
+    for (Version version = first; version < first + 200; ++version) {
+      send(fast, {version});
+      wait(1s);
+      send(slow, {version});
+    }
+    return table.spent() - before;
+  };
+  const Cost alone = cost_of_churn(1);
+  for (uint32_t route = 1; route <= 20'000; ++route) {
+    for (const size_t side : {fast, slow}) send(side, {1}, route);
+  }
+  wait(200s);
+  EXPECT_LT(cost_of_churn(201), 2 * alone);
+}
+
+TEST_P(EitherLeads, MoreHoldsThanAreListedAllEnd) {
+  constexpr uint32_t kRoutes = 20'000;
+  for (uint32_t route = 0; route < kRoutes; ++route) {
+    for (const size_t side : {fast, slow}) send(side, {1}, route);
+  }
+  for (uint32_t route = 0; route < kRoutes; ++route) {
+    send(fast, {2, kNone}, route);
+    if (route % 5000 != 0) continue;
+    wait(1s);
+    table = copy_at_once(table).value();
+  }
+  wait(10s);
+  EXPECT_EQ(table.counts(borders[fast], Family::ipv4).received, 0);
+  for (uint32_t route = 0; route < kRoutes; ++route)
+    ASSERT_EQ(raw(table.lookup(slash24(route).address).front().label), 1) << route;
+}
+
 TEST_P(EitherLeads, AReplacedRouteStaysReplacedThroughACopyAndNewRules) {
   for (const size_t side : {fast, slow}) send(side, {1});
   send(fast, {2, 3, kNone});
