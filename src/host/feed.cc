@@ -190,15 +190,17 @@ bool Feed::may_pass_marker(Incarnation next_owner) const {
 
 void Feed::trim(Time now, Incarnation shadow) {
   uint64_t wanted_from = journal_.head().index + 1;
-  Duration tail = kSpareTail;
+  bool is_copied = false;
   bool spare =
       now < spare_until_ || (shadow != Incarnation{} && status_of(shadow).progress != Progress::following);
   for (const Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::following) wanted_from = std::min(wanted_from, subscriber.applied + 1);
     spare |= subscriber.state != State::following;
-    if (subscriber.state == State::copying) tail = kTailForACopy;
+    is_copied |= subscriber.state == State::copying;
   }
-  const Time keep_since = spare ? now - tail : kNever;
+  // A border's snapshot begins its copy, however long that then takes.
+  if (is_copied && is_border_) return;
+  const Time keep_since = spare ? now - (is_copied ? kTailForACopy : kSpareTail) : kNever;
   journal_.trim_below(wanted_from, keep_since);
   if (journal_.checkpoints() == nullptr) return;
   journal_.checkpoints()->trim_below(wanted_from, keep_since);

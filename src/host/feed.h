@@ -10,8 +10,8 @@ namespace perch::host {
 
 class Feed {
  public:
-  Feed(CustomerId customer, Journal& journal, Channels& channels)
-      : customer_(customer), journal_(journal), channels_(channels) {}
+  Feed(CustomerId customer, Journal& journal, Channels& channels, bool is_border = false)
+      : customer_(customer), is_border_(is_border), journal_(journal), channels_(channels) {}
 
   void on_follow(runtime::StreamId stream, Incarnation host, const Follow& follow);
   void on_applied(Time now, runtime::StreamId stream, Position position);
@@ -89,6 +89,7 @@ class Feed {
   void trim(Time now, Incarnation shadow);
 
   CustomerId customer_;
+  bool is_border_;
   Journal& journal_;
   Channels& channels_;
   std::vector<Subscriber> subscribers_;

@@ -47,8 +47,16 @@ Result<> Holding::conclude_checkpoint(Time now, Result<> applied) {
 
 void Holding::append(Time now, Position position, Buffer batch) {
   checkpoint_reader_.reset();
-  journal_.append(now, position, std::move(batch), sandbox_->spent());
+  journal_.append(now, position, std::move(batch), sandbox_->spent(), journal_limit(now));
   note_fib_changes(now);
+}
+
+// A border's copy is of the moment when it began, so all that happens while it is sent must be kept. That is
+// no more than the border itself, if the copy is any faster than the journal.
+size_t Holding::journal_limit(Time now) const {
+  if (!sandbox_->config().outline().border() || !host_.room.has_room_for_a_long_journal(now))
+    return Journal::kUsualBytes;
+  return Journal::kUsualBytes + sandbox_->summary().memory_bytes;
 }
 
 // The log stays on once it has been, as a gate may forward by its table until it has the same config.

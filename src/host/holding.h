@@ -70,6 +70,7 @@ class Holding {
   void end_losing_uploads(Time now);
 
  private:
+  [[nodiscard]] size_t journal_limit(Time now) const;
   Result<> conclude_checkpoint(Time now, Result<> applied);
   void discard();
   void end_uploads();

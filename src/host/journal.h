@@ -25,6 +25,8 @@ class Journal {
     bool is_quick = false;  // it spent nothing
   };
 
+  static constexpr size_t kUsualBytes = 32 << 20;
+
   [[nodiscard]] Position head() const { return head_; }
 
   // False for a copy that started from config, or that has strayed from the owner's history.
@@ -46,12 +48,12 @@ class Journal {
     checkpoints_ = std::make_unique<CheckpointLog>(now, source, head_, format, pacer);
   }
 
-  void append(Time now, Position position, Buffer bytes, Cost spent = 0) {
+  void append(Time now, Position position, Buffer bytes, Cost spent = 0, size_t max_bytes = kUsualBytes) {
     bytes_ += bytes.size();
     if (entries_.full()) entries_.set_capacity(std::max<size_t>(2 * entries_.size(), 2));
     entries_.push_back({std::exchange(head_, position), position, now, std::move(bytes), spent,
                         std::exchange(spent_, spent) == spent});
-    while (bytes_ > kMaxBytes) pop();
+    while (bytes_ > max_bytes) pop();
   }
 
   // Each epoch has one writer, so equal positions mean equal histories.
@@ -80,8 +82,6 @@ class Journal {
   }
 
  private:
-  static constexpr size_t kMaxBytes = 32 << 20;
-
   void pop() {
     bytes_ -= entries_.front().bytes.size();
     entries_.pop_front();

@@ -40,7 +40,7 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
       starvation_(starvation),
       host_(host),
       holding_(port.customer, host),
-      feed_(port.customer, holding_.journal(), host.channels),
+      feed_(port.customer, holding_.journal(), host.channels, config.border().has_value()),
       follower_(port.customer, holding_, host) {
   bfd_silence_ = config::bfd_silence(config);
   fsm_.set_admission(config::admission_digest(config));

@@ -20,6 +20,8 @@ class Room {
   // A feed's index adds up to two thirds to its table, and after a crash every table is fed at once.
   bool has_room_for_feeds(Time now) { return !exceeds(now, kFeedPercent); }
 
+  bool has_room_for_a_long_journal(Time now) { return !exceeds(now, kLongJournalPercent); }
+
   // Reserves go before they cost anybody that index.
   bool has_room_for_reserves(Time now) { return !exceeds(now, kReservePercent); }
   bool has_room_for_new_reserves(Time now) { return !exceeds(now, kNewReservePercent); }
@@ -28,6 +30,7 @@ class Room {
   static constexpr uint64_t kReservePercent = 50;
   static constexpr uint64_t kNewReservePercent = 40;
   static constexpr uint64_t kFullPercent = 90;
+  static constexpr uint64_t kLongJournalPercent = 80;
   static constexpr uint64_t kFeedPercent = 54;
   static constexpr Duration kLookEvery = 10ms;
 

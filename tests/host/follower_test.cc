@@ -54,6 +54,20 @@ TEST_F(FollowerTest, AChunkWaitsForInputsThatAreNotYetInTheJournal) {
   EXPECT_LE(holding.upload_due_at(), now);
 }
 
+TEST_F(FollowerTest, ABordersJournalMayGrowByTheBordersSize) {
+  const auto kept_by = [&](const config::Router& router) {
+    holding.replace(std::make_unique<sandbox::Sandbox>(now, router, 1), {kEpoch, 1});
+    holding.append(now, {kEpoch, 2}, Buffer(Journal::kUsualBytes));
+    for (uint64_t index = 3; index < 10; ++index) holding.append(now, {kEpoch, index}, Buffer(10));
+    return holding.journal().leads_on_from({kEpoch, 1});
+  };
+  config::Router router = empty_router();
+  EXPECT_FALSE(kept_by(router));
+  router.customer.name = config::name_of(config::BorderId::a);
+  router.site.borders.emplace();
+  EXPECT_TRUE(kept_by(router));
+}
+
 TEST_F(FollowerTest, CountsACopyThatCannotReplayItsJournal) {
   holding.replace(std::make_unique<sandbox::Sandbox>(now, empty_router(), 1), {kEpoch, 1});
   follower.poll(now, kEpoch, {.incarnation = Incarnation{2}});
