@@ -179,6 +179,9 @@ void Observer::note_moves(uint32_t site, const Json& answer, Span asked) {
   if (!clock_.started()) return;
   for (const Json& move : list(answer, "in_progress")) {
     const auto phase = field<std::string>(move, "phase");
+    const Json what{move.at("customer"), move.at("what"), move.at("from")};
+    uint64_t& furthest = sites_[site].furthest_copies[what.dump()];
+    furthest = std::max(furthest, field<uint64_t>(move, "bytes_copied"));
     if (phase == "copying") sites_[site].phase_seen[When::copying] = asked.from;
     if (phase == "handover") sites_[site].phase_seen[When::handover] = asked.from;
     if (const auto index = index_of(site, field<std::string>(move, "customer"))) note_moving(*index, asked);
@@ -234,6 +237,13 @@ std::vector<MoveTotals> Observer::totals() const {
   std::vector<MoveTotals> totals;
   for (const Site& site : sites_) totals.push_back(site.totals);
   return totals;
+}
+
+uint64_t Observer::copy_progress(uint32_t site) const {
+  const std::lock_guard lock(mutex_);
+  uint64_t bytes = sites_[site].totals.bytes_copied;
+  for (const auto& [what, furthest] : sites_[site].furthest_copies) bytes += furthest;
+  return bytes;
 }
 
 std::optional<Duration> Observer::last_seen(When phase, std::optional<uint32_t> site) const {

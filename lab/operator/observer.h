@@ -24,6 +24,9 @@ class Observer {
   [[nodiscard]] Customers moving_since(Duration moment) const;
   [[nodiscard]] std::vector<MoveTotals> totals() const;  // by site
 
+  // Grows while any copy gets on. One that begins again counts only once it is further than before.
+  [[nodiscard]] uint64_t copy_progress(uint32_t site) const;
+
   // When a move was last seen in that phase, by a request that was made then.
   [[nodiscard]] std::optional<Duration> last_seen(When phase, std::optional<uint32_t> site) const;
   // While anyone is, moves are polled every millisecond.
@@ -38,6 +41,7 @@ class Observer {
   struct Site {
     std::optional<NodeName> leader;
     MoveTotals totals;
+    std::map<std::string, uint64_t> furthest_copies;  // in bytes, by what is moved from where
     std::map<When, Duration> phase_seen;
     Duration answered{};
     std::vector<Span> unanswered;

@@ -65,7 +65,7 @@ Result<> await_drained(Desk& desk, const Nodes& nodes) {
     if (!blocked.lasts(state.blocked_by.empty() ? std::to_string(round) : state.summary) && !interrupted()) {
       return fail("blocked: {}", state.blocked_by.substr(0, 300));
     }
-    const uint64_t copied = sum_of(desk.observer.totals(), nodes.front().site).bytes_copied;
+    const uint64_t copied = desk.observer.copy_progress(nodes.front().site);
     if (!stuck.lasts(state.summary + std::to_string(copied))) {
       return fail("{}it has stopped making progress", state.summary);
     }

@@ -1,6 +1,8 @@
 // What the backbone sees of a site with borders, through each kind of failure.
 
+#include "lab/scenario/parse.h"
 #include "operations_fixture.h"
+#include "play.h"
 
 namespace perch::sim {
 namespace {
@@ -54,6 +56,48 @@ TEST_F(BehindBorders, PatchingEveryNodeTellsNobodyAnything) {
     }
   }
   expect_that_nobody_noticed();
+}
+
+class SlowCopyOfABorder : public OperationsTest {
+ protected:
+  SlowCopyOfABorder() : OperationsTest(scenario(), {.io_nodes = 2, .hosts = 6, .copy_bytes_per_s = 10'000}) {}
+
+  static lab::Scenario scenario() {
+    lab::Scenario scenario = equal_customers(1, 20'000);
+    scenario.fleet.backbone = lab::Backbone::borders;
+    scenario.load = {.pps = 100, .size_bytes = 128, .churn_per_s = 20};
+    return scenario;
+  }
+};
+
+TEST_F(SlowCopyOfABorder, EndsInAMove) {
+  start_customers();
+  const std::string owner = call("GET", "customers/border:a").at("owner");
+  const Time began = timeline.now();
+  drain({owner});
+  EXPECT_TRUE(timeline.run_until(
+      200s, [&] { return call("GET", "nodes/" + owner)["drain"]["state"] == "done"; }, 1s));
+  EXPECT_GT(timeline.now() - began, 30s) << "the copy is too quick to show anything";
+  EXPECT_EQ(call("GET", "moves").at("moves_failed"), 0);
+  EXPECT_EQ(outside.shard().progress().session_resets, 0U);
+}
+
+TEST(TheLab, WaitsForADrainWhoseOnlyCopyIsSlow) {
+  const Result<lab::Scenario> scenario = lab::parse_scenario(R"(
+name: slow-copy
+seed: 1
+fleet: {controllers: 1, io_nodes: 2, hosts: 6, backbone: borders}
+customers: [{group: c, count: 1, routes: 20000, sessions: 3}]
+load: {pps: 100}
+steps: [{at_s: 5, drain: [host-0]}]
+run_s: 10
+expect_at_least: {drain_s: 45}
+)",
+                                                             "slow-copy.yaml");
+  ASSERT_TRUE(scenario) << scenario.error().message;
+  const Result<lab::Report> report = play(*scenario, {.copy_bytes_per_s = 6'000});
+  ASSERT_TRUE(report) << report.error().message;
+  EXPECT_EQ(violations_of(*report), std::vector<std::string>{});
 }
 
 TEST_F(BehindBorders, ABorderWithNoPeerOutsideIsNotReplacedWhileItsHostsStall) {

@@ -97,12 +97,12 @@ bool is_simulated(const lab::Step& step) {
                     step.action);
 }
 
-Shape shape_of(const lab::Layout& layout, std::function<Core&()> next_core) {
+Shape shape_of(const lab::Layout& layout, Hardware hardware, std::function<Core&()> next_core) {
   const lab::FleetSpec& fleet = layout.fleet();
   Shape shape{.controllers = static_cast<int>(fleet.controllers),
               .io_nodes = static_cast<int>(fleet.io_nodes),
               .hosts = static_cast<int>(fleet.hosts),
-              .copy_bytes_per_s = node::Settings{}.copy_bytes_per_s,
+              .copy_bytes_per_s = hardware.copy_bytes_per_s,
               .memory_bytes = uint64_t{fleet.host_memory_mb} << 20,
               .first_address = layout.controllers(0).front(),
               .next_core = std::move(next_core)};
@@ -134,7 +134,7 @@ Result<lab::Report> play(const lab::Scenario& scenario, Hardware hardware, Durat
   const Time began = timeline.now();
   const VirtualLogTime log_time(timeline);
   Underlay underlay(timeline, random.next());
-  Site site(timeline, underlay, shape_of(layout, next_core), random.next());
+  Site site(timeline, underlay, shape_of(layout, hardware, next_core), random.next());
   LabPeers peers(timeline, underlay, plan, layout.underlay(), hardware.one_core ? &next_core() : nullptr);
   LabPart part(timeline, underlay, site, peers, plan, layout);
   const lab::ConductOptions options{.sample = lab::Options{}.sample,

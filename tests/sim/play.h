@@ -8,8 +8,9 @@
 namespace perch::sim {
 
 struct Hardware {
-  bool one_core = false;  // for all the nodes and the lab; otherwise each has its own
-  double slowdown = 1;    // of every core, against the machine of costs.h
+  bool one_core = false;          // for all the nodes and the lab; otherwise each has its own
+  double slowdown = 1;            // of every core, against the machine of costs.h
+  uint64_t copy_bytes_per_s = 0;  // a limit, if any
 };
 
 // Returns the lab's report, with the virtual time that it all took as `played_for_s`, and the spans in which
