@@ -87,15 +87,15 @@ TEST(TheLab, WaitsForADrainWhoseOnlyCopyIsSlow) {
 name: slow-copy
 seed: 1
 fleet: {controllers: 1, io_nodes: 2, hosts: 6, backbone: borders}
-customers: [{group: c, count: 1, routes: 20000, sessions: 3}]
+customers: [{group: c, count: 1, routes: 28000, sessions: 3}]
 load: {pps: 100}
 steps: [{at_s: 5, drain: [host-0]}]
 run_s: 10
-expect_at_least: {drain_s: 45}
+expect_at_least: {drain_s: 38}
 )",
                                                              "slow-copy.yaml");
   ASSERT_TRUE(scenario) << scenario.error().message;
-  const Result<lab::Report> report = play(*scenario, {.copy_bytes_per_s = 6'000});
+  const Result<lab::Report> report = play(*scenario, {.copy_bytes_per_s = 10'000});
   ASSERT_TRUE(report) << report.error().message;
   EXPECT_EQ(violations_of(*report), std::vector<std::string>{});
 }
