@@ -290,7 +290,7 @@ std::string Supervisor::watch(const Server& server) {
       record_.member = status->header().member_id();
       record_.progress = std::max(record_.progress, status->raftindex());
       leaderless_log_end_.reset();
-    } else if (status) {
+    } else if (status || member.last_status().error_message() == kNoLeader) {
       review_leaderless_log();
     }
     if (const auto saved = disk_.save(record_); !saved) return saved.error().message;
