@@ -27,6 +27,7 @@ foreach(folder
 endforeach()
 
 if(PERCH_TESTS)
+  add_custom_target(units)  # all that CTest runs under the sanitizers
   add_library(test_main STATIC tests/main.cc)
   target_link_libraries(test_main PUBLIC GTest::gmock PRIVATE spdlog::spdlog)
   file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt bench/CMakeLists.txt experiments/CMakeLists.txt)

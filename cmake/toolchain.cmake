@@ -19,6 +19,9 @@ endif()
 # Line tables cost little and make every crash and profile readable.
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
+# Thin archives name their objects and hold no second copy.
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
+
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 raises these falsely inside std::string, std::vector and std::optional.
@@ -38,7 +41,8 @@ endif()
 if(PERCH_SANITIZE OR PERCH_FUZZ)
   set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG -D_GLIBCXX_ASSERTIONS")
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=all)
-  add_link_options(-fsanitize=address,undefined)
+  # The sanitizers' tables are full of pointers. Relocations for them, and line tables, would be half of each program.
+  add_link_options(-fsanitize=address,undefined -no-pie LINKER:--compress-debug-sections=zlib)
 endif()
 if(PERCH_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
