@@ -1,6 +1,6 @@
 # The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix
 
-Bug VA4. Open. Effect: isolation.
+Bug VA4. Fixed. Effect: isolation.
 
 **Found by** an independent test of [the fix for KN37](bug-api-gives-away-another-sites-prefix.md), VA4.
 
@@ -8,8 +8,10 @@ Bug VA4. Open. Effect: isolation.
 
 **Cause.** A border asks for other sites' claims only once its own site has `internet_targets`, so it had none when the leader asked.
 
-**What was considered.** Every border could always hold the claims. That changes what each site without Internet access asks of its reflectors, and has not been tried.
+**Fix.** Every border holds the claims, whether or not its site sells Internet access.
 
-**Until it is fixed.** Apply `internet_targets` by itself, and the first `public_prefixes` some seconds after that is in effect. Or apply with a context of the whole fleet, so that `perch` compares the sites.
+**What it does not cover.** An apply that also brings a site's first borders, or its first session to the backbone, finds the site still cut off. Only `perch` compares that one.
 
-**Test.** `tests/interop/test_first_internet_apply_is_unchecked.py`.
+**Test.** `ABorderKnowsOtherSitesClaimsBeforeItsSiteSellsInternetAccess` in `tests/border/internet_test.cc`, and `tests/interop/test_first_internet_apply_is_unchecked.py`.
+
+**Cost.** Every site with borders asks its reflectors for one more target, and each border holds a route for each public prefix of the other sites.

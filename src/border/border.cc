@@ -357,9 +357,9 @@ void Border::forget_if_gone(PeerContext& context, Ipv4Address address) {
 }
 
 void Border::conclude(Time now) {
-  // The leader asks which public prefixes other sites claim; see controller/api/public_claims.h.
-  const bool sells_internet = running_ && site().borders && site().borders->internet_targets;
-  rib_.watch(sells_internet ? std::optional(config::kClaimTarget) : std::nullopt);
+  // The leader asks which public prefixes other sites claim (controller/api/public_claims.h), and does so
+  // even for the change that brings the site's first `internet_targets`.
+  rib_.watch(running_ && site().borders ? std::optional(config::kClaimTarget) : std::nullopt);
   RibNews news = rib_.take_news();
   if (!news.imports.empty()) {
     for (const Ipv4Address address : outside_) {

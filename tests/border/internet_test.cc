@@ -263,6 +263,16 @@ TEST_F(Internet, APrefixWithNoRouteIsClaimedUntilItIsGivenUpAndDrawsNoPackets) {
   expect_claims("198.51.100.0/25", {});
 }
 
+TEST_F(Internet, ABorderKnowsOtherSitesClaimsBeforeItsSiteSellsInternetAccess) {
+  for (Router& router : routers) {
+    if (router.config().site.number != west->config().site.number)
+      router.configure_site(now, [](config::Site& site) { site.borders->internet_targets.reset(); });
+  }
+  run_for(3s);
+  give_silent_prefixes();
+  expect_claims("198.51.100.0/25", {"198.51.100.0/24"});
+}
+
 TEST_F(Internet, ASandboxWithAnEmptyTableClaimsItsPrefixes) {
   for (Router* gateway : gateways) gateway->shut_down(now);
   west->configure(now, [](config::Customer& customer) {

@@ -13,7 +13,6 @@ PUBLIC = "198.51.100.0/24"
 
 
 @pytest.mark.parametrize("is_one_apply", [True, False], ids=["one_apply", "control_two_applies"])
-@pytest.mark.known_bug("VA4", "the florist is given the bank's prefix")
 def test_a_sites_first_public_prefix_is_compared_with_other_sites(world, is_one_apply):
     with closing(Network(world, sites=("ams", "fra"))) as net:
         for name, other in ("ams", "fra"), ("fra", "ams"):
