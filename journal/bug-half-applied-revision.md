@@ -13,7 +13,7 @@ Bug RT6. Fixed. Effect: routing.
 **Not chosen.** To send a peer nothing until the walk has ended would delay withdrawals, and so need a timer.
 
 **What it does not cover.** By reading, a session that comes up during the walk is sent its first table at once, old tags included. And where both views send a route, it can have the old view's edits of the new tag until the sweep comes.
-[Two applies in quick succession](bug-two-revisions-leak-routes.md) still leak routes.
+[Two applies in quick succession](bug-two-revisions-leak-routes.md) needed a fix of their own.
 
 **Test.** `tests/interop/test_half_applied_revision.py`.
 

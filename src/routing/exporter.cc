@@ -19,35 +19,47 @@ constexpr Cost kReconcileCost = 60;
 
 constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 
+// Whether the present import rules would tag the path otherwise, or filter it.
+bool has_outdated_edit(TableState& table, const Prefix& prefix, PathId path) {
+  const PeerId peer = table.paths.source_of(path).peer;
+  if (peer == kNoPeer || !table.peer(peer).configured || !table.paths[path].verdict.accepted()) return false;
+  const Held<PathId> anew = import_anew(table, prefix, path);
+  return *anew != kNoPath &&
+         (table.paths[*anew].edit != table.paths[path].edit || !table.paths[*anew].verdict.accepted());
+}
+
 // Whether a new import policy or site of origin has yet to reach one of the paths. It will within one lap.
 bool awaits_new_edit(TableState& table, const Prefix& prefix, Entry entry) {
   return std::ranges::any_of(table.paths.paths_of(entry), [&](PathId path) {
     const PeerId peer = table.paths.source_of(path).peer;
-    if (peer == kNoPeer || !table.peer(peer).revisit || !table.peer(peer).configured ||
-        !table.paths[path].verdict.accepted())
-      return false;
-    const Held<PathId> anew = import_anew(table, prefix, path);
-    return *anew != kNoPath &&
-           (table.paths[*anew].edit != table.paths[path].edit || !table.paths[*anew].verdict.accepted());
+    return peer != kNoPeer && table.peer(peer).revisit && has_outdated_edit(table, prefix, path);
   });
+}
+
+// Whether the sweep brings in a revision, and is no mere refresh. The views are equal if one revision has
+// undone another, whose tags the table may still have.
+bool is_revision(const Stretch& held, const Stretch& due, Family family) {
+  return &held != &due && held.view->families[family] &&
+         (held.resend == ByFamily<bool>() || held.view != due.view);
 }
 
 }  // namespace
 
 // One revision may change both a tag that import sets and the export rule that matches it. A path with the
 // new tag must not be judged by the old view. So where the views disagree on sending it at all, the peer
-// keeps what it has until the sweep comes. The withdrawal of a prefix never waits.
+// keeps what it has until the sweep comes. Neither view can judge the tag of a revision between the two. The
+// withdrawal of a prefix never waits.
 bool Exporter::awaits_sweep(const Prefix& prefix, PathId path) {
   const Stretch& held = stretch_of(prefix);
   const Stretch& due = out_.stretches.front();
-  return out_.sweeping() && held.view->families[prefix.family()] && held.view != due.view &&
-         attributes({held, path}, prefix).empty() != attributes({due, path}, prefix).empty();
+  if (!is_revision(held, due, prefix.family())) return false;
+  return attributes({held, path}, prefix).empty() != attributes({due, path}, prefix).empty() ||
+         (seen_by(table_, id_, path) != kNoPath && has_outdated_edit(table_, prefix, path));
 }
 
 // Nor may the sweep judge a path with the old tag by the new view.
 bool Exporter::awaits_import(const Prefix& prefix, Entry entry) {
-  const Stretch& held = out_.stretches[1];
-  return table_.upkeep && held.view->families[prefix.family()] && held.view != out_.stretches[0].view &&
+  return table_.upkeep && is_revision(out_.stretches[1], out_.stretches[0], prefix.family()) &&
          awaits_new_edit(table_, prefix, entry);
 }
 
@@ -190,7 +202,7 @@ size_t Exporter::sweep(size_t limit) {
   if (family == Family::ipv4 && (!end || end->family() != family)) end = first_prefix(Family::ipv6);
 
   size_t work = 1;
-  if (held.resend[family] || held.view != due.view) {
+  if (held.resend[family] || held.view != due.view || (table_.upkeep && is_revision(held, due, family))) {
     // The table need not have a default route for the peer to be owed one.
     if (from.length == 0) {
       const Entry entry(table_.entries.get(from));

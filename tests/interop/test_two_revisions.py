@@ -15,7 +15,6 @@ ROUTES = 300_000
 
 
 @pytest.mark.parametrize("numbers", [(8, 7), (8, 9), (8,)], ids=["undone", "twice", "control"])
-@pytest.mark.known_bug("VB1", "leaked == 0")
 def test_no_route_returns_to_its_site(world, numbers):
     def configure(number):
         first.neighbour["site_of_origin"] = second.neighbour["site_of_origin"] = f"64500:{number}"

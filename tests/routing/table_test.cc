@@ -48,6 +48,39 @@ class TableTest : public ::testing::Test {
   uint32_t peers_ = 0;
 };
 
+// The second revision comes at any point of the first, and the peer reads at any pace.
+TEST_F(TableTest, SendsNoRouteBackToItsSiteThroughTwoRevisions) {
+  const auto site = [](uint64_t number) { return ExtendedCommunity{0x0003'fbf4'0000'0000 + number}; };
+  for (const uint64_t last : {7, 9}) {
+    for (const int steps_between : {1, 3, 10, 30}) {
+      for (const int steps_for_a_pull : {1, 4, 100}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", last, steps_between, steps_for_a_pull));
+        table = Table();
+        const PeerId sender = add_peer();
+        const PeerId reader = add_peer();
+        AdjRibOut sent;
+        const auto revise = [&](uint64_t number, int steps) {
+          table.set_import_rules(sender, {.policy = Policy::accept_all(), .site_of_origin = site(number)});
+          ExportView view = view_of(Policy::accept_all());
+          view.site_of_origin = site(number);
+          table.set_export_view(reader, view);
+          for (int step = 1; step <= steps && (table.has_work() || table.has_updates(reader)); ++step) {
+            if (table.has_work()) table.work();
+            if (step % steps_for_a_pull == 0) sent.pull(table, reader, 100);
+          }
+        };
+        revise(7, 1'000'000);
+        feed(sender, 5000);
+        sent.catch_up(table, reader);
+        revise(8, steps_between);
+        revise(last, 1'000'000);
+        EXPECT_FALSE(table.has_updates(reader));
+        EXPECT_EQ(sent.announced, 0);
+      }
+    }
+  }
+}
+
 // Default routes: a floating one, another PE's of the same distance, and the Internet's.
 class FloatingDefault : public TableTest {
  protected:
