@@ -1,14 +1,17 @@
 # A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE
 
-Bug VB2. Open. Effect: routing.
+Bug VB2. Fixed. Effect: routing.
 
 **Found by** an independent test of [the fix for RT4](bug-silent-router-beats-a-far-backup.md), VB2.
 
 **How it showed.** A router ignored ARP and kept its session. At another PE, FRR was a neighbour with `allowas_in: 1`. A third office got 595 announcements and withdrawals in 84 s. Before that fix it got none.
 
-**Cause.** Not traced. Probably the echo, with a local preference of 100, beats the silent router's route, which now has 0, and so ends itself.
-The fix for RT4 stays, as that bug needed no special setting.
+**Cause.** A local preference ends at the next AS. So the echo had 100, and beat the silent router's route, which had 0. That route was then withdrawn from the echoing router, which ended the echo.
 
-**Until it is fixed.** Have a router whose neighbour entry has `allowas_in` announce none of the routes that it learns from Perch.
+**Fix.** A silent router's route gets GRACEFUL_SHUTDOWN, which exists to carry a local preference of 0 across such a boundary (RFC 8326). The echo then has 0 too, and loses by its longer path.
 
-**Test.** `tests/interop/test_echo_of_a_silent_route_flaps.py`. No fix has been tried.
+**What it does not cover.** A router or policy that removes the community. And by reading, an echo at the silent router's own PE still wins, as it did in 0.2.0.
+
+**Test.** `HasARouteThatBeatsItsOwnEchoAtAnotherPe` in `tests/bgp/bfd_in_restart_test.cc`, and `tests/interop/test_echo_of_a_silent_route_flaps.py`.
+
+**Cost.** If a router with no backup falls silent, or answers again, its routes are now also sent again to the other offices' routers. Those that obey the community then prefer any other way.

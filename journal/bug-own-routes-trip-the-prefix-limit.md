@@ -1,6 +1,6 @@
 # A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow
 
-Bug RT8. Open. Effect: routing.
+Bug RT8. Fixed. Effect: routing.
 
 **Found by** an independent test of routing, RT8.
 
@@ -8,8 +8,10 @@ Bug RT8. Open. Effect: routing.
 
 **Cause.** The limit counts routes before policy, and so also those that are filtered as an AS loop.
 
-**What was considered.** To discard looped routes would hide them from `perch show routes`, and a change of `allowas_in` would need the router. Not to count them needs another saved tally for each peer, which 0.2.0 does not hand over. Neither was tried.
+**What was considered.** To discard looped routes would hide them from `perch show routes`, and a change of `allowas_in` would need the router. A saved tally for each peer would not be handed over by 0.2.0.
 
-**Until it is fixed.** Have the router send no route with the site's AS in its path; on FRR, `neighbor ... solo`. Or allow for the whole VPN in its `max_prefix`.
+**Fix.** Looped routes do not count toward `max_prefix`. Their number is not saved: each copy of a table counts them as it is built. They still count toward the customer's `limits`, as they take memory.
 
-**Test.** `tests/interop/test_own_routes_trip_the_prefix_limit.py`.
+**Test.** `MaxPrefixCountsNoRouteThatHasLooped` in `tests/bgp/routes_test.cc`, and `tests/interop/test_own_routes_trip_the_prefix_limit.py`.
+
+**Cost.** Only the customer's `limits` now bound a router's looped routes. If a higher `allowas_in` admits more of them than the limit, the session ends only with the router's next message.

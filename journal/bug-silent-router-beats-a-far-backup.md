@@ -14,4 +14,4 @@ Bug RT4. Fixed. Effect: routing.
 
 **Cost.** A router that falls silent, or answers again, has all its routes sent to the backbone again. Among several silent routers, the import policy's local preference no longer counts.
 
-**Limits.** As with a floating route, a `vpn.import_policy` at the other PE that sets the local preference hides this. A backup that has 0 itself competes by its AS path.
+**Limits.** The route [also needed GRACEFUL_SHUTDOWN](bug-echo-of-a-silent-route-flaps.md). A backup that has 0 itself competes by its AS path.

@@ -75,6 +75,16 @@ config::Neighbour PeerConfig::neighbour() const {
   return is_reflector() ? config::Neighbour() : config_->neighbour(neighbour_);
 }
 
+std::optional<config::ExtendedCommunity> PeerConfig::loop_mark() const {
+  if (is_reflector() || !config_->has_several_local_asns()) return std::nullopt;
+  const Ipv4Address own = router().customer.identity.address.value_or(Ipv4Address{});
+  return config::ExtendedCommunity{uint64_t{0x0103} << 48 | uint64_t{own.value} << 16};  // origin:ADDRESS:0
+}
+
+bool PeerConfig::sends_loop_mark() const {
+  return loop_mark() && neighbour().local_as.value_or(router().site.asn) != router().site.asn;
+}
+
 SessionSettings PeerConfig::session_settings(const IpAddress& remote) const {
   const config::Neighbour neighbour = this->neighbour();
   SessionSettings settings{.remote = remote,
@@ -134,7 +144,8 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
                              .allowas_in = neighbour.allowas_in,
                              .graceful_shutdown = neighbour.graceful_shutdown,
                              .blackhole = neighbour.blackhole,
-                             .site_of_origin = neighbour.site_of_origin};
+                             .site_of_origin = neighbour.site_of_origin,
+                             .loop_mark = {loop_mark()}};
   if (neighbour.local_as) rules.own_asns.push_back(*neighbour.local_as);
   add_edge_checks(rules, router(), neighbour);
   return rules;
@@ -165,6 +176,7 @@ routing::ExportView PeerConfig::export_view(const routing::Table& table, const C
     view.rewrite.backbone_filter = router().customer.vpn.backbone_filter;
   } else {
     view.policy = table.policy(neighbour.export_policy);
+    if (sends_loop_mark()) view.rewrite.mark = loop_mark();
     const auto customers = config::internet_import_target(router());
     if (customers && router().customer.internet == config::Internet::gateway)
       view.rewrite.targets = {*customers};

@@ -36,6 +36,12 @@ class PeerConfig {
   [[nodiscard]] bool limits_prefixes() const { return prefix_limit_ != kNoLimit; }
   [[nodiscard]] uint32_t prefix_limit() const { return prefix_limit_; }
 
+  // A route that has left under one line's `local_as` passes the other lines' check of its AS path. That
+  // number may also be a real network's, so they know the route by this Route Origin community (RFC 4360, 5)
+  // instead. There is none if all lines show the same AS.
+  [[nodiscard]] std::optional<config::ExtendedCommunity> loop_mark() const;
+  [[nodiscard]] bool sends_loop_mark() const;
+
   [[nodiscard]] SessionSettings session_settings(const IpAddress& remote) const;
   [[nodiscard]] routing::ImportRules import_rules(const routing::Table& table) const;
   [[nodiscard]] routing::ExportView export_view(const routing::Table& table, const Channel& channel) const;

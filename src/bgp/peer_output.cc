@@ -124,12 +124,22 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
 }
 
-// A neighbour is left alone unless the choice of a path or of our next hop can have differed.
+// A neighbour is left alone unless the choice of a path or of our next hop can have differed, or its routes
+// lack the loop mark.
 void Peer::reprocess_routes(PeerContext& context, std::span<const Prefix> floating) {
   if (retired()) return;
   // It is on no circuit, so this only runs its routes through the import rules.
   if (is_reflector()) context.table.renumber(id_, {});
+  if (config_.loop_mark()) context.table.set_import_rules(id_, import_rules(context));
+  // A gateway has discarded the routes that name TenantMark::kAnyTenant.
+  if (const Channel* channel = session_.established();
+      channel != nullptr && channel->received().route_refresh && is_sent_only_public_routes())
+    ask_for_routes_again(context);
   if (!exporting_) return;
+  if (config_.sends_loop_mark()) {
+    context.table.set_export_view(id_, config_.export_view(context.table, *session_.established()));
+    refreshes_ = {true, true};
+  }
   const auto is_loopback = [](const Prefix& own) { return own.length == address_bits(own.family()); };
   if (!is_reflector() && floating.empty() && std::ranges::none_of(config_.addresses(), is_loopback)) return;
   refreshes_ = {true, true};

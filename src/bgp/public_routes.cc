@@ -179,7 +179,11 @@ void PublicRoutes::write_presence(const config::Router& config, routing::Rewrite
   const config::Set edit{.add_communities = {.standard = {routing::kNoExport}}};
   Buffer rendered;
   render(rewrite, {Family::ipv4, routing::Protocol::static_route, attributes, edit}, rendered);
-  writer.announce(retarget(config, rendered, {*presence_}), prefixes);
+  routing::Attributes marks{.extended_communities = {*presence_}};
+  // A gateway of 0.2.0 must not import it, as its policy could remove NO_EXPORT and so send it upstream.
+  if (!is_gateway(config)) add_tenant_mark({.tenant = routing::TenantMark::kAnyTenant}, marks);
+  const auto& communities = marks.extended_communities;
+  writer.announce(retarget(config, rendered, {communities.begin(), communities.end()}), prefixes);
 }
 
 void PublicRoutes::write_claims(const config::Router& config, bool has_withdrawn_former_routes, Buffer& out) {

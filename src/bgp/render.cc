@@ -40,6 +40,7 @@ void prepare_for_customer(const Rewrite& rewrite, const config::Set& edit, Attri
   attributes.apply(edit);
   attributes.local_pref.reset();
   attributes.as_path.prepend(ours);
+  if (rewrite.mark) attributes.add(*rewrite.mark);
   if (rewrite.graceful_shutdown) attributes.add(routing::kGracefulShutdown);
 }
 

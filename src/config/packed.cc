@@ -65,6 +65,9 @@ Packed::Packed(Router router) : outline_(std::move(router)) {
   }
   const Subnets subnets{std::span(circuits).first(circuits.size() - 1)};
   neighbours_.reserve(customer.neighbours.size());
+  const auto local_asn = [&](const Neighbour& each) { return each.local_as.value_or(outline_.site.asn); };
+  has_several_local_asns_ = std::ranges::adjacent_find(customer.neighbours, std::not_equal_to(), local_asn) !=
+                            customer.neighbours.end();
   for (const Neighbour& neighbour : std::exchange(customer.neighbours, {})) {
     const Result<Subnet> subnet = subnets.of_session(neighbour);
     if (!subnet) continue;

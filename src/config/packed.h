@@ -40,7 +40,8 @@ class Packed {
   [[nodiscard]] const Circuit& core() const { return circuits_.back(); }
   [[nodiscard]] std::span<const Circuit> circuits() const { return {circuits_.data(), circuits_.size() - 1}; }
   [[nodiscard]] size_t neighbour_count() const { return neighbours_.size(); }
-  [[nodiscard]] bool validates_origins() const { return validates_origins_; }  // of any neighbour
+  [[nodiscard]] bool validates_origins() const { return validates_origins_; }            // of any neighbour
+  [[nodiscard]] bool has_several_local_asns() const { return has_several_local_asns_; }  // the site's counts
   // Whether it is ours on any of the customer's circuits.
   [[nodiscard]] bool has_address(const IpAddress& address) const {
     return std::ranges::count(addresses_.begin(), addresses_.end() - 1, address, &Prefix::address) != 0;
@@ -80,6 +81,7 @@ class Packed {
   size_t static_routes_at_ = 0;
   size_t memory_bytes_ = 0;
   bool validates_origins_ = false;
+  bool has_several_local_asns_ = false;
   std::vector<Circuit> circuits_;
   std::vector<Prefix> addresses_;
   std::vector<Endpoint> switches_;

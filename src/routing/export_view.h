@@ -24,7 +24,7 @@ struct Rewrite {
   std::optional<Asn> as_override;        // the peer's AS, to be replaced by ours
   std::optional<Asn> remove_private_as;  // the peer's AS, which stays so that the peer can see a loop
   std::vector<ExtendedCommunity> targets;
-  std::optional<ExtendedCommunity> mark;   // of a sandbox; added like a target
+  std::optional<ExtendedCommunity> mark;   // of a sandbox, or against loops; added like a target
   Shared<Tenancy> tenancy;                 // named on the route if `internal`
   config::BackboneFilter backbone_filter;  // applies if `internal`
 

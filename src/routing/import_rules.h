@@ -17,6 +17,18 @@ struct ExpiredNextHops {
   }
 };
 
+// On the routes that we send under a `local_as`. A release that overlooks it looks only at the AS path.
+struct LoopMark {
+  std::optional<ExtendedCommunity> community;
+
+  bool operator==(const LoopMark&) const = default;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive.advisory(community);
+  }
+};
+
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
 // nothing from the peer. The exception is a route of another VPN or tenant, which is discarded (RFC
 // 4364, 4.3.2).
@@ -41,6 +53,7 @@ struct ImportRules {
   std::optional<Asn> public_origin;         // what the Internet sees in place of a path of private AS numbers
   std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
   ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
+  LoopMark loop_mark;                       // counts as one of `own_asns`, once
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
   [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {

@@ -54,7 +54,8 @@ std::optional<Verdict::Kind> Importer::verdict_before_policy() const {
 }
 
 bool Importer::has_as_loop() const {
-  size_t own = 0;
+  const std::optional<ExtendedCommunity>& mark = rules_.loop_mark.community;
+  size_t own = mark && attributes_.has(*mark) ? 1 : 0;
   for (const Asn asn : rules_.own_asns) own = std::max(own, attributes_.as_path.count(asn));
   return own > rules_.allowas_in;
 }
@@ -91,12 +92,14 @@ PathId Importer::path_for_presence() {
 
 Held<PathId> Importer::accept(config::Set edit) {
   Verdict verdict{next_hops_.verdict_for(paths_[source_], rules_.bfd_down), validity_};
-  // A silent router's route must lose at other PEs too, or they would never advertise their backups.
-  if (verdict.kind == Verdict::Kind::silent_next_hop) edit.local_pref = 0;
+  // A silent router's route must lose at other PEs too, or they would never advertise their backups. A low
+  // local preference alone would end at the next router, whose echo of the route would then beat it.
+  const bool is_router_silent = verdict.kind == Verdict::Kind::silent_next_hop;
   if (has_next_hop_in(rules_.silent_next_hops)) verdict.kind = Verdict::Kind::silent_next_hop;
   if (rules_.site_of_origin) compose(edit, {.add_communities = {.extended = {*rules_.site_of_origin}}});
   // RFC 8326, 4.
-  if (rules_.graceful_shutdown) compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});
+  if (rules_.graceful_shutdown || is_router_silent)
+    compose(edit, {.add_communities = {.standard = {kGracefulShutdown}}});
   if (carries(attributes_, edit, kGracefulShutdown)) edit.local_pref = 0;
   // RFC 7999, 3.2.
   if (rules_.blackhole && carries(attributes_, edit, kBlackhole)) {

@@ -81,7 +81,7 @@ std::vector<TenantMark::Sharing> Tenancy::sharings_of(std::span<const config::Ex
 }
 
 bool Tenancy::admits(const TenantMark& mark, config::ExtendedCommunity target) const {
-  if (mark.tenant.empty() || mark.tenant == tenant) return true;
+  if (mark.tenant.empty() || mark.tenant == tenant || mark.tenant == TenantMark::kAnyTenant) return true;
   if (std::ranges::binary_search(extranet_targets, target) &&
       says(mark, &TenantMark::Sharing::as_extranet, digest_of(target, "*")))
     return true;

@@ -22,6 +22,8 @@ struct TenantMark {
     bool operator==(const Sharing&) const = default;
   };
   static constexpr int kDigestBits = 40;
+  // In place of a name, on a route that any tenant may import. Release 0.2.0 discards it as a stranger's.
+  static constexpr const char* kAnyTenant = "*";
 
   std::string tenant;  // empty from another vendor's PE, or a sandbox of format 4
   std::vector<Sharing> sharings;

@@ -70,5 +70,22 @@ TEST(PeerThatIgnoresArp, IsALastResortWhileItsSessionIsUp) {
   EXPECT_EQ(sim.lookup(kDualHomed).at(0).address, primary.address);
 }
 
+TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtAnotherPe) {
+  constexpr auto kPrefix = "20.0.1.0/24";
+  Sim home;
+  lose_arp(home, start_with_a_backup(home));
+  Sim other;
+  other.neighbour(1).allowas_in = 1;
+  other.start();
+  other.reflector(0).announce(kPrefix, home.reflector(0).route(kPrefix).attributes);
+  other.settle();
+  routing::Attributes echo = other.ce(1).route(kPrefix).attributes;
+  echo.as_path.prepend(65002);
+  other.ce(1).announce(kPrefix, echo);
+  other.settle();
+  EXPECT_EQ(other.peer(other.ce(1))["accepted"], 1);
+  EXPECT_TRUE(other.ce(1).has(kPrefix)) << "its withdrawal would end the echo, and so bring the route back";
+}
+
 }  // namespace
 }  // namespace perch::bgp::testing

@@ -218,6 +218,43 @@ TEST(Routes, ThroughOurOwnAsNeedAllowasIn) {
   EXPECT_TRUE(sim.routes(kHost));
 }
 
+// What a router makes of a route that it passes on.
+routing::Attributes echo_of(const Route& route, config::Asn asn) {
+  routing::Attributes attributes = route.attributes;
+  attributes.as_path.prepend(asn);
+  return attributes;
+}
+
+TEST(Routes, SentUnderALocalAsAreNotTakenBackOnAnotherLine) {
+  Sim sim;
+  sim.neighbour(1).local_as = 777;
+  sim.start();
+  sim.ce(0).announce(kPrefix);
+  sim.settle();
+  sim.ce(2).announce(kPrefix, echo_of(sim.ce(1).route(kPrefix), 65003));
+  sim.settle();
+  EXPECT_EQ(sim.peer(sim.ce(2))["accepted"], 0);
+
+  sim.ce(2).announce(kPrefix, via_ases({65003, 777, 65001}));
+  sim.settle();
+  EXPECT_EQ(sim.peer(sim.ce(2))["accepted"], 1) << "it comes from the network that really has that number";
+
+  sim.neighbour(2).allowas_in = 1;
+  sim.reconfigure();
+  sim.ce(2).announce(kPrefix, echo_of(sim.ce(1).route(kPrefix), 65003));
+  sim.settle();
+  EXPECT_EQ(sim.peer(sim.ce(2))["accepted"], 1);
+}
+
+TEST(Routes, HaveNoLoopMarkIfAllLinesShowTheSameAs) {
+  Sim sim;
+  for (config::Neighbour& neighbour : sim.config.customer.neighbours) neighbour.local_as = 777;
+  sim.start();
+  sim.ce(0).announce(kPrefix);
+  sim.settle();
+  EXPECT_TRUE(sim.ce(1).route(kPrefix).attributes.extended_communities.empty());
+}
+
 TEST(Routes, KeepTheNeighboursOwnPrivateAsUnlessItIsOverridden) {
   Sim sim;
   sim.neighbour(2).remove_private_as = true;
@@ -338,6 +375,27 @@ TEST(Limits, MaxPrefixWarnsThenTearsDownThenRetries) {
   EXPECT_EQ(sim.peer(sim.ce(0))["state"], "Idle");
   sim.run_for(2s);
   EXPECT_TRUE(sim.ce(0).established);
+}
+
+TEST(Limits, MaxPrefixCountsNoRouteThatHasLooped) {
+  Sim sim;
+  sim.neighbour(0).max_prefix = {.limit = 10, .retry_s = 1};
+  sim.start();
+  for (int session = 1; session <= 2; ++session) {
+    sim.ce(0).announce(many_prefixes(300, 1000 * session), via_ases({65001, 64500, 65002}));
+    sim.settle();
+    EXPECT_EQ(sim.peer(sim.ce(0))["received"], 300);
+    EXPECT_EQ(sim.peer(sim.ce(0))["max_prefix"]["state"], "ok");
+    sim.move();
+    sim.ce(0).announce(many_prefixes(10), via_ases({65001}));
+    sim.settle();
+    ASSERT_TRUE(sim.ce(0).established);
+    sim.ce(0).announce(many_prefixes(1, 1000 * session), via_ases({65001}));
+    sim.settle();
+    EXPECT_EQ(sim.ce(0).notifications.size(), session);
+    sim.run_for(10s);
+    ASSERT_TRUE(sim.ce(0).established);
+  }
 }
 
 TEST(Limits, MaxPrefixWithNoRetryWaitsForThatNeighboursConfig) {

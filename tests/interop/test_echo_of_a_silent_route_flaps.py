@@ -12,7 +12,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("options", [{"allowas_in": 1}, {}], ids=["echo", "control"])
-@pytest.mark.known_bug("VB2", "the route flaps")
 def test_the_route_of_a_silent_router_settles(world, options):
     with closing(Network(world)) as net:
         main, other, branch = (

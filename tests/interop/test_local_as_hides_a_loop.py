@@ -12,9 +12,7 @@ from routers import Bird, Session
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize("local_as", [
-    pytest.param((777, 64500), marks=pytest.mark.known_bug("RT10", "the route has looped")),
-    (777, 777)], ids=["half_migrated", "control"])
+@pytest.mark.parametrize("local_as", [(777, 64500), (777, 777)], ids=["half_migrated", "control"])
 def test_our_own_route_is_not_taken_back(world, local_as):
     with closing(Network(world)) as net:
         head = net.add("acme", "10.1.0.0/16", vpn=vpn(1))

@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("is_rejected", [False, True], ids=["plain_policy", "control_rejected"])
-@pytest.mark.known_bug("VA5", "the upstream was sent the dummy route")
 def test_the_upstream_of_the_other_site_gets_only_public_prefixes(world, is_rejected):
     announced = "203.0.113.0/25"
     with closing(two_sites(world, is_old=True)) as net:
@@ -32,6 +31,21 @@ def test_the_upstream_of_the_other_site_gets_only_public_prefixes(world, is_reje
         install(net.sites["fra"], "perchd")
         eventually(lambda: north.router.prefixes() == {announced})
         assert not has_leaked, "the upstream was sent the dummy route"
+
+
+def test_a_backup_office_is_known_once_the_gateway_is_upgraded(world):
+    def has_dummy_route():
+        return "192.0.0.8/32" in net.sites["fra"].perch("show routes north")
+
+    with closing(two_sites(world, is_old=True)) as net:
+        net.add("north", "0.0.0.0/0", site="fra", internet="gateway", asn=3356)
+        net.add("acme", internet="default", public_prefixes=[PUBLIC])
+        net.apply()
+        net.wait_until_healthy()
+        install(net.sites["ams"], "perchd")
+        assert not comes_true(has_dummy_route, 3)
+        install(net.sites["fra"], "perchd")
+        eventually(has_dummy_route)
 
 
 @pytest.mark.parametrize("is_cleared", [False, True], ids=["left_alone", "control_cleared"])
