@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("key", ["import_policy", "control_description"])
-@pytest.mark.known_bug("PF6", "after the change")
 def test_last_routes_go_on_forwarding(world, key):
     with closing(Backbone(world, Bird, hosts=2)) as backbone:
         site, acme = backbone.site, backbone.add_customer("acme")

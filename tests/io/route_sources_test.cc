@@ -158,6 +158,66 @@ TEST_F(ChangeInARecovery, OfStaticRoutesTakesOnlyThose) {
   EXPECT_EQ(takes(), "static discard");
 }
 
+// All neighbours accept a list with the routes "west", "beside" and "third-party", and then all else.
+class PolicyChangeInARecovery : public ChangeInARecovery {
+ protected:
+  PolicyChangeInARecovery() {
+    customer.prefix_lists = {{"ours", {only("10.0.0.0/16"), only("10.1.0.0/16"), only("10.2.0.0/16")}}};
+    customer.policies = {{"in", {{.match = {.prefix_list = "ours"}}, {.set = {.local_pref = 50}}}}};
+    for (config::Neighbour& peer : customer.neighbours) peer.import_policy = "in";
+    sources = {};
+    sources.configure(config);
+  }
+
+  static config::PrefixRange only(std::string_view text) { return {prefix(text), 16, 16}; }
+
+  void reject(const config::Match& match) {
+    std::vector<config::Term>& terms = customer.policies[0].terms;
+    terms.insert(terms.begin(), {.match = match, .action = config::Action::reject});
+  }
+};
+
+TEST_F(PolicyChangeInARecovery, TakesOnlyWhatANewTermCanMatch) {
+  reject({.prefixes = {only("10.60.0.0/16")}});
+  EXPECT_EQ(takes(), "");
+  reject({.prefixes = {{prefix("10.0.0.0/8"), 17, 32}}});
+  EXPECT_EQ(takes(), "");
+  reject({.prefixes = {only("10.1.0.0/16"), only("10.6.0.0/16"), only("10.7.0.0/16")}});
+  EXPECT_EQ(takes(), "beside blackhole");
+  reject({.prefixes = {{prefix("10.2.0.0/15"), 15, 24}}});
+  EXPECT_EQ(takes(), "beside third-party east blackhole");
+}
+
+TEST_F(PolicyChangeInARecovery, TakesOnlyWhatAListGainsOrLoses) {
+  customer.prefix_lists[0].prefixes.push_back(only("10.60.0.0/16"));
+  EXPECT_EQ(takes(), "");
+  std::erase(customer.prefix_lists[0].prefixes, only("10.1.0.0/16"));
+  EXPECT_EQ(takes(), "beside");
+}
+
+TEST_F(PolicyChangeInARecovery, TakesAllThatAChangedTermMatches) {
+  customer.policies[0].terms[0].action = config::Action::reject;
+  EXPECT_EQ(takes(), "west beside third-party");
+}
+
+TEST_F(PolicyChangeInARecovery, TakesAllOfItsNeighboursIfATermNamesNoPrefix) {
+  reject({.as_path = "_64999_"});
+  EXPECT_EQ(takes(), "west beside third-party east blackhole");
+}
+
+TEST_F(PolicyChangeInARecovery, TakesAllOfItsNeighboursIfAListIsTooLongToKeep) {
+  customer.prefix_lists[0].prefixes.resize(kMostRangesKept + 1, only("10.60.0.0/16"));
+  EXPECT_EQ(takes(), "west beside third-party east blackhole");
+}
+
+TEST_F(PolicyChangeInARecovery, SparesNothingOfANeighbourThatHasChangedOtherwise) {
+  reject({.prefixes = {only("10.60.0.0/16")}});
+  ++customer.neighbours[2].asn;
+  EXPECT_EQ(takes(), "east blackhole");
+  reject({.prefixes = {only("10.61.0.0/16")}});
+  EXPECT_EQ(takes(), "east blackhole");
+}
+
 TEST_F(ChangeInARecovery, OfTheSitesAsTakesAll) {
   ++config.site.asn;
   EXPECT_EQ(takes(), "all");

@@ -41,23 +41,53 @@ size_t digest_of_keys(const T& value, KeyEffect effect) {
   return sum;
 }
 
-// By name. Each covers the prefix lists that the policy matches by.
-std::map<std::string, size_t> policy_digests(const config::Customer& customer) {
-  std::map<std::string, size_t> lists;
-  for (const config::PrefixList& list : customer.prefix_lists) lists[list.name] = digest(list.prefixes);
-  std::map<std::string, size_t> policies;
+struct DigestedPolicy {
+  size_t digest = 0;  // covers the prefix lists that it matches by
+  PolicyOutline outline;
+};
+
+struct DigestedList {
+  size_t digest = 0;
+  const std::vector<config::PrefixRange>* ranges = nullptr;
+};
+
+TermOutline outline_of(config::Term term, const DigestedList& list) {
+  config::Match& match = term.match;
+  if (!match.prefixes.empty() && match.prefixes.size() <= kMostRangesKept) {
+    std::vector<config::PrefixRange> ranges = std::exchange(match.prefixes, {});
+    return {digest(term, list.digest), std::move(ranges)};
+  }
+  if (list.ranges != nullptr && list.ranges->size() <= kMostRangesKept) return {digest(term), *list.ranges};
+  return {digest(term, list.digest)};
+}
+
+// By name.
+std::map<std::string, DigestedPolicy> digest_policies(const config::Customer& customer) {
+  std::map<std::string, DigestedList> lists;
+  for (const config::PrefixList& list : customer.prefix_lists)
+    lists[list.name] = {digest(list.prefixes), &list.prefixes};
+  std::map<std::string, DigestedPolicy> policies;
   for (const config::Policy& policy : customer.policies) {
-    size_t& sum = policies[policy.name] = digest(policy.terms);
-    for (const config::Term& term : policy.terms) sum = digest(sum, lists[term.match.prefix_list]);
+    DigestedPolicy& digested = policies[policy.name] = {digest(policy.terms)};
+    for (const config::Term& term : policy.terms) {
+      const DigestedList& list = lists[term.match.prefix_list];
+      digested.digest = digest(digested.digest, list.digest);
+      digested.outline.push_back(outline_of(term, list));
+    }
   }
   return policies;
+}
+
+bool covers(const config::PrefixRange& range, const Prefix& prefix) {
+  return prefix.length >= range.min_length && prefix.length <= range.max_length &&
+         range.prefix.network().contains(prefix);
 }
 
 class SourceFinder {
  public:
   explicit SourceFinder(const config::Router& config) : config_(config), customer_(config.customer) {}
 
-  std::vector<RouteSource> find() && {
+  std::vector<RouteSource> find() {
     for (const config::Circuit& circuit : customer_.circuits) add_circuit(circuit);
     for (const config::Neighbour& peer : customer_.neighbours) add_neighbour(peer);
     for (const config::StaticRoute& route : customer_.static_routes) add_static_route(route);
@@ -71,6 +101,9 @@ class SourceFinder {
     std::ranges::sort(sources_);
     return {sources_.begin(), std::ranges::unique(sources_).begin()};
   }
+
+  // The import policies of the neighbours that find() has found, by digest.
+  std::map<size_t, PolicyOutline> take_policies() { return std::move(in_use_); }
 
  private:
   void note_keys_of(const auto& value) {
@@ -90,17 +123,18 @@ class SourceFinder {
     if (peer.shutdown) return;
     const config::OriginValidation validation = config::origin_validation_of(config_, peer);
     const size_t conditions =
-        digest(digest_of_keys(peer, KeyEffect::own_routes), policies_[peer.import_policy],
-               config::enforces_first_as(config_, peer), validation,
-               validation == config::OriginValidation::off ? 0 : validated_space_);
+        digest(digest_of_keys(peer, KeyEffect::own_routes), config::enforces_first_as(config_, peer),
+               validation, validation == config::OriginValidation::off ? 0 : validated_space_);
+    const auto& [policy, outline] = policies_[peer.import_policy];
+    if (!peer.import_policy.empty()) in_use_.try_emplace(policy, outline);
     if (peer.blackhole)
-      sources_.push_back({{Kind::blackholes}, digest(conditions, peer.address, peer.circuit)});
+      sources_.push_back({{Kind::blackholes}, digest(conditions, peer.address, peer.circuit), policy});
     if (peer.multihop != 0) {
       has_multihop_ = true;
       for (const config::Circuit& circuit : customer_.circuits)
-        sources_.push_back({{Kind::neighbour, circuit.vni, peer.address}, conditions});
+        sources_.push_back({{Kind::neighbour, circuit.vni, peer.address}, conditions, policy});
     } else if (const auto subnet = subnets_.of_session(peer)) {
-      sources_.push_back({{Kind::neighbour, subnet->circuit->vni, peer.address}, conditions});
+      sources_.push_back({{Kind::neighbour, subnet->circuit->vni, peer.address}, conditions, policy});
     }
   }
 
@@ -124,7 +158,7 @@ class SourceFinder {
     const bool is_vpns = customer_.internet == config::Internet::gateway ||
                          std::ranges::count(vpn.import_targets, target) != 0;
     const RouteScope scope{is_vpns ? Kind::vpn : Kind::internet};
-    const size_t conditions = digest(target, policies_[vpn.import_policy], customer_.tenant_or_name());
+    const size_t conditions = digest(target, policies_[vpn.import_policy].digest, customer_.tenant_or_name());
     sources_.push_back({scope, conditions});
     for (const config::SharedTarget& shared : vpn.shared_targets) {
       if (shared.target != target) continue;
@@ -137,7 +171,8 @@ class SourceFinder {
   const config::Router& config_;
   const config::Customer& customer_;
   config::Subnets subnets_{customer_.circuits};
-  std::map<std::string, size_t> policies_ = policy_digests(customer_);
+  std::map<std::string, DigestedPolicy> policies_ = digest_policies(customer_);
+  std::map<size_t, PolicyOutline> in_use_;
   size_t validated_space_ = digest(customer_.internet, customer_.public_prefixes);
   size_t conditions_of_all_ = 0;
   bool has_multihop_ = false;
@@ -188,31 +223,81 @@ struct LostRoutes {
   }
 };
 
+LostRoutes lost_since(Revision revision, const std::map<RouteScope, Revision>& lost,
+                      const std::vector<RouteSource>& sources) {
+  LostRoutes routes;
+  for (const auto& [scope, lost_in] : lost) {
+    if (revision < lost_in) routes.lost.push_back(scope);
+  }
+  for (const RouteSource& source : sources) {
+    if (!routes.has_lost(source.scope)) routes.kept.push_back(source.scope);
+  }
+  return routes;
+}
+
+struct ForbiddenRoutes {
+  std::vector<config::PrefixRange> changed;  // in some neighbour's import policy
+  LostRoutes inside;                         // those ranges
+  LostRoutes outside;
+
+  bool operator()(const Prefix& prefix, const fib::NextHop& hop, fib::Forbidden::MacOf mac_of) {
+    const bool is_inside =
+        std::ranges::any_of(changed, [&](const auto& range) { return covers(range, prefix); });
+    return (is_inside ? inside : outside)(prefix, hop, mac_of);
+  }
+};
+
 }  // namespace
 
 void RouteSources::configure(const config::Router& config) {
-  std::vector<RouteSource> sources = SourceFinder(config).find();
+  SourceFinder finder(config);
+  std::vector<RouteSource> sources = finder.find();
+  Policies policies = finder.take_policies();
   std::vector<RouteSource> lost;
   std::ranges::set_difference(sources_, sources, std::back_inserter(lost));
   // A node cannot tell what the configs before its first allowed.
   if (sources_.empty()) lost.push_back({{Kind::all}});
+  std::map<std::pair<size_t, size_t>, bool> is_noted;  // by the policies before and after
   for (const RouteSource& source : lost) {
-    Revision& lost_in = source.scope.kind == Kind::all ? all_lost_in_ : lost_[source.scope];
-    lost_in = narrowed_in_ = config.revision;
+    narrowed_in_ = config.revision;
+    if (source.scope.kind == Kind::all) {
+      all_lost_in_ = config.revision;
+      continue;
+    }
+    lost_[source.scope] = config.revision;
+    const auto successor = std::ranges::lower_bound(sources, RouteSource{source.scope, source.conditions});
+    const bool only_policy_differs = successor != sources.end() && successor->scope == source.scope &&
+                                     successor->conditions == source.conditions &&
+                                     policies_.contains(source.policy) &&
+                                     policies.contains(successor->policy);
+    if (only_policy_differs) {
+      const auto [entry, is_new] = is_noted.try_emplace({source.policy, successor->policy});
+      if (is_new)
+        entry->second =
+            note_change(policies_.at(source.policy), policies.at(successor->policy), config.revision);
+      if (entry->second) continue;
+    }
+    wholly_lost_[source.scope] = config.revision;
   }
   sources_ = std::move(sources);
+  policies_ = std::move(policies);
+}
+
+bool RouteSources::note_change(const PolicyOutline& before, const PolicyOutline& after, Revision revision) {
+  const auto ranges = changed_ranges(before, after);
+  if (!ranges || changed_prefixes_.size() + ranges->size() > kMostRangesKept) return false;
+  for (const config::PrefixRange& range : *ranges) changed_prefixes_.emplace_back(range, revision);
+  return true;
 }
 
 std::optional<fib::Forbidden> RouteSources::forbidden_since(Revision revision) const {
   if (revision < all_lost_in_) return std::nullopt;
-  LostRoutes routes;
-  for (const auto& [scope, lost_in] : lost_) {
-    if (revision < lost_in) routes.lost.push_back(scope);
+  ForbiddenRoutes routes{.inside = lost_since(revision, lost_, sources_),
+                         .outside = lost_since(revision, wholly_lost_, sources_)};
+  for (const auto& [range, changed_in] : changed_prefixes_) {
+    if (revision < changed_in) routes.changed.push_back(range);
   }
-  for (const RouteSource& source : sources_) {
-    if (!routes.has_lost(source.scope)) routes.kept.push_back(source.scope);
-  }
-  const bool has_pes = routes.has_lost({Kind::vpn}) || routes.has_lost({Kind::internet});
+  const bool has_pes = routes.inside.has_lost({Kind::vpn}) || routes.inside.has_lost({Kind::internet});
   return fib::Forbidden{std::move(routes), has_pes};
 }
 
@@ -220,7 +305,13 @@ void RouteSources::forget_details_through(Revision revision) {
   for (const auto& [scope, lost_in] : lost_) {
     if (lost_in <= revision) all_lost_in_ = std::max(all_lost_in_, lost_in);
   }
-  std::erase_if(lost_, [this](const auto& entry) { return entry.second <= all_lost_in_; });
+  for (const auto& [range, changed_in] : changed_prefixes_) {
+    if (changed_in <= revision) all_lost_in_ = std::max(all_lost_in_, changed_in);
+  }
+  const auto is_forgotten = [this](const auto& entry) { return entry.second <= all_lost_in_; };
+  std::erase_if(lost_, is_forgotten);
+  std::erase_if(wholly_lost_, is_forgotten);
+  std::erase_if(changed_prefixes_, is_forgotten);
 }
 
 }  // namespace perch::io

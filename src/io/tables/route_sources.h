@@ -4,12 +4,14 @@
 // A config that has all the sources of another forbids no route that the other allowed.
 //
 // A gate does not know a route's source. It knows the prefix and the next hops, so a source that is gone or
-// has changed takes with it the routes that could have come from it.
+// has changed takes with it the routes that could have come from it. A change of a
+// neighbour's import policy takes only those that a changed term could match by their prefix.
 
 #include <map>
 
 #include "config/site.h"
 #include "fib/forbidden.h"
+#include "io/tables/policy_outline.h"
 
 namespace perch::io {
 
@@ -37,6 +39,7 @@ struct RouteScope {
 struct RouteSource {
   RouteScope scope;
   size_t conditions = 0;  // their digest
+  size_t policy = 0;      // the digest of a neighbour's import policy, which `conditions` leaves out
 
   auto operator<=>(const RouteSource&) const = default;
 };
@@ -56,8 +59,17 @@ class RouteSources {
   void forget_details_through(Revision revision);
 
  private:
+  using Policies = std::map<size_t, PolicyOutline>;  // by digest
+
+  // Adds to `changed_prefixes_`, or returns false if the two may differ for any prefix or for too many.
+  bool note_change(const PolicyOutline& before, const PolicyOutline& after, Revision revision);
+
   std::vector<RouteSource> sources_;     // in order
+  Policies policies_;                    // of those
   std::map<RouteScope, Revision> lost_;  // and the latest config that lost it
+  // Those of `lost_` that are not here are lost only for `changed_prefixes_`.
+  std::map<RouteScope, Revision> wholly_lost_;
+  std::vector<std::pair<config::PrefixRange, Revision>> changed_prefixes_;
   Revision all_lost_in_{};
   Revision narrowed_in_{};
 };
