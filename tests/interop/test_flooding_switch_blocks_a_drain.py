@@ -1,4 +1,4 @@
-"""A drain ends also behind a switch that floods unicast. The bug shows only now and then."""
+"""A drain ends also behind a switch that floods unicast."""
 
 import json
 import threading
@@ -21,7 +21,6 @@ class NeverLearns(dict):
 
 @pytest.mark.parametrize("floods, moves", [(True, 2), (True, 1), (False, 2)],
                          ids=["moves_on_at_once", "control_moves_once", "control_learns"])
-@pytest.mark.known_bug("PF5", "still sends its packets")
 def test_the_first_gate_can_be_drained(world, floods, moves):
     with closing(Backbone(world, Bird, io_nodes=3)) as backbone:
         site = backbone.site

@@ -37,6 +37,15 @@ uint64_t digest_of(const wire::Frame& frame) { return std::hash<std::string_view
 bool Inbound::answer_straggler(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame,
                                node::Link& by) {
   const wire::Port port = frame.port;
+  // The customer has moved on, and its gate answers only this node. The gate before this one must be told
+  // too.
+  if (customer.steering == Kind::relay &&
+      flooding_.has_flooded_since(customer.left_at + kReminderGap, port, customer.attachment.mac())) {
+    Time& told_at = customer.straggling[wire::digest(port)].reminded_at;
+    if (now < told_at + kReminderGap) return false;
+    told_at = now;
+    fabric_.add(by, {wire::RecordKind::flooding, customer.id, {}, port}, 0);
+  }
   if (customer.steering != Kind::open || now < customer.opened_at + kReminderGap ||
       circuit.find_switch(port.via) == nullptr)
     return false;
