@@ -24,7 +24,6 @@ def test_a_stall_of_both_gate_and_owner_stays_on_record(world):
 
 
 @pytest.mark.parametrize("returns", ["owner", "gate"], ids=["owner", "control_gate"])
-@pytest.mark.known_bug("PT3", "no outage is on record")
 def test_so_does_one_from_which_only_one_of_them_returns(world, returns):
     _, site, _ = start_acme(world)
     seated = site.customer("acme")

@@ -102,6 +102,17 @@ TEST_F(OnRecord, ACustomerThatWaitsForAFenceIsDownAndThenWas) {
   EXPECT_NEAR(row_in(after[0]).value("outage_s", 0.0), 40.5, 1);
 }
 
+TEST_F(OnRecord, AStallOfGateAndOwnerIsAnOutageThoughOnlyTheOwnerWakes) {
+  const Json seats = get(customer);
+  for (const char* seat : {"gate", "owner"}) machine(seats[seat]).pause();
+  timeline.run_for(6s);
+  machine(seats["owner"]).resume();
+  timeline.run_for(6s);
+  const Json row = row_in(incidents().at(0));
+  EXPECT_EQ(row["effect"], "was_down") << row;
+  EXPECT_NEAR(row.value("outage_s", 0.0), 6.5, 0.7) << row;
+}
+
 TEST_F(OnRecord, AnOutageEndsWhenAReplacementServesThoughARouterStaysAway) {
   Json config = get(customer)["config"];
   Json& absent = config["neighbours"].emplace_back(Json(config["neighbours"][0]));

@@ -20,10 +20,12 @@ std::string_view why_it_left(const Process& gate, const Customer& customer, cons
 }
 
 // A gate counts from the first fault, if its customer has yet to recover from that.
-Duration time_without_service(const Cell& cell, const Customer& customer, const proto::GateReport* report) {
+// `may_be_recovering` is what the caller knows of that beside the owner's report.
+Duration time_without_service(const Cell& cell, const Customer& customer, const proto::GateReport* report,
+                              bool may_be_recovering) {
   if (report == nullptr) return {};
   const Duration measured = report->failover_us() * 1us;
-  if (!report->recovering() && !customer.recovering()) return measured;
+  if (!may_be_recovering && !customer.recovering()) return measured;
   return std::min(measured, cell.now() - last_served_at(cell, customer).value_or(cell.now()));
 }
 
@@ -53,7 +55,7 @@ void tell_of_promotion(Cell& cell, Customer& customer, const proto::GateReport& 
   cell.log({"promoted", customer.name(), Seat::owner, describe(from, to, epoch), from, to, cause,
             report.failover_us() * 1us});
   cell.incidents.note_failover(cell.now(), loss_of(customer, members->owner, cause),
-                               time_without_service(cell, customer, &report));
+                               time_without_service(cell, customer, &report, report.recovering()));
 }
 
 void tell_of_failover(Cell& cell, Customer& customer, bool may_wait) {
@@ -66,8 +68,12 @@ void tell_of_failover(Cell& cell, Customer& customer, bool may_wait) {
   const std::string cause = fmt::format("{} {}", from.node, why_it_left(from, customer, report, cell.fleet));
   cell.log({"failed_over", customer.name(), Seat::gate, describe(from.node, to.node, epoch), from.node,
             to.node, cause});
+  // A standby has its figure from the owner, and calls every customer recovering until that has answered it.
+  const bool is_owner_heard =
+      customer.active == epoch && customer.owner_report() != nullptr && cell.fleet.up(*customer.serving());
+  const bool may_be_recovering = report != nullptr && report->recovering() && !is_owner_heard;
   cell.incidents.note_failover(cell.now(), loss_of(customer, from, cause),
-                               time_without_service(cell, customer, report));
+                               time_without_service(cell, customer, report, may_be_recovering));
 }
 
 }  // namespace perch::controller
