@@ -4,6 +4,7 @@
 
 #include <xxhash.h>
 
+#include "config/bfd_timers.h"
 #include "forwarding/final_advertisements.h"
 #include "sandbox/verdicts.h"
 
@@ -12,6 +13,24 @@ namespace {
 
 // The leader's receipts know every clear that was answered. These are for the few whose answer was lost.
 constexpr size_t kRecentClears = 64;
+
+// Timers that run this late may have cost a session: two thirds of the shortest hold time.
+constexpr Duration kHoldSilence = 2s;
+// A busy host is this late without having stalled.
+constexpr Duration kUsualLateness = 20ms;
+
+// For how long the sandbox can fall silent before some peer may give up on it.
+Duration tolerated_silence(const config::Packed& config) {
+  Duration least = std::min(kHoldSilence, config::bfd_silence(config.outline()));
+  for (size_t index = 0; index < config.neighbour_count(); ++index) {
+    const config::Neighbour peer = config.neighbour(index);
+    if (peer.bfd && !peer.shutdown) least = std::min(least, config::bfd_silence(*peer.bfd));
+  }
+  for (const config::Packed::StaticNextHop& hop : config.static_next_hops()) {
+    if (hop.bfd) least = std::min(least, config::bfd_silence(*hop.bfd));
+  }
+  return least;
+}
 
 forwarding::BgpStanding standing_of(const bgp::Session& session) {
   forwarding::BgpStanding standing{.is_closing = session.is_closing_for_good()};
@@ -342,6 +361,12 @@ ControlPlane::ControlPlane(std::shared_ptr<const config::Packed> config, routing
 }
 
 uint32_t ControlPlane::apply(Time time, const Input& input, Output out, routing::OriginValidator* validator) {
+  // Nobody tells a sandbox that its host has stalled, but its timers show it, and in every copy alike.
+  if (time - progress_.time > kUsualLateness) {
+    const Duration late = time - std::clamp(next_deadline(), progress_.time, time);
+    if (late > kUsualLateness && late >= (links_.has_bfd() ? tolerated_silence(*config_) : kHoldSilence))
+      (border_ ? border_->history() : speaker_.history()).note_interruption(time);
+  }
   progress_ = {progress_.inputs + 1, time};
   table_.set_time(time);
   return Step(*this, time, out, validator).run(input);

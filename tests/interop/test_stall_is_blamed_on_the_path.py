@@ -14,7 +14,6 @@ pytestmark = pytest.mark.long
 
 @pytest.mark.parametrize("who, blame", [("hosts", "perch"), ("router", "path")],
                          ids=["hosts_stall", "control_router_stalls"])
-@pytest.mark.known_bug("PF1", "== .blame.")
 def test_a_reset_is_put_down_to_who_fell_silent(world, who, blame):
     with closing(Backbone(world, Bird)) as backbone:
         site = backbone.site
