@@ -27,6 +27,7 @@ struct SiteContext {
   std::string ca;  // PEM. Empty only for a site marked `insecure: true`, which speaks plain HTTP
   std::string token;
   std::string revoked;  // the authority's revocation list, if it has one
+  size_t left_out = 0;  // controllers of the file that a command line has taken out of `api`
 };
 
 // No error quotes the text, which holds secrets.

@@ -110,7 +110,6 @@ def test_outlasts_an_election(perch_for, controller):
     perch_for(controller(NO_QUORUM, NO_QUORUM, DELETED))("delete", "site")
 
 
-@pytest.mark.known_bug("G613", "no controller could answer")
 def test_outlasts_the_election_after_all_controllers_have_restarted(perch_for, controller):
     asked = []
 
@@ -121,6 +120,16 @@ def test_outlasts_the_election_after_all_controllers_have_restarted(perch_for, c
         return DELETED if waited_s > 12 else NO_QUORUM
 
     perch_for(controller(leads_after_12_s))("delete", "site")
+
+
+@pytest.mark.parametrize("is_named", [False, True], ids=["the_others_are_off", "only_it_is_named"])
+def test_does_not_wait_so_long_for_a_minority(keys, controller, nobody, is_named):
+    heard = []
+    minority = controller(NO_QUORUM, heard=heard)
+    [site] = yaml.safe_load((keys / "admin.yaml").read_text())["sites"]
+    (keys / "three.yaml").write_text(json.dumps({"sites": [{**site, "api": [minority, nobody]}]}))
+    Perch(keys / "three.yaml", *[minority] * is_named)("delete", "site", exits=1)
+    assert 2 <= len(heard) <= 22  # one try in 250 ms at most
 
 
 def test_tries_again_however_late_the_first_try_fails(perch_for, controller):

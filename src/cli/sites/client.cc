@@ -13,6 +13,8 @@ constexpr auto kAnswerTimeout = 10s;
 constexpr auto kWholeConfigTimeout = 60s;
 constexpr size_t kBytesForEachExtraSecond = 1 << 20;
 constexpr auto kElectionTime = 5s;
+constexpr auto kFirstElectionTime = 15s;  // after all controllers have restarted, on busy machines
+constexpr std::string_view kTicketPath = "/v1/ticket";
 constexpr auto kRateLimitPatience = 5s;
 constexpr auto kPauseBetweenRounds = 250ms;
 constexpr auto kHeadStart = 100ms;  // of each controller over the next, in a hurry
@@ -151,7 +153,7 @@ Json Client::change(const char* method, const std::string& path, Query query, st
 // None from a release that has none, which must still be patched.
 std::optional<std::string> Client::take_ticket() {
   try {
-    return get("/v1/ticket").at("ticket").get<std::string>();
+    return get(std::string(kTicketPath)).at("ticket").get<std::string>();
   } catch (const Failure& failure) {
     // For a customer's token, the change itself is what should be refused and recorded.
     if (failure.code == "not_found" || failure.code == "forbidden") return std::nullopt;
@@ -177,9 +179,14 @@ Json Client::call(Request request) {
   bool in_doubt = false;  // sticks: a later refusal says nothing of an earlier try
   bool are_all_slow = false;
   bool was_patient = false;
+  const bool is_for_change = request.changes || request.target == kTicketPath;
+  size_t running = 0;  // of the controllers, by the last round
   for (int round = 0;; ++round) {
     request.least_patience = {};
-    if (std::chrono::steady_clock::now() >= end) {
+    // A majority that runs can elect a leader, so a change waits longer for that. A minority cannot.
+    const bool expects_leader = is_for_change && 2 * running > controllers_.size() + site_.left_out;
+    if (std::chrono::steady_clock::now() - (expects_leader ? kFirstElectionTime - kElectionTime : 0s) >=
+        end) {
       // A handshake gets little time so that another controller can be tried. If none does better, they are
       // busy or we are, and it gets as long as an answer does.
       if (!are_all_slow || was_patient) break;
@@ -189,6 +196,7 @@ Json Client::call(Request request) {
       round = 0;
     }
     are_all_slow = true;
+    running = 0;
     // A leader that stalls keeps the first try waiting, and the election begins only when that has failed.
     if (round == 1) end = std::chrono::steady_clock::now() + kElectionTime;
     if (round > 0) std::this_thread::sleep_for(kPauseBetweenRounds);
@@ -196,6 +204,7 @@ Json Client::call(Request request) {
       auto [answer, failure, is_slow] = try_within_limit(request);
       if (answer) return std::move(*answer);
       are_all_slow &= is_slow;
+      running += failure.code == "refused" ? 1 : 0;
       if (failure.cause == Cause::bad_input || failure.cause == Cause::failed) {
         if (!in_doubt) throw failure;
         give_up(Cause::outcome_unknown, "one try went unanswered, and the next was rejected: {}",

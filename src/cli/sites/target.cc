@@ -66,6 +66,7 @@ std::vector<SiteContext> chosen_sites(const Target& target) {
     std::erase_if(sites,
                   [&](const SiteContext& site) { return std::ranges::count(site.api, api.front()) == 0; });
   if (sites.size() != 1) give_up(Cause::bad_input, "--api: say with --site which site {} is in", api.front());
+  sites.front().left_out = std::max(sites.front().api.size(), api.size()) - api.size();
   sites.front().api = api;
   return sites;
 }
