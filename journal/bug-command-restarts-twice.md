@@ -1,13 +1,19 @@
 # A command that restarts `perchd` and then reboots makes a patch take two controllers down together
 
-Bug PT2. Open. Effect: drain.
+Bug PT2. Fixed. Effect: drain.
 
 **Found by** an independent test of patching, PT2.
 
 **How it showed.** The command restarted `perchd`, asked for a reboot 8 s later, and exited. The patch went on to the next controller at once, and the site lost its leader.
 
-**Cause.** The patch takes any new process for the return of its node (`cli/operating/patch.cc`). It cannot tell such a command from one that only restarts `perchd`, so a fix needs the operator to say that a reboot is to come.
+**Cause.** The patch took any new process for the return of its node (`cli/operating/patch.cc`).
 
-**Until it is fixed.** Use a command that restarts `perchd` exactly once. If it reboots, keep `needrestart` and the like from restarting `perchd` before.
+**Fix.** If a controller is already back when its command has ended, the patch watches it for 10 s. If it goes away in that time, the patch waits for its second return.
+A controller that is seen to restart after its command is not watched.
 
-**Test.** `tests/interop/test_command_restarts_twice.py`. No fix has been tried.
+**What no design can do.** Until the reboot begins, such a command looks just like one that only restarts `perchd`. So some timer is needed, and a reboot that is put off for longer
+(`shutdown -r +1`) is still missed. [The manual](../docs/patching.md#whole-sites) says so. Hosts and I/O nodes are not watched: one that reboots late drains itself on SIGTERM, and the patch stops.
+
+**Test.** `tests/interop/test_command_restarts_twice.py`.
+
+**Cost.** 10 s for each controller, if the command waits for its node to return.

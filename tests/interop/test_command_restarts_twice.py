@@ -13,7 +13,6 @@ COMMAND = "touch upgrade-{node}; until test -e reboot-{node}; do sleep .05; done
 
 
 @pytest.mark.parametrize("restarts_first", [True, False], ids=["restart_then_reboot", "control_reboot_only"])
-@pytest.mark.known_bug("PT2", "were off together")
 def test_one_controller_is_off_at_a_time(world, restarts_first):
     _, site, _ = start_acme(world, controllers=3)
     off, counts = set(), []

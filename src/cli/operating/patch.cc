@@ -25,6 +25,9 @@ namespace {
 
 using Stage = PatchLog::Stage;
 
+// From the end of a command that has asked for a reboot until the shutdown has stopped perchd.
+constexpr Duration kRebootTakesHold = 10s;
+
 std::string listed(const Names& names) { return fmt::to_string(fmt::join(names, " ")); }
 
 bool is_up(const Json& node) { return node.at("state") == "up"; }
@@ -289,6 +292,9 @@ class SitePatch {
       }
       run_commands(to_run, before);
     }
+    for (const std::string& node : nodes) {
+      if (drainable(site_, {node}).empty()) wait_for_pending_reboot(node);
+    }
     for (const std::string& node : nodes) wait_for_return(node);
     claim_.renew();
     // The leader knows whose each drain is by now, and ends only the patch's.
@@ -388,6 +394,18 @@ class SitePatch {
                                  [](ShellCommand& command) { return command.exit_status().has_value(); });
     });
     return broken;
+  }
+
+  // A controller that is back when its command ends may have been restarted by an upgrade of its packages,
+  // with the reboot yet to come. Were the next one taken meanwhile, the site would lose its majority.
+  void wait_for_pending_reboot(const std::string& name) {
+    Progress progress(to_seconds(kRebootTakesHold), tally_.stopwatch);
+    progress.wait([&] {
+      const Json node = client_.get(node_path(name));
+      if (!is_up(node) || node.at("incarnation") == entry(name).incarnation) return true;
+      watch(progress, "seeing whether " + name + " stays up");
+      return false;
+    });
   }
 
   void wait_for_return(const std::string& name) {
