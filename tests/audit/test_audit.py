@@ -82,6 +82,5 @@ def test_every_check_fails_on_a_doctored_record(tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("G616", r"(?s)was shown with its session to .* violations: \{'false_state': \d+\}")
 def test_a_customer_that_is_cut_in_two_is_shown_with_no_ended_session():
     audit("--minutes", "0.05", "--tour", "store", "--seed", "1")

@@ -141,5 +141,22 @@ TEST(FaultInADrain, ACustomerWhoseNodesAreAllSilentIsDownThoughATermIsPlanned) {
   }
 }
 
+TEST(Customer, WhoseOwnerIsCutOffFromEveryGateIsShownWithNoSession) {
+  TestSite site;
+  site.provision("c", 1);
+  site.run_for(2s);
+  const Json before = site.customer("c-0");
+  ASSERT_GT(before["established"], 0);
+  site.isolate(site.names("io"));
+  site.run_for(20s);
+  const Json during = site.customer("c-0");
+  ASSERT_EQ(during["owner"], before["owner"]);
+  EXPECT_NE(during["state"], "serving");
+  EXPECT_EQ(during["established"], 0);
+  site.heal();
+  ASSERT_TRUE(site.settles());
+  EXPECT_EQ(site.customer("c-0")["established"], before["established"]);
+}
+
 }  // namespace
 }  // namespace perch::controller::test

@@ -186,6 +186,10 @@ Deferred customer_view(const Cell& cell, const Customer& customer, bool with_con
     if (!is_vouched_for) facts.figures.set_established(0);
     facts.figures.set_packets_per_s(is_vouched_for && at_gate ? at_gate->packets_per_s() : 0);
   }
+  // An owner stops its timers while it does not hear its gate, so it goes on counting sessions that have
+  // ended.
+  if (facts.whereabouts.state == "down" || facts.whereabouts.state == "waiting")
+    facts.figures.set_established(0);
   if (facts.is_forwarded_at_gate) {
     const Process& gate = customer.running()->gate;
     facts.figures.set_packets_per_s(cell.fleet.up(gate) ? customer.gate_report(gate)->packets_per_s() : 0);
