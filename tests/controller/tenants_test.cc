@@ -50,6 +50,54 @@ TEST(Tenant, NeedNotWaitForATargetThatAnotherOfItsCustomersGaveUp) {
   EXPECT_EQ(site.apply({of_tenant("bank", member("branch"))}).status, 200);
 }
 
+Json slot(const std::string& tenant, const std::string& target, int vni) {
+  Json customer = of_tenant(tenant, member("slot", {target}));
+  customer["circuits"] = Json::array(
+      {{{"name", "office"}, {"vni", vni}, {"switches", {"192.0.2.1"}}, {"addresses", {"10.0.0.1/24"}}}});
+  return customer;
+}
+
+class SoldCustomer : public testing::Test, public TestSite {
+ protected:
+  SoldCustomer() {
+    first_revision = apply({slot("bank", "64500:7", 5001)}).body.at("revision");
+    EXPECT_TRUE(settles());
+  }
+
+  Json first_revision;
+};
+
+TEST_F(SoldCustomer, MustBeDeletedFirst) {
+  EXPECT_THAT(apply({slot("zenith", "64500:8", 5002)}).message(), HasSubstr("delete the customer first"));
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  EXPECT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
+}
+
+TEST_F(SoldCustomer, IsNotOneThatKeepsItsVpnOrItsTenant) {
+  EXPECT_EQ(apply({slot("zenith", "64500:7", 5002)}).status, 200);
+  EXPECT_EQ(apply({slot("zenith", "64500:8", 5003)}).status, 200);
+  EXPECT_EQ(apply({slot("zenith", "64500:8", 5004)}).status, 200);
+}
+
+TEST_F(SoldCustomer, GetsANewCircuitOnlyOnceItsFormerTenantHasNoRouteToIt) {
+  ASSERT_EQ(apply({slot("zenith", "64500:8", 5001)}).status, 200);
+  replace_leader();
+  EXPECT_THAT(apply({slot("zenith", "64500:8", 5002)}).message(), HasSubstr("packets of tenant bank"));
+  run_for(125s);
+  ASSERT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
+  EXPECT_THAT(call("POST", "/v1/rollback", {{"to", first_revision}}).message(),
+              HasSubstr("delete the customer first"));
+}
+
+TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeOfAnotherTenant) {
+  Json heir = slot("zenith", "64500:8", 5002);
+  heir["identity"] = get("/v1/customers/slot")["config"]["identity"];
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  run_for(2s);
+  EXPECT_THAT(apply({heir}).message(), HasSubstr("goes to no other tenant"));
+  EXPECT_EQ(apply({of_tenant("bank", heir)}).status, 200);
+}
+
 template <class Record>
 void rewrite_in_format_4(std::string& value) {
   Buffer archive;

@@ -473,6 +473,7 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
+  if (auto rejection = check_tenants(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
     const bool returns = edit.document->backup.has_value();
     if (const auto problem =

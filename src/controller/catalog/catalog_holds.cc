@@ -1,10 +1,27 @@
-// The part of Catalog that finds what an edit gives up, and keeps the Internet's share of that from
-// strangers.
+// The part of Catalog that finds what an edit gives up, and keeps that from strangers.
 
 #include "config/text.h"
 #include "controller/catalog/catalog.h"
 
 namespace perch::controller {
+namespace {
+
+std::set<Vni> vnis_of(const config::Customer& customer) {
+  std::set<Vni> vnis;
+  for (const config::Circuit& circuit : customer.circuits) vnis.insert(circuit.vni);
+  return vnis;
+}
+
+// A sandbox keeps its label, and loses its routes only by and by. So one tenant's circuits would meet the
+// other's VPN. A tenant that is renamed keeps its VPN, and one that is merged into another its circuits.
+bool passes_to_a_stranger(const config::Customer& before, const config::Customer& after) {
+  const auto target = &config::SharedTarget::target;
+  return before.tenant_or_name() != after.tenant_or_name() && vnis_of(before) != vnis_of(after) &&
+         !std::ranges::equal(config::targets_used_by(before), config::targets_used_by(after), {}, target,
+                             target);
+}
+
+}  // namespace
 
 std::vector<Catalog::Giver> Catalog::givers_in(const Plan& plan) const {
   std::map<CustomerId, const config::Customer*> next;
@@ -35,10 +52,38 @@ std::set<std::string> Catalog::find_heirs(const Plan& plan) const {
   std::set<std::string> heirs = target_users_.find_heirs(edits);
   const InternetHolds leaving = internet_given_up_in(plan);
   for (const CustomerEdit& edit : edits) {
-    if (edit.before != nullptr && edit.after != nullptr && leaving.check(edit, /*returns=*/true))
+    if (edit.before == nullptr || edit.after == nullptr) continue;
+    if (leaving.check(edit, /*returns=*/true) || passes_to_a_stranger(*edit.before, *edit.after))
       heirs.insert(edit.after->name);
   }
   return heirs;
+}
+
+std::optional<Rejection> Catalog::check_tenants(const Edit& edit, const Plan& plan) const {
+  for (const Change& change : plan.changes) {
+    if (change.before == nullptr) continue;
+    const config::Customer& before = change.before->config();
+    const config::Customer& after = change.record->config;
+    if (passes_to_a_stranger(before, after)) {
+      return Rejection{
+          change.locate({"tenant",
+                         "cannot change together with both the route targets and the circuits, "
+                         "as each tenant could get the other's packets; delete the customer first"}),
+          Rejection::Kind::conflict};
+    }
+    // The same in two applies. A rollback or a restore brings back only circuits that it once had.
+    const auto held = vacated_.records().find(change.id);
+    if (edit.document->backup || held == vacated_.records().end() ||
+        std::ranges::includes(vnis_of(before), vnis_of(after)))
+      continue;
+    for (const config::Tenure& tenure : all_tenures_of(held->second)) {
+      if (tenure.targets.empty() || tenure.tenant == after.tenant_or_name()) continue;
+      const std::string why = fmt::format(
+          "a new circuit could get the packets of tenant {}, whose VPN it has left", tenure.tenant);
+      return Rejection{while_routes_may_live(change.locate({"circuits", why})), Rejection::Kind::conflict};
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<Rejection> Catalog::check_internet_is_free(const Edit& edit, const Plan& plan) const {

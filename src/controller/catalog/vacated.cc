@@ -376,8 +376,9 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
   const config::Label label = customer.identity.label.value();
   for (const CustomerId id : holders_of(customer.identity.address.value(), label)) {
     const VacatedRecord& record = (retired_.contains(id) ? retired_ : records_).at(id);
+    // A backup may be from before its tenant was renamed.
     const bool is_its_own =
-        record.customer == customer.name || record.tenant_or_name() == customer.tenant_or_name();
+        record.tenant_or_name() == customer.tenant_or_name() || (returns && record.customer == customer.name);
     if (is_its_own || (returns && record.is_retired)) continue;
     const std::string why_not = returns ? fmt::format(
                                               "whose packets may still be sent there; wait until {} s after "

@@ -1,0 +1,25 @@
+# An apply that gave a customer to another tenant let each tenant get the other's packets and routes
+
+Bug LC1, LC2, LC3. Fixed. Effect: isolation.
+
+**Found by** an independent test of customers' life cycles, LC1, LC2 and LC3.
+
+**How it showed.** One apply gave a customer another `tenant`, route target and circuit. With the former tenant's head office paused, 850 of its packets reached the new circuit, the last 4.1 s after "in effect".
+With no fault and large tables, 151 packets went the other way, and the new tenant's router was sent 82,457 of the former one's routes.
+If the customer was deleted first and applied again with its old `identity`, it got its label back under the new tenant, and 341 packets with it (LC3).
+
+**Cause.** A sandbox keeps its label and its known PEs through a change, and loses routes only with a walk of its table. That is right for one party, and nothing asked whether it was still the same.
+A deleted customer's label went to any customer of its name.
+
+| considered | why not |
+| --- | --- |
+| refusing every change of tenant with one of targets | A merger does that safely, as its circuits stay. |
+| making the customer anew at any such apply | It would reset every session, unasked, and change the identity. |
+
+**Fix.** A change of tenant, targets and circuits together is refused, and `restore --replace` and the undoing of the latest revision make the customer anew. While it holds a target that it gave up under another tenant, it gets no new circuit.
+A namesake has a deleted customer's label only by a restore or a rollback.
+
+**Test.** `SoldCustomer` in `tests/controller/tenants_test.cc`.
+
+**Cost.** Such a change takes a deletion first, or two applies 120 s apart. Perch cannot see a circuit that keeps its VNI and is wired to another party.
+A backup still brings a customer back with its label, even if that has since served another tenant under the same name.
