@@ -10,7 +10,7 @@ Bug VB2. Fixed. Effect: routing.
 
 **Fix.** A silent router's route gets GRACEFUL_SHUTDOWN, which exists to carry a local preference of 0 across such a boundary (RFC 8326). The echo then has 0 too, and loses by its longer path.
 
-**What it does not cover.** A router or policy that removes the community. And by reading, an echo at the silent router's own PE still wins, as it did in 0.2.0.
+**What it does not cover.** A router or policy that removes the community. And [an echo at the silent router's own PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) still wins.
 
 **Test.** `HasARouteThatBeatsItsOwnEchoAtAnotherPe` in `tests/bgp/bfd_in_restart_test.cc`, and `tests/interop/test_echo_of_a_silent_route_flaps.py`.
 

@@ -23,4 +23,4 @@ So only true echoes are lost. A sandbox that is taken over from 0.2.0 sends thos
 
 **Test.** `SentUnderALocalAsAreNotTakenBackOnAnotherLine` in `tests/bgp/routes_test.cc`, and `tests/interop/test_local_as_hides_a_loop.py`.
 
-**Cost.** Eight bytes or eleven in each UPDATE on such a line. Its routes are all sent again when the lines come to differ or to agree.
+**Cost.** Up to eleven bytes in each UPDATE on such a line. Its routes are all sent again when the lines come to differ or to agree.

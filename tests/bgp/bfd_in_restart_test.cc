@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -85,6 +86,19 @@ TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtAnotherPe) {
   other.settle();
   EXPECT_EQ(other.peer(other.ce(1))["accepted"], 1);
   EXPECT_TRUE(other.ce(1).has(kPrefix)) << "its withdrawal would end the echo, and so bring the route back";
+}
+
+TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtItsOwnPe) {
+  const KnownBug bug("VB2b", "the echo has won");
+  constexpr auto kPrefix = "20.0.1.0/24";
+  Sim sim;
+  sim.neighbour(1).allowas_in = 1;
+  lose_arp(sim, start_with_a_backup(sim));
+  routing::Attributes echo = sim.ce(1).route(kPrefix).attributes;
+  echo.as_path.prepend(65002);
+  sim.ce(1).announce(kPrefix, echo);
+  sim.settle();
+  EXPECT_TRUE(sim.ce(1).has(kPrefix)) << "the echo has won";
 }
 
 }  // namespace
