@@ -282,10 +282,12 @@ void Table::set_validator(OriginValidator* validator) { state_->validator = vali
 
 void Table::set_rpki_digest(uint64_t digest) {
   Revalidation& walk = state_->revalidation;
+  // Validation may be turned off long after its data has expired.
+  if (digest != walk.digest || (digest == 0 && state_->has_had_rpki_data)) {
+    const auto validates = [](const Peer& peer) { return peer.rules->validates_origins(); };
+    state_->has_had_rpki_data = digest != 0 || std::ranges::any_of(state_->peers, validates);
+  }
   if (digest == walk.digest) return;
-  state_->has_had_rpki_data = digest != 0 || std::ranges::any_of(state_->peers, [](const Peer& peer) {
-                                return peer.rules->validates_origins();
-                              });
   walk = digest == 0 ? Revalidation{}
                      : Revalidation{digest, walk.position.value_or(Prefix{}), walk.position.has_value()};
   if (!std::exchange(state_->has_doubted_origins, false)) return;

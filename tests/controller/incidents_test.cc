@@ -168,6 +168,15 @@ TEST(Incident, HasNoOutageForAPartitionBeyondWhichTheCustomerWasServed) {
   EXPECT_EQ(site.get("/v1/events?kind=recovered")["events"], Json::array());
 }
 
+TEST(Incident, OfTheLastReleaseKeepsAnOutageThatWasLongerThanItsFailover) {
+  const Time at = Time{} + 1h;
+  Incidents incidents;
+  incidents.replay({.kind = "promoted", .customer = "acme", .duration = 30ms, .at = at});
+  incidents.replay({.kind = "recovered", .customer = "acme", .duration = 200ms, .at = at + 170ms});
+  ASSERT_EQ(incidents.all().size(), 1);
+  EXPECT_EQ(incidents.all()[0].victims.at("acme").outage, 200ms);
+}
+
 TEST(Incident, ThatOnlyCostSessionsIsRecoveredFromWhatASandboxRepeats) {
   for (const std::string by : {"path", "perch"}) {
     SCOPED_TRACE(by);

@@ -166,6 +166,25 @@ TEST_F(Origins, ThatAreInUseAreNotRejectedWhileTheFirstDataIsOnItsWay) {
   EXPECT_EQ(passed_on(), 0);
 }
 
+TEST_F(Origins, ThatAreInUseAreNotRejectedIfValidationWasTurnedOffAfterItsDataExpired) {
+  start(roa_for(kFirstBranch));
+  set_data({});
+  configure(west(), [](config::Customer& customer) {
+    for (config::Neighbour& neighbour : customer.neighbours)
+      neighbour.origin_validation = OriginValidation::off;
+  });
+  ASSERT_EQ(passed_on(), kRoutes);
+  configure(west(), [](config::Customer& customer) {
+    customer.policies[0].terms = {
+        {.match = {.rpki = config::Validity::unverified}, .action = config::Action::reject}, {}};
+    for (config::Neighbour& neighbour : customer.neighbours)
+      neighbour.origin_validation = OriginValidation::reject_invalid;
+  });
+  EXPECT_EQ(passed_on(), kRoutes) << "valid routes were withdrawn";
+  set_data(roa_for(kStranger));
+  EXPECT_EQ(passed_on(), 0);
+}
+
 TEST_F(Origins, WaitForTheFirstDataOfAHostThatHasJustStarted) {
   start(data_of({{prefix("21.0.0.0/8"), 28, kStranger}, {Vpn::route(1, 0), 28, kFirstBranch}}));
   const rpki::Snapshot loading{.is_loading = true};

@@ -244,8 +244,13 @@ void Incidents::replay(const Event& event) {
   if (event.kind == "repaired") note_lost_protection(event.at, loss);
   if (event.kind == "promoted" || event.kind == "failed_over") note_failover(event.at, loss, took);
   if (event.kind != "recovered") return;
-  const Incident* felt = find_at(event.at, event.customer);
-  if (felt != nullptr && felt->victims.at(event.customer).effect == effect_of_failover(took)) return;
+  Incident* felt = find_at(event.at, event.customer);
+  if (felt != nullptr && felt->victims.at(event.customer).effect == effect_of_failover(took)) {
+    Duration& outage = felt->victims.at(event.customer).outage;
+    outage = std::max(outage, took);
+    changed_.insert(felt->id);
+    return;
+  }
   note_outage(event.at - took, event.customer, event.at - took, event.cause);
   end_outage(event.at, event.customer);
 }
