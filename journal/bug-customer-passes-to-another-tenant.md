@@ -9,7 +9,7 @@ With no fault and large tables, 151 packets went the other way, and the new tena
 If the customer was deleted first and applied again with its old `identity`, it got its label back under the new tenant, and 341 packets with it (LC3).
 
 **Cause.** A sandbox keeps its label and its known PEs through a change, and loses routes only with a walk of its table. That is right for one party, and nothing asked whether it was still the same.
-A deleted customer's label went to any customer of its name.
+A deleted customer's label and held targets went to any customer of its name.
 
 | considered | why not |
 | --- | --- |
@@ -17,7 +17,7 @@ A deleted customer's label went to any customer of its name.
 | making the customer anew at any such apply | It would reset every session, unasked, and change the identity. |
 
 **Fix.** A change of tenant, targets and circuits together is refused, and `restore --replace` and the undoing of the latest revision make the customer anew. While it holds a target that it gave up under another tenant, it gets no new circuit.
-A namesake has a deleted customer's label only by a restore or a rollback.
+A namesake of another tenant has a deleted customer's label or held targets only by a restore or a rollback.
 
 **Test.** `SoldCustomer` in `tests/controller/tenants_test.cc`.
 

@@ -8,8 +8,9 @@ Bug G620. Fixed. Effect: tests.
 
 **Cause.** It went by the site's total of bytes copied, which counts a copy only when it has ended.
 
-**Fix.** It also counts how far each copy under way has come. One that begins again is no progress until it is further than before, so G619 is still convicted.
+**Fix.** It also counts how far each copy under way has come. One that begins again adds nothing until it is further than before. In an independent check the new lab convicted G619 in three runs of three.
 
 **Test.** `TheLab.WaitsForADrainWhoseOnlyCopyIsSlow`.
 
-**Cost.** None.
+**Cost.** It convicted G619 after 75 to 131 s, where the old rule took 35 s. A copy that crawls is convicted only once the leader has given it up and calls the drain blocked.
+As before, the start of a new copy counts as progress, so copies that begin again every few seconds are convicted only by that way too.

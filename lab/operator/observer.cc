@@ -174,6 +174,7 @@ void Observer::catch_up_on_phases(uint32_t site, uint64_t& last_event) {
 void Observer::note_moves(uint32_t site, const Json& answer, Span asked) {
   const std::lock_guard lock(mutex_);
   MoveTotals& totals = sites_[site].totals;
+  if (field<uint64_t>(answer, "moves") > totals.moves) sites_[site].furthest_copies.clear();
   for (const auto& [name, counter] : kMoveCounters)
     totals.*counter = std::max(totals.*counter, field<uint64_t>(answer, name));
   if (!clock_.started()) return;

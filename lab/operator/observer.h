@@ -24,7 +24,8 @@ class Observer {
   [[nodiscard]] Customers moving_since(Duration moment) const;
   [[nodiscard]] std::vector<MoveTotals> totals() const;  // by site
 
-  // Grows while any copy gets on. One that begins again counts only once it is further than before.
+  // Grows while any copy gets on. One that begins again adds its bytes at that moment, and then only what is
+  // further.
   [[nodiscard]] uint64_t copy_progress(uint32_t site) const;
 
   // When a move was last seen in that phase, by a request that was made then.

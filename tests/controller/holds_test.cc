@@ -120,6 +120,20 @@ TEST_F(Holds, NoTrialPassesAnInternetTargetOnThoughNoCustomerHadIt) {
   expect_held(apply_with_site("1:4", {in_vpn("florist", "1:3")}), "in an apply of its own");
 }
 
+TEST_F(Holds, AreMadeForARestoredCustomerThatHasYetToBePlacedAgain) {
+  accept(apply({in_vpn("bank", "1:7")}));
+  const Json backup = get("/v1/backup");
+  for (const char* role : {"host", "io"}) {
+    for (const std::string& name : names(role)) power_off(name);
+  }
+  set_etcd_back_to({});
+  for (const std::string& name : names("io")) start(name);
+  accept(call("POST", "/v1/restore", backup));
+  run_for(8s);
+  accept(call("DELETE", "/v1/customers/bank"));
+  expect_held(apply({in_vpn("florist", "1:7")}), "customer bank");
+}
+
 TEST_F(Holds, ABackupKeepsThem) {
   accept(apply({online("bank")}));
   accept(apply({plain("bank")}));

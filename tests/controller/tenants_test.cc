@@ -98,6 +98,13 @@ TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeOfAnotherTenant) {
   EXPECT_EQ(apply({of_tenant("bank", heir)}).status, 200);
 }
 
+TEST_F(SoldCustomer, LeavesItsTargetToNoNamesakeOfAnotherTenant) {
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  run_for(2s);
+  EXPECT_THAT(apply({slot("zenith", "64500:7", 5002)}).message(), HasSubstr("was used by customer slot"));
+  EXPECT_EQ(apply({slot("bank", "64500:7", 5002)}).status, 200);
+}
+
 template <class Record>
 void rewrite_in_format_4(std::string& value) {
   Buffer archive;

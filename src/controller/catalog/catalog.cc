@@ -470,12 +470,12 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
       continue;
     takers.push_back({change.before ? &change.before->config() : nullptr, &next});
   }
-  if (const auto conflict = vacated_.former_users().check_as_former(takers))
+  const bool returns = edit.document->backup.has_value();
+  if (const auto conflict = vacated_.former_users().check_as_former(takers, returns))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   if (auto rejection = check_tenants(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
-    const bool returns = edit.document->backup.has_value();
     if (const auto problem =
             change.before ? std::nullopt : vacated_.check_label(change.record->config, returns))
       return Rejection{change.locate(*problem), Rejection::Kind::conflict};

@@ -54,7 +54,8 @@ std::optional<MissingConsent> find_missing_consent(const Users& givers, const Us
       if (config::names_customer(with, user.tenant)) continue;
       for (const auto& [tenant, names] : by_tenant) {
         const std::string& giver = *names.front() != receiver ? *names.front() : *names.back();
-        if (giver != receiver && tenant != user.tenant) return {{giver, receiver, user.tenant}};
+        if ((giver != receiver || user.is_new) && tenant != user.tenant)
+          return {{giver, receiver, user.tenant}};
       }
     }
   }
@@ -156,10 +157,16 @@ std::set<std::string> TargetUsers::find_heirs(std::span<const CustomerEdit> edit
   return heirs;
 }
 
-std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits) const {
-  for (const auto& [target, edited] : edited_users(edits)) {
+std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits,
+                                                           bool returns) const {
+  std::set<std::string_view> created;
+  for (const CustomerEdit& edit : edits) {
+    if (!returns && !edit.before && edit.after) created.insert(edit.after->name);
+  }
+  for (auto& [target, edited] : edited_users(edits)) {
     const auto former = users_.find(target);
     if (former == users_.end()) continue;
+    for (auto& [name, user] : edited.joining) user.is_new = created.contains(name);
     if (auto conflict = find_conflict(edits, target, edited.joining, former->second, "was used"))
       return conflict;
   }

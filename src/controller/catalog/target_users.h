@@ -28,6 +28,7 @@ class TargetUsers {
   struct User {
     std::string tenant;
     std::vector<std::string> with;
+    bool is_new = false;  // and so not the former user that had its name
   };
   using Users = std::map<std::string, User>;  // of one target, by name
 
@@ -48,7 +49,8 @@ class TargetUsers {
   [[nodiscard]] std::set<std::string> find_heirs(std::span<const CustomerEdit> edits) const;
 
   // The same as check(), for an index of former users, who count only against customers that take a target.
-  [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;
+  [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits,
+                                                              bool returns) const;
 
  private:
   std::map<config::ExtendedCommunity, Users> users_;

@@ -123,7 +123,8 @@ void Vacated::add_to_indexes(CustomerId id) {
 
 void Vacated::note(const Customer& customer, const config::Customer* next, const config::Site* next_site,
                    Revision revision) {
-  if (!customer.record.term && !cell_.era.is_gathering) return;
+  // One that is older than the era may have run by a term that no node remembers.
+  if (!customer.record.term && !cell_.era.is_gathering && customer.id > cell_.era.last_earlier_id) return;
   std::set<Vni> vnis;
   for (const config::Circuit& circuit : customer.config().circuits) {
     if (!next || std::ranges::count(next->circuits, circuit.vni, &config::Circuit::vni) == 0)
@@ -234,11 +235,11 @@ void Vacated::review_heirs() {
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
     if (const auto problem = internet.check(edits.front(), /*returns=*/true)) return problem->message;
-    auto conflict = former.check_as_former(edits);
+    auto conflict = former.check_as_former(edits, /*returns=*/true);
     // It ran with these targets beside all that had been given up until then.
     if (conflict && heir.id > cell_.era.last_earlier_id &&
         returns_at_once(heir.config(), heir.stored->revision))
-      conflict = former_users(heir.stored->revision).check_as_former(edits);
+      conflict = former_users(heir.stored->revision).check_as_former(edits, /*returns=*/true);
     if (conflict) return conflict->problem.message;
     return heir.id <= cell_.era.last_earlier_id ? "" : doubt_about_label(heir);
   };
