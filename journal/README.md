@@ -260,14 +260,16 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
 | KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
+| LC1, LC2, LC3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
+| PG1 | [A customer that was deleted just after a restore left its route target and label free at once](bug-restored-customer-leaves-no-hold.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
-| VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | open |
+| VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | fixed |
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
@@ -310,6 +312,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OS6 | [A damaged key hid a customer from the export and from the next leader](bug-damaged-key-hides-a-record.md) | fixed |
 | OS7 | [Just after members were removed by hand, a change was acknowledged on one disk](bug-acknowledged-on-one-disk.md) | fixed |
 | OS9 | [With the first name server down, a controller never reached an etcd that is given by name](bug-etcd-behind-a-dead-name-server.md) | fixed |
+| RF1 | [Two good controllers of three did not regain a quorum while the third was down](bug-majority-waits-for-the-dead-controller.md) | fixed |
 | S1, Q1 | [After the sole-survivor step etcd's members held different data, and later changes vanished with one disk](bug-sole-survivor.md) | fixed |
 | S2 | [A site whose config took over a second to load never had a leader again](bug-slow-load.md) | fixed |
 | S3 | [A large site's backup could never be restored](bug-large-backup.md) | fixed |
@@ -366,6 +369,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD12 | [A provisioner could test guesses of the site's passwords unseen](bug-provisioner-guesses-passwords.md) | fixed |
 | GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](bug-one-token-takes-all-scrapes.md) | fixed |
 | KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](bug-first-token-on-new-machines.md) | fixed |
+| LC5 | [A customer's token still reads it after it has passed to another tenant](bug-former-tenants-token.md) | open |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](bug-power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](bug-etcd-misses-a-revocation.md) | fixed |
@@ -451,6 +455,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
+| VD1, VD2 | [A busy border on a host that is short of memory gets no new shadow](bug-busy-border-gets-no-shadow.md) | open |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
 | XB1 | [A replaced machine took its name back while its successor stalled](bug-replaced-machine-returns-at-a-stall.md) | fixed |
 | XE1, XE3 | [A customer over its limit discarded an innocent PE's routes](bug-wrong-partner-is-shed.md) | fixed |
@@ -662,7 +667,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE3 | [The loss of gate and standby together reset sessions with the default BFD](bug-gate-and-standby-reset-bfd.md) | fixed |
 | PE3b | [The loss of gate and standby together resets sessions whose BFD is faster than 3 x 300 ms](bug-gate-and-standby-reset-fast-bfd.md) | open |
 | PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
-| PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | open |
+| PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
@@ -690,15 +695,17 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
+| RF2 | [One border's loss can cut off branches that reach each other through a head office, for a second or two](bug-lost-border-pauses-transit.md) | open |
+| RF3 | [Turning RPKI on withdrew valid routes, if it had been turned off after its data expired](bug-rpki-remembers-expired-data.md) | fixed |
 | RT1, RT7 | [Floating routes at two PEs flapped for ever, or never gave way to the Internet](bug-floating-routes-flap-or-never-yield.md) | fixed |
 | RT2 | [Routes beyond `max_prefix` are advertised, and cut another office off](bug-prefix-limit-leaks.md) | fixed |
 | RT3 | [An IPv6 loopback on a link-local circuit makes the router drop every route](bug-loopback-becomes-the-next-hop.md) | fixed |
 | RT4 | [A router found dead kept its traffic if the backup was at another PE](bug-silent-router-beats-a-far-backup.md) | fixed |
 | RT5 | [A next hop that can send but not receive keeps its traffic](bug-deaf-next-hop-stays-alive.md) | fixed |
 | RT6 | [A revision's export rules are applied to routes imported under the last one](bug-half-applied-revision.md) | fixed |
-| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | open |
+| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | fixed |
 | RT9 | [Any walk of a table dropped the packets that it passed on between PEs](bug-walk-stops-transit.md) | fixed |
-| RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | open |
+| RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | fixed |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
 | RV3 | [As a partition of 30 s heals, the other site withdraws tens of thousands of live routes that it had kept throughout](bug-border-is-empty-after-a-partition.md) | fixed |
 | RV5 | [A replacement withdraws the live routes of a site whose hosts are rebooting, after 9 s](bug-replacement-filters-a-restarting-site.md) | fixed |
@@ -721,9 +728,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U11 | [BFD could fall before a link that lost most of its packets was given up](bug-heavy-loss-outruns-bfd.md) | fixed |
 | V6 | [A stalled BMP collector reset a customer's BGP session](bug-collector-charged-to-customer.md) | fixed |
 | V25 | [Packets were not sent on to another PE during the first flush after a config](bug-first-flush-stops-transit.md) | fixed |
-| VA5 | [A gateway on 0.2.0 whose policy removes all communities announces 192.0.0.8/32 to its upstream](bug-earlier-gateway-announces-the-dummy-route.md) | open |
-| VB1 | [Two applies in quick succession can briefly send routes that each revision forbids](bug-two-revisions-leak-routes.md) | open |
-| VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](bug-echo-of-a-silent-route-flaps.md) | open |
+| VA5 | [A gateway on 0.2.0 whose policy removes all communities announces 192.0.0.8/32 to its upstream](bug-earlier-gateway-announces-the-dummy-route.md) | fixed |
+| VB1 | [Two applies in quick succession can briefly send routes that each revision forbids](bug-two-revisions-leak-routes.md) | fixed |
+| VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](bug-echo-of-a-silent-route-flaps.md) | fixed |
+| VB2b | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) | open |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
@@ -805,7 +813,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G433 | [A circuit named core shared its series with the backbone](bug-circuit-named-core.md) | fixed |
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | fixed |
-| G616 | [A customer whose owner is cut off from its gate is shown with all its sessions established](bug-down-customer-shows-its-sessions.md) | open |
+| G616 | [A customer whose owner is cut off from its gate is shown with all its sessions established](bug-down-customer-shows-its-sessions.md) | fixed |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |
@@ -852,16 +860,17 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PC2 | [Lowering `core.mtu` left the BMP collector without routes for seconds](bug-lower-core-mtu-empties-the-collector.md) | fixed |
 | PC3 | [`perch events --follow` passes over a session that ends just after the leader has died](bug-follower-misses-a-session-after-a-leaders-death.md) | fixed |
 | PE5 | [In a fleet, `perch patch --skip host-1` left out the healthy host-1 of every other site too](bug-skip-leaves-out-every-sites-node.md) | fixed |
-| PF1 | [Resets that come of a stall of all hosts are put down to the path](bug-stall-is-blamed-on-the-path.md) | open |
+| PF1 | [Resets that come of a stall of all hosts are put down to the path](bug-stall-is-blamed-on-the-path.md) | fixed |
 | PF2 | [Just after a recovery's restore, running customers were listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | fixed |
 | PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
-| PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | open |
+| PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
 | RC2 | [Two minutes after a crash, `perch incidents` shows a second incident and an outage of 120 s that never happened](bug-incidents.md) | fixed |
 | RC7 | [A gate that loses its path to a switch and hands over is said to have "fallen silent"](bug-cause-of-a-failover.md) | fixed |
 | RC10 | [A cut-off leader told of revisions and repairs that were never stored](bug-uncommitted-events.md) | fixed |
+| RF4 | [Upgrading the controller shrank the outage of a customer that had lost both hosts](bug-upgrade-shrinks-an-outage.md) | fixed |
 | ST5 | [A diff got HTTP 500 when `bfd` became `false` over a template](bug-diff-of-bfd-false.md) | fixed |
 | ST6 | [A provisioner's token is told that a customer is `protected` by a shadow that had stopped before the request](bug-provisioner-reads-old-reports.md) | fixed |
 | ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
@@ -934,6 +943,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
 | G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
+| G619 | [A border whose copy took over 20 s was copied again for ever, so its host could not be drained](bug-slow-copy-of-a-border-never-ends.md) | fixed |
+| G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | open |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
@@ -961,8 +972,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | OP7 | [A resumed patch left nodes on another build than it named](bug-going-back-with-resume.md) | fixed |
 | OP14 | [A new patch leaves an I/O node drained that the last one left so, until it has done every host](bug-io-node-left-drained.md) | fixed |
 | PC1 | [A drain could cut the borders off from their reflector, and say "safe to switch off"](bug-path-to-a-borders-reflector-is-not-watched.md) | fixed |
-| PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](bug-flooding-switch-blocks-a-drain.md) | open |
-| PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](bug-command-restarts-twice.md) | open |
+| PF5 | [Behind a switch that floods unicast, an I/O node's drain is sometimes blocked](bug-flooding-switch-blocks-a-drain.md) | fixed |
+| PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](bug-command-restarts-twice.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
@@ -1013,6 +1024,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
+| LC4 | [Just after a recovery, the rollback of a deletion can leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | open |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
 | OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](bug-lineage-dropped.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |
@@ -1063,8 +1075,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G580 | [A slow controller has no leader for minutes, though its etcd member votes](bug-slow-handshake-leaves-no-leader.md) | fixed |
 | G590 | [Hosts that are short of CPU fill their gates' cores too](bug-late-hosts-fill-their-gates.md) | fixed |
 | G610 | [The gate's program took 87% of the steps that the verifier of Linux 6.12 allows](bug-gate-nearly-exhausts-the-verifier.md) | fixed |
-| G613 | [On busy machines, a command gives up before controllers that have all restarted have a leader](bug-command-gives-up-on-restarted-controllers.md) | open |
+| G613 | [On busy machines, a command gives up before controllers that have all restarted have a leader](bug-command-gives-up-on-restarted-controllers.md) | fixed |
 | G617 | [A session with fast BFD is reset when the machine that a site shares with its router stalls](bug-machine-stall-resets-fast-bfd.md) | open |
+| G618 | [Behind borders, a large customer whose routes changed walked its whole table again and again](bug-holds-walk-the-whole-table.md) | fixed |
 | I2 | [On hosts that are very short of CPU, one crash restarts the sessions of customers that are shown as unprotected](bug-crash-on-slow-hosts.md) | fixed |
 | I3 | [A starved leader that had lost its nodes' streams did not get them back](bug-starved-leader-loses-streams.md) | fixed |
 | K1 | [One customer, within its own limits, took host after host past its memory](bug-growth-past-memory.md) | fixed |
@@ -1133,6 +1146,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G611 | [The lab convicted a packet that followed a route whose withdrawal had not arrived](bug-lab-convicts-a-hidden-unread-withdrawal.md) | fixed |
 | G612 | [The audit convicted a gate for lacking a route that had been withdrawn](bug-audit-dates-a-withdrawal-late.md) | fixed |
 | G615 | [The audit convicts a drain that is blocked until a mended path has been measured again](bug-audit-convicts-a-drain-after-a-narrow-path.md) | open |
+| G620 | [The lab gave up on a drain whose last copy took over 30 s](bug-lab-takes-a-long-copy-for-a-stuck-drain.md) | fixed |
 | KN113 | [The lab excuses any loss while a reflector is cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | open |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |

@@ -13,6 +13,6 @@ A lost shadow could not be replaced either.
 
 **Test.** `SlowCopyOfABorder.EndsInAMove`, `FollowerTest.ABordersJournalMayGrowByTheBordersSize`, and `tests/interop/test_slow_copy_of_a_border.py`.
 
-**Cost.** While a border is copied, its owner and its shadow may each hold up to twice its memory. A host that is over 80% full keeps only 32 MB, so a busy border's copy can still begin again there.
+**Cost.** While a border is copied, its owner and its shadow may each hold up to twice its memory. A host that is over 80% full keeps only 32 MB, so a busy border's copy [can still begin again there](bug-busy-border-gets-no-shadow.md).
 So it can between builds, where the checkpoints that stand in for the journal have their old bound in bytes.
 In a site of 20 million routes on a crowded machine the drain took 32 s. Two handovers were tried before the new owner had caught up, and were called off, and the border's hosts had steps of up to 50 ms.
