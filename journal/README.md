@@ -260,7 +260,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
 | KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
-| LC1, LC2, LC3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
+| LC1, LC2, LC3, VF1, VF5 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
@@ -270,6 +270,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
 | VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | fixed |
+| VF2 | [A customer that gets another party's circuit before its new `tenant` still takes the former tenant's packets](bug-sale-with-the-tenant-last.md) | open |
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |

@@ -1,8 +1,8 @@
 # An apply that gave a customer to another tenant let each tenant get the other's packets and routes
 
-Bug LC1, LC2, LC3. Fixed. Effect: isolation.
+Bug LC1, LC2, LC3, VF1, VF5. Fixed. Effect: isolation.
 
-**Found by** an independent test of customers' life cycles, LC1, LC2 and LC3.
+**Found by** an independent test of customers' life cycles, LC1, LC2 and LC3. An independent test of the first fix found VF1, VF5 and [VF2](bug-sale-with-the-tenant-last.md).
 
 **How it showed.** One apply gave a customer another `tenant`, route target and circuit. With the former tenant's head office paused, 850 of its packets reached the new circuit, the last 4.1 s after "in effect".
 With no fault and large tables, 151 packets went the other way, and the new tenant's router was sent 82,457 of the former one's routes.
@@ -14,12 +14,14 @@ A deleted customer's label and held targets went to any customer of its name.
 | considered | why not |
 | --- | --- |
 | refusing every change of tenant with one of targets | A merger does that safely, as its circuits stay. |
+| refusing whenever tenant, targets and circuits all differ | Built first. It refused a harmless rollback (VF1), and missed a circuit that was only enabled and a customer in no VPN. |
+| telling a namesake by the apply that creates it | Built first. It took the target in a second apply (VF5). |
 | making the customer anew at any such apply | It would reset every session, unasked, and change the identity. |
 
-**Fix.** A change of tenant, targets and circuits together is refused, and `restore --replace` and the undoing of the latest revision make the customer anew. While it holds a target that it gave up under another tenant, it gets no new circuit.
+**Fix.** A change of tenant is refused if a circuit comes into service and another, or a target, goes, and `restore --replace` and the undoing of the latest revision make the customer anew. While it holds a target that it gave up under another tenant, it gets no new circuit.
 A namesake of another tenant has a deleted customer's label or held targets only by a restore or a rollback.
 
 **Test.** `SoldCustomer` in `tests/controller/tenants_test.cc`.
 
-**Cost.** Such a change takes a deletion first, or two applies 120 s apart. Perch cannot see a circuit that keeps its VNI and is wired to another party.
+**Cost.** A rollback over both a renamed tenant and a replaced circuit is refused too. Such a change takes a deletion first, or two applies 120 s apart. Perch cannot see a circuit that keeps its VNI and is wired to another party.
 A backup still brings a customer back with its label, even if that has since served another tenant under the same name.

@@ -8,7 +8,7 @@ Bug G620. Fixed. Effect: tests.
 
 **Cause.** It went by the site's total of bytes copied, which counts a copy only when it has ended.
 
-**Fix.** It also counts how far each copy under way has come. One that begins again adds nothing until it is further than before. In an independent check the new lab convicted G619 in three runs of three.
+**Fix.** It also counts how far each copy that leaves a drained node has come. One that begins again adds nothing until it is further than before. In an independent check a first version, which counted every copy of the site, convicted G619 in three runs of three.
 
 **Test.** `TheLab.WaitsForADrainWhoseOnlyCopyIsSlow`.
 

@@ -174,15 +174,14 @@ void Observer::catch_up_on_phases(uint32_t site, uint64_t& last_event) {
 void Observer::note_moves(uint32_t site, const Json& answer, Span asked) {
   const std::lock_guard lock(mutex_);
   MoveTotals& totals = sites_[site].totals;
-  if (field<uint64_t>(answer, "moves") > totals.moves) sites_[site].furthest_copies.clear();
+  sites_[site].copies.clear();
   for (const auto& [name, counter] : kMoveCounters)
     totals.*counter = std::max(totals.*counter, field<uint64_t>(answer, name));
   if (!clock_.started()) return;
   for (const Json& move : list(answer, "in_progress")) {
     const auto phase = field<std::string>(move, "phase");
-    const Json what{move.at("customer"), move.at("what"), move.at("from")};
-    uint64_t& furthest = sites_[site].furthest_copies[what.dump()];
-    furthest = std::max(furthest, field<uint64_t>(move, "bytes_copied"));
+    sites_[site].copies.push_back({field<std::string>(move, "customer"), field<std::string>(move, "from"),
+                                   field<uint64_t>(move, "bytes_copied")});
     if (phase == "copying") sites_[site].phase_seen[When::copying] = asked.from;
     if (phase == "handover") sites_[site].phase_seen[When::handover] = asked.from;
     if (const auto index = index_of(site, field<std::string>(move, "customer"))) note_moving(*index, asked);
@@ -240,11 +239,9 @@ std::vector<MoveTotals> Observer::totals() const {
   return totals;
 }
 
-uint64_t Observer::copy_progress(uint32_t site) const {
+std::vector<Observer::Copy> Observer::copies(uint32_t site) const {
   const std::lock_guard lock(mutex_);
-  uint64_t bytes = sites_[site].totals.bytes_copied;
-  for (const auto& [what, furthest] : sites_[site].furthest_copies) bytes += furthest;
-  return bytes;
+  return sites_[site].copies;
 }
 
 std::optional<Duration> Observer::last_seen(When phase, std::optional<uint32_t> site) const {

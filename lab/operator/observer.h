@@ -24,9 +24,12 @@ class Observer {
   [[nodiscard]] Customers moving_since(Duration moment) const;
   [[nodiscard]] std::vector<MoveTotals> totals() const;  // by site
 
-  // Grows while any copy gets on. One that begins again adds its bytes at that moment, and then only what is
-  // further.
-  [[nodiscard]] uint64_t copy_progress(uint32_t site) const;
+  struct Copy {
+    std::string customer;
+    std::string from;  // the node that is left
+    uint64_t bytes = 0;
+  };
+  [[nodiscard]] std::vector<Copy> copies(uint32_t site) const;  // under way
 
   // When a move was last seen in that phase, by a request that was made then.
   [[nodiscard]] std::optional<Duration> last_seen(When phase, std::optional<uint32_t> site) const;
@@ -42,7 +45,7 @@ class Observer {
   struct Site {
     std::optional<NodeName> leader;
     MoveTotals totals;
-    std::map<std::string, uint64_t> furthest_copies;  // in bytes, by what is moved from where
+    std::vector<Copy> copies;
     std::map<When, Duration> phase_seen;
     Duration answered{};
     std::vector<Span> unanswered;

@@ -58,6 +58,7 @@ DrainState ask_drains(Desk& desk, const Nodes& nodes) {
 Result<> await_drained(Desk& desk, const Nodes& nodes) {
   Patience stuck(desk, kStuck);
   Patience blocked(desk, kBlocked);
+  std::map<std::pair<std::string, std::string>, uint64_t> furthest;  // of each copy that leaves those nodes
   const Duration began = desk.clock.now();
   for (uint64_t round = 0;; ++round) {
     const DrainState state = ask_drains(desk, nodes);
@@ -65,7 +66,14 @@ Result<> await_drained(Desk& desk, const Nodes& nodes) {
     if (!blocked.lasts(state.blocked_by.empty() ? std::to_string(round) : state.summary) && !interrupted()) {
       return fail("blocked: {}", state.blocked_by.substr(0, 300));
     }
-    const uint64_t copied = desk.observer.copy_progress(nodes.front().site);
+    const uint32_t site = nodes.front().site;
+    for (const auto& [customer, from, bytes] : desk.observer.copies(site)) {
+      if (std::ranges::count(nodes, parse_local_name(from, site)) == 0) continue;
+      uint64_t& most = furthest[{customer, from}];
+      most = std::max(most, bytes);
+    }
+    uint64_t copied = sum_of(desk.observer.totals(), site).bytes_copied;
+    for (const auto& [copy, bytes] : furthest) copied += bytes;
     if (!stuck.lasts(state.summary + std::to_string(copied))) {
       return fail("{}it has stopped making progress", state.summary);
     }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "edited_state.h"
 #include "test_site.h"
@@ -73,8 +74,29 @@ TEST_F(SoldCustomer, MustBeDeletedFirst) {
   EXPECT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
 }
 
-TEST_F(SoldCustomer, IsNotOneThatKeepsItsVpnOrItsTenant) {
-  EXPECT_EQ(apply({slot("zenith", "64500:7", 5002)}).status, 200);
+Json with_second_circuit(Json customer, bool shutdown = false) {
+  Json& circuit = customer["circuits"].emplace_back(customer["circuits"][0]);
+  circuit.update({{"name", "second"}, {"vni", 5009}, {"addresses", {"10.0.9.1/24"}}, {"shutdown", shutdown}});
+  return customer;
+}
+
+TEST_F(SoldCustomer, MustBeDeletedAlsoIfItKeepsItsTargetOrItsCircuitIsPrepared) {
+  EXPECT_THAT(apply({slot("zenith", "64500:7", 5002)}).message(), HasSubstr("delete the customer first"));
+  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001), /*shutdown=*/true)}).status, 200);
+  EXPECT_THAT(apply({with_second_circuit(slot("zenith", "64500:8", 5001))}).message(),
+              HasSubstr("delete the customer first"));
+}
+
+TEST_F(SoldCustomer, IsNotOneThatOnlyGrowsOrIsRolledBackFromThat) {
+  Json grown = with_second_circuit(slot("group", "64500:7", 5001));
+  ASSERT_EQ(apply({grown}).status, 200);
+  grown["vpn"]["import_targets"].push_back("64500:8");
+  ASSERT_EQ(apply({grown}).status, 200);
+  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", first_revision}}).status, 200);
+}
+
+TEST_F(SoldCustomer, IsNotOneThatKeepsItsCircuitOrItsTenant) {
+  EXPECT_EQ(apply({slot("zenith", "64500:7", 5001)}).status, 200);
   EXPECT_EQ(apply({slot("zenith", "64500:8", 5003)}).status, 200);
   EXPECT_EQ(apply({slot("zenith", "64500:8", 5004)}).status, 200);
 }
@@ -89,6 +111,13 @@ TEST_F(SoldCustomer, GetsANewCircuitOnlyOnceItsFormerTenantHasNoRouteToIt) {
               HasSubstr("delete the customer first"));
 }
 
+TEST_F(SoldCustomer, CannotTakeItsTenantLast) {
+  const KnownBug bug("VF2", "the sale is accepted");
+  const bool is_accepted = apply({slot("bank", "64500:8", 5002)}).status == 200 &&
+                           apply({slot("zenith", "64500:8", 5002)}).status == 200;
+  EXPECT_FALSE(is_accepted) << "the sale is accepted";
+}
+
 TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeOfAnotherTenant) {
   Json heir = slot("zenith", "64500:8", 5002);
   heir["identity"] = get("/v1/customers/slot")["config"]["identity"];
@@ -101,6 +130,8 @@ TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeOfAnotherTenant) {
 TEST_F(SoldCustomer, LeavesItsTargetToNoNamesakeOfAnotherTenant) {
   ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
   run_for(2s);
+  EXPECT_THAT(apply({slot("zenith", "64500:7", 5002)}).message(), HasSubstr("was used by customer slot"));
+  ASSERT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
   EXPECT_THAT(apply({slot("zenith", "64500:7", 5002)}).message(), HasSubstr("was used by customer slot"));
   EXPECT_EQ(apply({slot("bank", "64500:7", 5002)}).status, 200);
 }

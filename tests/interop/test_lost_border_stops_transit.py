@@ -1,4 +1,4 @@
-"""Two branches reach each other through their head office, which also imports a data centre's table. One border is lost."""
+"""Two branches reach each other through their head office, which imports a large table. One border is lost."""
 
 import time
 from contextlib import closing

@@ -1,4 +1,4 @@
-"""One controller is away during a change. A second dies, and the first returns. Of the two disks, one has everything."""
+"""One controller is away during a change. A second dies, and the first returns. One of the two has every write."""
 
 import time
 

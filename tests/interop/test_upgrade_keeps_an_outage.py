@@ -20,7 +20,8 @@ def test_an_incident_keeps_what_it_has_recorded(world, first):
     world.new_local_address()
     perchd = f"{programs_of(RELEASE_0_2)}/perchd" if first == "old" else "perchd"
     with closing(Network(world, hosts=4, perchd=perchd, fast_path="udp")) as net:
-        site, acme = net.site, net.add("acme", "10.1.0.0/16")
+        site = net.site
+        net.add("acme", "10.1.0.0/16")
         net.apply()
         net.wait_until_healthy()
         time.sleep(2)

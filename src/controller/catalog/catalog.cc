@@ -471,7 +471,11 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
     takers.push_back({change.before ? &change.before->config() : nullptr, &next});
   }
   const bool returns = edit.document->backup.has_value();
-  if (const auto conflict = vacated_.former_users().check_as_former(takers, returns))
+  std::set<std::string> deleted;
+  for (const auto& [id, record] : vacated_.records()) {
+    if (record.address && !returns) deleted.insert(record.customer);
+  }
+  if (const auto conflict = vacated_.former_users().check_as_former(takers, deleted))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   if (auto rejection = check_tenants(edit, plan)) return rejection;

@@ -6,19 +6,25 @@
 namespace perch::controller {
 namespace {
 
-std::set<Vni> vnis_of(const config::Customer& customer) {
+// Whether `next` has a circuit in service that `former` has not.
+bool gains_circuit(const config::Customer& former, const config::Customer& next) {
   std::set<Vni> vnis;
-  for (const config::Circuit& circuit : customer.circuits) vnis.insert(circuit.vni);
-  return vnis;
+  for (const config::Circuit& circuit : former.circuits) {
+    if (!circuit.shutdown) vnis.insert(circuit.vni);
+  }
+  return std::ranges::any_of(next.circuits, [&](const config::Circuit& circuit) {
+    return !circuit.shutdown && !vnis.contains(circuit.vni);
+  });
 }
 
-// A sandbox keeps its label, and loses its routes only by and by. So one tenant's circuits would meet the
-// other's VPN. A tenant that is renamed keeps its VPN, and one that is merged into another its circuits.
+// A sandbox keeps its label, and loses its routes only by and by. So the new tenant's circuit would meet the
+// VPN or the circuit that the former one had. A tenant that is only renamed, or merged, gains no circuit.
 bool passes_to_a_stranger(const config::Customer& before, const config::Customer& after) {
+  if (before.tenant_or_name() == after.tenant_or_name() || !gains_circuit(before, after)) return false;
   const auto target = &config::SharedTarget::target;
-  return before.tenant_or_name() != after.tenant_or_name() && vnis_of(before) != vnis_of(after) &&
-         !std::ranges::equal(config::targets_used_by(before), config::targets_used_by(after), {}, target,
-                             target);
+  return gains_circuit(/*former=*/after, /*next=*/before) ||
+         !std::ranges::includes(config::targets_used_by(after), config::targets_used_by(before), {}, target,
+                                target);
 }
 
 }  // namespace
@@ -67,15 +73,13 @@ std::optional<Rejection> Catalog::check_tenants(const Edit& edit, const Plan& pl
     if (passes_to_a_stranger(before, after)) {
       return Rejection{
           change.locate({"tenant",
-                         "cannot change together with both the route targets and the circuits, "
+                         "cannot change while a circuit comes and another, or a route target, goes, "
                          "as each tenant could get the other's packets; delete the customer first"}),
           Rejection::Kind::conflict};
     }
-    // The same in two applies. A rollback or a restore brings back only circuits that it once had.
+    // The same in two applies. The latest revision can always be undone.
     const auto held = vacated_.records().find(change.id);
-    if (edit.document->backup || held == vacated_.records().end() ||
-        std::ranges::includes(vnis_of(before), vnis_of(after)))
-      continue;
+    if (edit.replaces || held == vacated_.records().end() || !gains_circuit(before, after)) continue;
     for (const config::Tenure& tenure : all_tenures_of(held->second)) {
       if (tenure.targets.empty() || tenure.tenant == after.tenant_or_name()) continue;
       const std::string why = fmt::format(

@@ -158,15 +158,11 @@ std::set<std::string> TargetUsers::find_heirs(std::span<const CustomerEdit> edit
 }
 
 std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits,
-                                                           bool returns) const {
-  std::set<std::string_view> created;
-  for (const CustomerEdit& edit : edits) {
-    if (!returns && !edit.before && edit.after) created.insert(edit.after->name);
-  }
+                                                           const std::set<std::string>& renewed) const {
   for (auto& [target, edited] : edited_users(edits)) {
     const auto former = users_.find(target);
     if (former == users_.end()) continue;
-    for (auto& [name, user] : edited.joining) user.is_new = created.contains(name);
+    for (auto& [name, user] : edited.joining) user.is_new = renewed.contains(name);
     if (auto conflict = find_conflict(edits, target, edited.joining, former->second, "was used"))
       return conflict;
   }

@@ -49,8 +49,9 @@ class TargetUsers {
   [[nodiscard]] std::set<std::string> find_heirs(std::span<const CustomerEdit> edits) const;
 
   // The same as check(), for an index of former users, who count only against customers that take a target.
-  [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits,
-                                                              bool returns) const;
+  // A former user with one of the `renewed` names is another customer than the one that has it now.
+  [[nodiscard]] std::optional<TargetConflict> check_as_former(
+      std::span<const CustomerEdit> edits, const std::set<std::string>& renewed = {}) const;
 
  private:
   std::map<config::ExtendedCommunity, Users> users_;

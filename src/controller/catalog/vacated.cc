@@ -235,11 +235,11 @@ void Vacated::review_heirs() {
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
     if (const auto problem = internet.check(edits.front(), /*returns=*/true)) return problem->message;
-    auto conflict = former.check_as_former(edits, /*returns=*/true);
+    auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
     if (conflict && heir.id > cell_.era.last_earlier_id &&
         returns_at_once(heir.config(), heir.stored->revision))
-      conflict = former_users(heir.stored->revision).check_as_former(edits, /*returns=*/true);
+      conflict = former_users(heir.stored->revision).check_as_former(edits);
     if (conflict) return conflict->problem.message;
     return heir.id <= cell_.era.last_earlier_id ? "" : doubt_about_label(heir);
   };
