@@ -5,7 +5,7 @@ Bug LC5. Open. Effect: security.
 **Found by** an independent test of customers' life cycles, LC5.
 
 **How it showed.** An apply gave a customer another `tenant` and circuit. The former tenant's token read the new tenant's routes.
-That is [now refused](bug-customer-passes-to-another-tenant.md) if the route targets change too, but not for a customer whose targets stay or that has none.
+That is [now refused](bug-customer-passes-to-another-tenant.md) in one apply, but not if the circuit is changed first and the tenant next.
 
 **Cause.** `Tokens::allows` goes by the customer's id, which a change of tenant keeps.
 

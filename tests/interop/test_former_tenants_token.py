@@ -5,7 +5,7 @@ from loopback_site import Site
 
 
 @pytest.mark.known_bug("LC5", "the former tenant reads")
-@pytest.mark.parametrize("is_deleted", [False, True], ids=["one_apply", "control_deleted_first"])
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["two_applies", "control_deleted_first"])
 def test_it_does_not_read_the_new_tenant(tmp_path, is_deleted):
     with Site(tmp_path, hosts=2, io_nodes=2) as site:
         token = tmp_path / "bank.yaml"
@@ -14,6 +14,8 @@ def test_it_does_not_read_the_new_tenant(tmp_path, is_deleted):
         site.perch("get", "customer", "slot", context=token)
         if is_deleted:
             site.perch("delete", "customer", "slot")
+        else:
+            site.apply({"customers": [site.customer("slot", 8, tenant="bank")]}, "--wait")
         site.apply({"customers": [site.customer("slot", 8, tenant="zenith")]}, "--wait")
         is_refused = site.run("get", "customer", "slot", context=token).returncode != 0
         assert is_refused, "the former tenant reads the new one's customer"
