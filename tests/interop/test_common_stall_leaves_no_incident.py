@@ -33,3 +33,16 @@ def test_so_does_one_from_which_only_one_of_them_returns(world, returns):
     site.processes[seated[returns]].signal(signal.SIGCONT)
     time.sleep(6)
     assert any(row.get("outage_s", 0) > 5 for row in effects_on(site, "acme")), "no outage is on record"
+
+
+@pytest.mark.known_bug("VF4", "the outage on record is too short")
+@pytest.mark.parametrize("seats", ["shadow owner gate", "owner gate"], ids=["shadow_too", "control_shadow_runs"])
+def test_a_stall_from_which_only_the_owner_returns_is_on_record_in_full(world, seats):
+    _, site, _ = start_acme(world, hosts=4, io_nodes=4)
+    seated = site.customer("acme")
+    for seat in seats.split():
+        site.processes[seated[seat]].signal(signal.SIGSTOP)
+    time.sleep(4)
+    site.processes[seated["owner"]].signal(signal.SIGCONT)
+    time.sleep(6)
+    assert sum(row.get("outage_s", 0) for row in effects_on(site, "acme")) > 3, "the outage on record is too short"
