@@ -12,8 +12,9 @@ pytestmark = pytest.mark.long
 COMMAND = "touch upgrade-{node}; until test -e reboot-{node}; do sleep .05; done"
 
 
-@pytest.mark.parametrize("restarts_first", [True, False], ids=["restart_then_reboot", "control_reboot_only"])
-def test_one_controller_is_off_at_a_time(world, restarts_first):
+@pytest.mark.parametrize("restarts_first, lingers_s, shutdown_s", [(True, 8, 2), (True, 0, 7), (False, 8, 2)],
+                         ids=["restart_then_reboot", "exit_right_after_the_restart", "control_reboot_only"])
+def test_one_controller_is_off_at_a_time(world, restarts_first, lingers_s, shutdown_s):
     _, site, _ = start_acme(world, controllers=3)
     off, counts = set(), []
 
@@ -25,9 +26,9 @@ def test_one_controller_is_off_at_a_time(world, restarts_first):
         if restarts_first:
             stop(site, name)
             site.start(name)
-        time.sleep(8)
+        time.sleep(lingers_s)
         (world.folder / f"reboot-{name}").touch()
-        time.sleep(2)  # until the shutdown reaches perchd
+        time.sleep(shutdown_s)  # until the shutdown reaches perchd
         stop(site, name)
         off.add(name)
         counts.append(len(off))

@@ -292,9 +292,7 @@ class SitePatch {
       }
       run_commands(to_run, before);
     }
-    for (const std::string& node : nodes) {
-      if (drainable(site_, {node}).empty()) wait_for_pending_reboot(node);
-    }
+    if (drainable(site_, nodes) != nodes) wait_for_pending_reboots(nodes);
     for (const std::string& node : nodes) wait_for_return(node);
     claim_.renew();
     // The leader knows whose each drain is by now, and ends only the patch's.
@@ -396,14 +394,12 @@ class SitePatch {
     return broken;
   }
 
-  // A controller that is back when its command ends may have been restarted by an upgrade of its packages,
+  // A controller that is back soon after its command may have been restarted by an upgrade of its packages,
   // with the reboot yet to come. Were the next one taken meanwhile, the site would lose its majority.
-  void wait_for_pending_reboot(const std::string& name) {
+  void wait_for_pending_reboots(const Names& nodes) {
     Progress progress(to_seconds(kRebootTakesHold), tally_.stopwatch);
     progress.wait([&] {
-      const Json node = client_.get(node_path(name));
-      if (!is_up(node) || node.at("incarnation") == entry(name).incarnation) return true;
-      watch(progress, "seeing whether " + name + " stays up");
+      watch(progress, "allowing for a reboot of " + listed(nodes));
       return false;
     });
   }
