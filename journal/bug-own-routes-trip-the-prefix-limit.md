@@ -1,6 +1,6 @@
 # A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow
 
-Bug RT8. Fixed. Effect: routing.
+Bug RT8. Open. Effect: routing.
 
 **Found by** an independent test of routing, RT8.
 
@@ -10,8 +10,17 @@ Bug RT8. Fixed. Effect: routing.
 
 **What was considered.** To discard looped routes would hide them from `perch show routes`, and a change of `allowas_in` would need the router. A saved tally for each peer would not be handed over by 0.2.0.
 
-**Fix.** Looped routes do not count toward `max_prefix`. Their number is not saved: each copy of a table counts them as it is built. They still count toward the customer's `limits`, as they take memory.
+**What was tried, and undone.** Looped routes were left out of the count for `max_prefix`, by a tally that each copy of a table made as it was built. They still counted toward the customer's `limits`.
+That passed this bug's test. But an independent test of the routing fixes found that it caused three bugs, which are worse than this one:
 
-**Test.** `MaxPrefixCountsNoRouteThatHasLooped` in `tests/bgp/routes_test.cc`, and `tests/interop/test_own_routes_trip_the_prefix_limit.py`.
+| bug | how it showed | cause |
+| --- | --- | --- |
+| VE1 | A router with `max_prefix: 100` sent 5,000 looped routes. Once `allowas_in` was set, all were accepted and passed on, and its session stayed up. | The limit was checked before the routes were imported again, and not when their verdict changed. |
+| VE2 | Such a router leaked 9,000 looped routes, with `limits.routes` at 10,000. Another router then announced 2,000 good ones, and it was that one's session that was closed. | Looped routes had no bound of their own, and `limits` closes the session that sent the last UPDATE. |
+| VE3 | FRR echoed 330 routes, with `max_prefix: 100`. The way back to 0.2.0 reset its session and held it down. | 0.2.0 counts the looped routes that it is handed. |
 
-**Cost.** Only the customer's `limits` now bound a router's looped routes. If a higher `allowas_in` admits more of them than the limit, the session ends only with the router's next message.
+So another attempt needs a bound on each router's looped routes, a check whenever a verdict changes, and a way back.
+
+**Until it is fixed.** Have the router send no route with the site's AS in its path; on FRR, `neighbor ... solo`. Or allow for the whole VPN in its `max_prefix`.
+
+**Test.** `tests/interop/test_own_routes_trip_the_prefix_limit.py`. `tests/interop/test_looped_routes_meet_the_prefix_limit.py` has the cases of VE1 and VE2.

@@ -108,7 +108,6 @@ class Peer {
   void answer_for_excess(PeerContext& context);     // stops, unless a PE is shed in its place
   void ask_for_routes_again(PeerContext& context);  // if it is established
   [[nodiscard]] uint32_t received_routes(const routing::Table& table) const;  // stale ones included
-  [[nodiscard]] uint32_t limited_routes(const routing::Table& table) const;   // that count for `max_prefix`
 
   // peer_output.cc
   void start_export_if_allowed(PeerContext& context);

@@ -228,10 +228,10 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
       const size_t limit = config_.prefix_limit();
       size_t taken = 0;
       do {
-        const size_t room = limit - std::min<size_t>(limit, limited_routes(table));
+        const size_t room = limit - std::min<size_t>(limit, received_routes(table));
         const auto part = rest.subspan(taken, std::min(room + 1, rest.size() - taken));
         taken += table.announce(id_, via, update.attributes, part, until - table.spent());
-      } while (taken < rest.size() && table.spent() < until && limited_routes(table) <= limit);
+      } while (taken < rest.size() && table.spent() < until && received_routes(table) <= limit);
       return taken;
     });
     refused_.remove(via.rd, prefixes);
@@ -300,10 +300,10 @@ void Peer::on_helper_event(PeerContext& context, RestartHelper::Event event) {
 // Stale routes count, but a router that has restarted may have changed its prefixes in good faith. So they go
 // before the session does.
 void Peer::enforce_max_prefix(PeerContext& context) {
-  if (!config_.limits_prefixes() || limited_routes(context.table) <= config_.prefix_limit()) return;
+  if (!config_.limits_prefixes() || received_routes(context.table) <= config_.prefix_limit()) return;
   helper_.stale.flush_stale(routes(context));
   context.eventful = true;
-  if (limited_routes(context.table) <= config_.prefix_limit()) return;
+  if (received_routes(context.table) <= config_.prefix_limit()) return;
   const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;
   stop(context, prefix_limit(session_.settings().families, config_.prefix_limit()),
        retry_s == 0 ? kNever : context.now + std::chrono::seconds(retry_s));
@@ -313,16 +313,11 @@ void Peer::enforce_max_prefix(PeerContext& context) {
 bool Peer::awaits_flush(const routing::Table& table) const {
   if (!config_.limits_prefixes()) return false;
   const uint32_t flushed = table.flushed_routes(id_);
-  return flushed != 0 && limited_routes(table) + flushed >= config_.prefix_limit();
+  return flushed != 0 && received_routes(table) + flushed >= config_.prefix_limit();
 }
 
 uint32_t Peer::received_routes(const routing::Table& table) const {
   return table.counts(id_, Family::ipv4).received + table.counts(id_, Family::ipv6).received;
-}
-
-// Some routers send back every route that they are sent, and how many those are is not up to them.
-uint32_t Peer::limited_routes(const routing::Table& table) const {
-  return received_routes(table) - table.looped_routes(id_);
 }
 
 uint32_t Peer::fresh_routes(const routing::Table& table) const {

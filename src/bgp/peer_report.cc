@@ -82,7 +82,7 @@ json Peer::describe(Time now, const routing::Table& table) const {
   if (advertised_rd() != configured_rd()) row["replacement_rd"] = config::to_string(advertised_rd());
   if (helper_.stale.deadline() != kNever) row["stale_timer_s"] = to_seconds(helper_.stale.deadline() - now);
   if (const auto max_prefix = config_.neighbour().max_prefix) {
-    row["max_prefix"] = describe_max_prefix(*max_prefix, limited_routes(table));
+    row["max_prefix"] = describe_max_prefix(*max_prefix, received_routes(table));
   }
   return row;
 }

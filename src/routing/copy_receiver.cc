@@ -349,18 +349,17 @@ class TableReceiver::Stream {
     if (order.next() != Prefix{})
       order.on_change(paths(), prefix, paths().offer_of(old), paths().offer_of(entry));
     if (has_only_changes()) [[unlikely]] {
-      count_entry(entry, prefix.family(), +1);
-      count_entry(old, prefix.family(), -1);
+      count_entry(entry, +1);
+      count_entry(old, -1);
     }
     tallies_.add(paths(), old, prefix.family(), -1);
     paths().release(old);
   }
 
   // A whole copy is counted at its end instead, by its tallies.
-  void count_entry(Entry entry, Family family, int sign) {
+  void count_entry(Entry entry, int sign) {
     paths().for_each_path(entry, [&](PathId path) {
       count_paths(paths().source_of(path), sign, paths()[path].verdict.accepted() ? sign : 0);
-      table_->looped.count(paths(), path, family, sign);
     });
   }
 
@@ -443,7 +442,6 @@ class TableReceiver::Stream {
       ByFamily<Inbound>& in = counted.emplace_back(peer.in);
       for (const Family family : kFamilies) in[family].current = in[family].stale = in[family].flushed = {};
     }
-    table_->looped = tallies_.looped();
     const auto& tallies = tallies_.by_source();
     for (uint32_t id = 0; id < tallies.size(); ++id) {
       if (tallies[id] == ByFamily<Tally>()) continue;

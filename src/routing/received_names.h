@@ -7,7 +7,6 @@
 // name holds all that a route needs, and some references in advance. Its uses are booked when those run out,
 // or when it is forgotten, which happens in order.
 
-#include "routing/looped_routes.h"
 #include "routing/paths.h"
 #include "routing/peer.h"
 
@@ -22,16 +21,13 @@ class Tallies {
       Tally& tally = by_source_[raw(path.source)][family];
       tally.received += routes;
       tally.accepted += path.verdict.accepted() ? routes : 0;
-      looped_.count(paths, id, family, routes);
     });
   }
 
   [[nodiscard]] const std::vector<ByFamily<Tally>>& by_source() const { return by_source_; }
-  [[nodiscard]] const LoopedRoutes& looped() const { return looped_; }
 
  private:
   std::vector<ByFamily<Tally>> by_source_;
-  LoopedRoutes looped_;
 };
 
 template <class Id>

@@ -138,7 +138,6 @@ void RouteWriter::count(PathId id, Family family, int sign) {
   const int accepted = path.verdict.accepted() ? sign : 0;
   tally.accepted += accepted;
   table_.routes += sign;
-  table_.looped.count(table_.paths, id, family, sign);
   table_.count_next_hop(source.via, sign, accepted);
 }
 

@@ -6,7 +6,6 @@
 #include "routing/copy_progress.h"
 #include "routing/feeds.h"
 #include "routing/ledger.h"
-#include "routing/looped_routes.h"
 #include "routing/render_cache.h"
 #include "routing/table.h"
 
@@ -23,7 +22,6 @@ struct TableState : Ledger {
   uint64_t backlogs = 0;            // the sum of their backlogs' sizes, and of their early prefixes
   uint64_t pinned_by_backlogs = 0;  // the most that their paths can take
   RemotePes remote_pes;
-  LoopedRoutes looped;
 
   Cost spent = 0;                        // by this copy, so only differences may affect behaviour
   OriginValidator* validator = nullptr;  // while it is lent

@@ -142,13 +142,6 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
-uint32_t Table::looped_routes(PeerId id) const {
-  uint32_t routes = 0;
-  for (const Family family : kFamilies)
-    routes += state_->looped.of(id, family, state_->peer(id).in[family].flush_below);
-  return routes;
-}
-
 bool Table::outvote_stale(PeerId peer) { return state_->border_pair.outvote_stale(peer); }
 
 Time Table::review_borders(Time now, std::array<PeerId, 2> peers) {

@@ -69,7 +69,6 @@ class Table {
   [[nodiscard]] bool has_peer(PeerId peer) const;
   [[nodiscard]] PeerCounts counts(PeerId peer, Family family) const;
   [[nodiscard]] uint32_t flushed_routes(PeerId peer) const;  // that work() has yet to remove
-  [[nodiscard]] uint32_t looped_routes(PeerId peer) const;   // of those that count as received
 
   // Names the two peers that pass on the same routes (border_pair.h), or kNoPeer for one that is missing.
   // Call it before each slice of their routes, when one has lost its session, and by the time that it

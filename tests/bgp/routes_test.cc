@@ -377,27 +377,6 @@ TEST(Limits, MaxPrefixWarnsThenTearsDownThenRetries) {
   EXPECT_TRUE(sim.ce(0).established);
 }
 
-TEST(Limits, MaxPrefixCountsNoRouteThatHasLooped) {
-  Sim sim;
-  sim.neighbour(0).max_prefix = {.limit = 10, .retry_s = 1};
-  sim.start();
-  for (int session = 1; session <= 2; ++session) {
-    sim.ce(0).announce(many_prefixes(300, 1000 * session), via_ases({65001, 64500, 65002}));
-    sim.settle();
-    EXPECT_EQ(sim.peer(sim.ce(0))["received"], 300);
-    EXPECT_EQ(sim.peer(sim.ce(0))["max_prefix"]["state"], "ok");
-    sim.move();
-    sim.ce(0).announce(many_prefixes(10), via_ases({65001}));
-    sim.settle();
-    ASSERT_TRUE(sim.ce(0).established);
-    sim.ce(0).announce(many_prefixes(1, 1000 * session), via_ases({65001}));
-    sim.settle();
-    EXPECT_EQ(sim.ce(0).notifications.size(), session);
-    sim.run_for(10s);
-    ASSERT_TRUE(sim.ce(0).established);
-  }
-}
-
 TEST(Limits, MaxPrefixWithNoRetryWaitsForThatNeighboursConfig) {
   Sim sim;
   sim.neighbour(0).max_prefix = {.limit = 1, .retry_s = 0};
