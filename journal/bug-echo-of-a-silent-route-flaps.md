@@ -11,6 +11,7 @@ Bug VB2. Fixed. Effect: routing.
 **Fix.** A silent router's route gets GRACEFUL_SHUTDOWN, which exists to carry a local preference of 0 across such a boundary (RFC 8326). The echo then has 0 too, and loses by its longer path.
 
 **What it does not cover.** A router or policy that removes the community. And [an echo at the silent router's own PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) still wins.
+[An echo from before the router fell silent](bug-old-echo-beats-a-silent-route.md) wins for a moment.
 
 **Test.** `HasARouteThatBeatsItsOwnEchoAtAnotherPe` in `tests/bgp/bfd_in_restart_test.cc`, and `tests/interop/test_echo_of_a_silent_route_flaps.py`.
 
