@@ -260,7 +260,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
 | KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
-| LC1, LC2, LC3, VF1, VF5 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
+| LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
@@ -270,7 +270,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
 | VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | fixed |
-| VF2 | [A customer that gets another party's circuit before its new `tenant` still takes the former tenant's packets](bug-sale-with-the-tenant-last.md) | open |
+| VF2, VG4 | [A customer that passes to another tenant in several applies can still leak packets and routes](bug-sale-with-the-tenant-last.md) | open |
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
@@ -704,7 +704,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RT4 | [A router found dead kept its traffic if the backup was at another PE](bug-silent-router-beats-a-far-backup.md) | fixed |
 | RT5 | [A next hop that can send but not receive keeps its traffic](bug-deaf-next-hop-stays-alive.md) | fixed |
 | RT6 | [A revision's export rules are applied to routes imported under the last one](bug-half-applied-revision.md) | fixed |
-| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | fixed |
+| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | open |
 | RT9 | [Any walk of a table dropped the packets that it passed on between PEs](bug-walk-stops-transit.md) | fixed |
 | RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | fixed |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
@@ -733,6 +733,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | VB1 | [Two applies in quick succession can briefly send routes that each revision forbids](bug-two-revisions-leak-routes.md) | fixed |
 | VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](bug-echo-of-a-silent-route-flaps.md) | fixed |
 | VB2b | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) | open |
+| VE4 | [A silent router's route is withdrawn for a moment if a neighbour with `allowas_in` has echoed it at another PE](bug-old-echo-beats-a-silent-route.md) | open |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
@@ -892,6 +893,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
 | VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](bug-claim-outlives-the-way-back.md) | open |
 | VC2 | [A host that goes back to a slow RPKI cache raises no alert](bug-slow-cache-raises-no-alert.md) | fixed |
+| VF4 | [If gate, owner and shadow stall and only the owner returns, the outage on record is too short](bug-stall-of-three-is-recorded-as-short.md) | open |
 | WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | fixed |
 | WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | fixed |
 | WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | fixed |
@@ -946,6 +948,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
 | G619 | [A border whose copy took over 20 s was copied again for ever, so its host could not be drained](bug-slow-copy-of-a-border-never-ends.md) | fixed |
 | G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | open |
+| G622 | [Behind a switch that floods unicast, a gate's third move in quick succession can duplicate a packet](bug-quick-moves-duplicate-flooded-frames.md) | open |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
@@ -984,6 +987,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | U16 | [`patch --resume --only io` gives up its claim while a controller's restart is due](bug-resumed-patch-leaves-out-a-controller.md) | fixed |
 | U18 | [A resumed patch ran its command beside the earlier one, and two controllers went down together](bug-resume-beside-a-running-command.md) | fixed |
 | VC1, VC3 | [A patch that changes no build is taken for the way back to 0.2.0, and resets sessions](bug-patch-of-a-mixed-site-is-taken-for-the-way-back.md) | fixed |
+| VF3 | [A command that exits right after restarting `perchd`, with a reboot to come, makes a patch take controllers down together](bug-command-exits-right-after-a-restart.md) | fixed |
 | XB2 | [A change of a neighbour's config stopped a patch](bug-config-change-stops-a-patch.md) | fixed |
 | XB3 | [The last release's `perch` could not resume a newer one's patch](bug-earlier-perch-cannot-resume.md) | fixed |
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
@@ -1090,7 +1094,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN68 | [A growing border takes its host past `memory_mb`](bug-border-outgrows-its-host.md) | open |
 | KN103 | [A change was refused because the only controller was slow to shake hands](bug-slow-handshake-refuses-a-change.md) | fixed |
 | KN119 | [A drain during a reflector's reboot delays packets by 0.4 s](bug-reflector-reboot-delays-packets.md) | open |
-| KN121, KN59 | [A plain drain of a full site can lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
+| KN121, KN59 | [A plain drain of a full site can stall, lose packets, or delay a route for over a second](bug-full-site-fails-a-drain.md) | open |
 | KN124 | [A patch overloads the gates that remain, and light customers lose packets too](bug-patch-overloads-the-other-gates.md) | open |
 | KN125 | [At an overloaded gate, light customers lose packets and wait 0.75 s](bug-light-customers-wait-at-overloaded-gates.md) | open |
 | KN126 | [A gate that falls silent can cost its customers over 100 ms of packets](bug-silent-gate-costs-over-100-ms.md) | open |

@@ -1,4 +1,4 @@
-# A plain drain of a full site can lose packets, or delay a route for over a second
+# A plain drain of a full site can stall, lose packets, or delay a route for over a second
 
 Bug KN121, KN59. Open. Effect: overload.
 
@@ -13,6 +13,16 @@ With borders and seed 614202 it lost none, but a route took 1.26 s, against 1, a
 
 **Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k 'full-site and not plain'`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.
 
-With borders it is worse than in 0.2.0, for a cause that is not traced. 9a66ff08 and a7799d1f were run alternately, three times each, on 32 cores.
-The release failed `full-site` each time, but drained in 10 to 31 s. With a7799d1f two customers were still unmoved when the runs were cut off, after 79 to 86 s, and a route took up to 23 s.
-In `drain-150` hosts used 29% more CPU, and the worst route delay rose from 0.42 to 0.45 s to 0.60 to 1.22 s, which failed one run.
+For a while it was much worse than in 0.2.0, by [G618](bug-holds-walk-the-whole-table.md) and [G619](bug-slow-copy-of-a-border-never-ends.md).
+After their fixes 9a66ff08 and 1c361c45 were run alternately with borders, on 32 cores that ran nothing else. Every run of `full-site` failed, and said that the machine was too busy. No session was reset.
+
+| three fresh seeds each | 9a66ff08 | 1c361c45 |
+| --- | --- | --- |
+| `full-site`: the drain, s | 31.9, 11.1, 34.5 | 14.9, 21.6, and unfinished after 92 |
+| its worst route delay, s | 1.9, 2.5, 3.2 | 1.4, 2.3, 2.2 |
+| its packets lost | 0, 0, 878,548 | 0 |
+| `drain-150`, which passed each time: the drain, s | 3.8, 3.8, 2.2 | 3.3, 2.5, 4.3 |
+| its worst route delay, ms | 382, 530, 413 | 536, 426, 434 |
+| its hosts' CPU, s | 171, 173, 168 | 189, 177, 184 |
+
+The unfinished drain, with seed 129939, had one customer to go after four failed moves. Its logs were not kept. It may be [G621](bug-endless-work-holds-up-a-drain.md), as a border that has been copied must catch up with its owner.

@@ -111,6 +111,32 @@ TEST_F(SoldCustomer, GetsANewCircuitOnlyOnceItsFormerTenantHasNoRouteToIt) {
               HasSubstr("delete the customer first"));
 }
 
+TEST_F(SoldCustomer, IsNotOneWhoseLatestChangeIsUndone) {
+  const Json revision = apply({with_second_circuit(slot("bank", "64500:7", 5001))}).body.at("revision");
+  const Json id = customer("slot")["id"];
+  ASSERT_EQ(apply({slot("group", "64500:8", 5001)}).status, 200);
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+  EXPECT_EQ(customer("slot")["id"], id);
+}
+
+TEST_F(SoldCustomer, IsNotOneWhoseCircuitIsEnabledAgainAfterAMerger) {
+  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001))}).status, 200);
+  for (const bool shutdown : {false, true, false})
+    EXPECT_EQ(apply({with_second_circuit(slot("group", "64500:8", 5001), shutdown)}).status, 200);
+}
+
+TEST_F(SoldCustomer, IsMadeAnewByARestoreThatBringsTheNewCircuit) {
+  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001))}).status, 200);
+  ASSERT_EQ(apply({with_second_circuit(slot("zenith", "64500:7", 5001))}).status, 200);
+  const Json backup = get("/v1/backup");
+  ASSERT_EQ(apply({slot("bank", "64500:8", 5001)}).status, 200);
+  run_for(125s);
+  ASSERT_EQ(apply({slot("zenith", "64500:7", 5001)}).status, 200);
+  const Json id = customer("slot")["id"];
+  ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
+  EXPECT_NE(customer("slot")["id"], id);
+}
+
 TEST_F(SoldCustomer, CannotTakeItsTenantLast) {
   const KnownBug bug("VF2", "the sale is accepted");
   const bool is_accepted = apply({slot("bank", "64500:8", 5002)}).status == 200 &&

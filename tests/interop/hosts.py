@@ -98,7 +98,7 @@ class Ping:
         eventually(lambda: "\nrtt " in self._log.read_text())  # its last words, which may outlast its parent
         numbers = [number for text, _ in self._answers() if (number := int(text)) <= judged]
         lost, repeated = sorted(set(range(1, judged + 1)) - set(numbers)), len(numbers) - len(set(numbers))
-        assert (lost, repeated) == ([], 0), self._log
+        assert (lost, repeated) == ([], 0), f"{len(lost)} lost and {repeated} repeated in {self._log}"
         return judged
 
 

@@ -55,12 +55,6 @@ std::optional<Problem> inherit_identity(config::Identity& identity, const config
   return problem;
 }
 
-bool adds_vni(const config::Customer& before, const config::Customer& after) {
-  return std::ranges::any_of(after.circuits, [&](const config::Circuit& circuit) {
-    return std::ranges::count(before.circuits, circuit.vni, &config::Circuit::vni) == 0;
-  });
-}
-
 // Whether it speaks of anything that `revision` changed. A rollback and a restore speak of everything, and
 // a prune of every customer.
 bool overlaps(const Edit& edit, const RevisionRecord& revision) {
@@ -214,7 +208,7 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   }
   const Plan without_changes = plan;
   if (auto problem = find_changes(edit, {}, plan)) return *problem;
-  const auto heirs = edit.replaces ? find_heirs(plan) : std::set<std::string>();
+  const auto heirs = edit.replaces ? find_heirs(edit, plan) : std::set<std::string>();
   if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
@@ -478,8 +472,9 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
   if (const auto conflict = vacated_.former_users().check_as_former(takers, deleted))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
-  if (auto rejection = check_tenants(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
+    if (const auto problem = check_tenant(edit, change))
+      return Rejection{change.locate(*problem), Rejection::Kind::conflict};
     if (const auto problem =
             change.before ? std::nullopt : vacated_.check_label(change.record->config, returns))
       return Rejection{change.locate(*problem), Rejection::Kind::conflict};

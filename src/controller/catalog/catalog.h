@@ -105,8 +105,9 @@ class Catalog {
   };
   [[nodiscard]] std::vector<Giver> givers_in(const Plan& plan) const;  // all that may give something up
   [[nodiscard]] InternetHolds internet_given_up_in(const Plan& plan) const;
-  [[nodiscard]] std::set<std::string> find_heirs(const Plan& plan) const;
-  [[nodiscard]] std::optional<Rejection> check_tenants(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::set<std::string> find_heirs(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] static bool adds_vni(const config::Customer& before, const config::Customer& after);
+  [[nodiscard]] std::optional<config::Problem> check_tenant(const Edit& edit, const Change& change) const;
   [[nodiscard]] std::optional<Rejection> check_internet_is_free(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_new_internet_targets(const Plan& plan) const;
   // catalog_shared.cc

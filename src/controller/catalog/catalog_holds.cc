@@ -29,6 +29,12 @@ bool passes_to_a_stranger(const config::Customer& before, const config::Customer
 
 }  // namespace
 
+bool Catalog::adds_vni(const config::Customer& before, const config::Customer& after) {
+  return std::ranges::any_of(after.circuits, [&](const config::Circuit& circuit) {
+    return std::ranges::count(before.circuits, circuit.vni, &config::Circuit::vni) == 0;
+  });
+}
+
 std::vector<Catalog::Giver> Catalog::givers_in(const Plan& plan) const {
   std::map<CustomerId, const config::Customer*> next;
   if (plan.changes_site) {
@@ -53,39 +59,38 @@ InternetHolds Catalog::internet_given_up_in(const Plan& plan) const {
   return holds;
 }
 
-std::set<std::string> Catalog::find_heirs(const Plan& plan) const {
+std::set<std::string> Catalog::find_heirs(const Edit& edit, const Plan& plan) const {
   const std::vector<CustomerEdit> edits = plan.customer_edits();
   std::set<std::string> heirs = target_users_.find_heirs(edits);
   const InternetHolds leaving = internet_given_up_in(plan);
-  for (const CustomerEdit& edit : edits) {
-    if (edit.before == nullptr || edit.after == nullptr) continue;
-    if (leaving.check(edit, /*returns=*/true) || passes_to_a_stranger(*edit.before, *edit.after))
-      heirs.insert(edit.after->name);
+  for (const CustomerEdit& each : edits) {
+    if (each.before != nullptr && each.after != nullptr && leaving.check(each, /*returns=*/true))
+      heirs.insert(each.after->name);
+  }
+  for (const Change& change : plan.changes) {
+    if (check_tenant(edit, change)) heirs.insert(change.record->config.name);
   }
   return heirs;
 }
 
-std::optional<Rejection> Catalog::check_tenants(const Edit& edit, const Plan& plan) const {
-  for (const Change& change : plan.changes) {
-    if (change.before == nullptr) continue;
-    const config::Customer& before = change.before->config();
-    const config::Customer& after = change.record->config;
-    if (passes_to_a_stranger(before, after)) {
-      return Rejection{
-          change.locate({"tenant",
-                         "cannot change while a circuit comes and another, or a route target, goes, "
-                         "as each tenant could get the other's packets; delete the customer first"}),
-          Rejection::Kind::conflict};
-    }
-    // The same in two applies. The latest revision can always be undone.
-    const auto held = vacated_.records().find(change.id);
-    if (edit.replaces || held == vacated_.records().end() || !gains_circuit(before, after)) continue;
-    for (const config::Tenure& tenure : all_tenures_of(held->second)) {
-      if (tenure.targets.empty() || tenure.tenant == after.tenant_or_name()) continue;
-      const std::string why = fmt::format(
-          "a new circuit could get the packets of tenant {}, whose VPN it has left", tenure.tenant);
-      return Rejection{while_routes_may_live(change.locate({"circuits", why})), Rejection::Kind::conflict};
-    }
+std::optional<config::Problem> Catalog::check_tenant(const Edit& edit, const Change& change) const {
+  // Undoing the latest revision brings back what ran a moment ago.
+  if (change.before == nullptr || (edit.is_rollback && edit.replaces)) return std::nullopt;
+  const config::Customer& before = change.before->config();
+  const config::Customer& after = change.record->config;
+  if (passes_to_a_stranger(before, after)) {
+    return config::Problem{"tenant",
+                           "cannot change while a circuit comes and another, or a route target, goes, "
+                           "as each tenant could get the other's packets; delete the customer first"};
+  }
+  // The same in two applies. A circuit that it has may always be enabled.
+  const auto held = vacated_.records().find(change.id);
+  if (held == vacated_.records().end() || !adds_vni(before, after)) return std::nullopt;
+  for (const config::Tenure& tenure : all_tenures_of(held->second)) {
+    if (tenure.targets.empty() || tenure.tenant == after.tenant_or_name()) continue;
+    return while_routes_may_live(
+        {"circuits", fmt::format("a new circuit could get the packets of tenant {}, whose VPN it has left",
+                                 tenure.tenant)});
   }
   return std::nullopt;
 }
