@@ -816,6 +816,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G452 | [A switch that lost probes for every I/O node left its customers unprotected](bug-shared-loss-unprotects-everybody.md) | fixed |
 | G550 | [A session that border B restarts by itself is shown as timed out](bug-renewed-session-is-blamed-on-the-path.md) | fixed |
 | G616 | [A customer whose owner is cut off from its gate is shown with all its sessions established](bug-down-customer-shows-its-sessions.md) | fixed |
+| G623 | [A controller could crash as it stopped](bug-store-frees-its-alarm-too-soon.md) | fixed |
 | GD20 | [`perch trace` said that a packet from the Internet is forwarded to a private address](bug-trace-from-the-internet.md) | fixed |
 | GD22 | [`perch apply -m "neues Büro"` was refused as too long](bug-comment-beyond-ascii.md) | fixed |
 | GT7, PB7 | [After its uplink device is made again, an I/O node forwards on its one thread, while `perch nodes` says `tc` and the site is healthy](bug-uplink-made-again.md) | fixed |

@@ -150,6 +150,7 @@ EtcdStore::EtcdStore(EtcdCluster cluster, runtime::EventLoop& loop, Permit may_u
 }
 
 EtcdStore::~EtcdStore() {
+  timer_->Cancel();
   for (const Member& member : members_) {
     if (member.probe) member.probe->context.TryCancel();
     if (member.late_probe) member.late_probe->context.TryCancel();

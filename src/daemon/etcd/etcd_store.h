@@ -98,8 +98,8 @@ class EtcdStore final : public controller::Store {
   Member* chosen_ = nullptr;
   uint64_t term_ = 0;  // Raft's
   std::list<std::shared_ptr<Request>> requests_;
+  std::unique_ptr<grpc::Alarm> timer_;  // outlives the queue: gRPC may still use one that is just going off
   Completions completions_;
-  std::unique_ptr<grpc::Alarm> timer_;
   Pulse pulse_{cluster_.prefix};
 };
 
