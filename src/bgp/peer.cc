@@ -1,24 +1,25 @@
 #include "bgp/peer.h"
 
+#include "base/retention.h"
+
 namespace perch::bgp {
 namespace {
 
 constexpr uint8_t kDirectTtl = 255;  // RFC 5082
 
-// A reflector that is back keeps our old routes until End-of-RIB, some of them for ever.
-constexpr Duration kLongestRefresh = 100s;
-// By this long after any such deadline, a peer that stayed away has dropped them by its own timers.
+// By this long after a deadline for End-of-RIB, a peer that stayed away has dropped our routes by its timers.
 constexpr Duration kPeersMargin = 20s;
+// A reflector that is back keeps our old routes until End-of-RIB, some of them for ever.
+constexpr Duration kLongestRefresh = retention::kPromise - kPeersMargin;
 
-// A reflector withdraws the routes of a sandbox 110 s after its crash at the latest.
-constexpr Duration kWithdrawnWithin = 112s;
+constexpr Duration kLateKeepalive = 2s;
+// So long after a sandbox's crash, a reflector has withdrawn its routes.
+constexpr Duration kWithdrawnWithin = retention::kWholeOffer + kLateKeepalive;
 // So it may be about to withdraw those of one that we never heard, and what is left of the promise is all
 // that we can wait for its next word.
 constexpr Duration kWaitForReflector = 5s;
-constexpr Duration kLateKeepalive = 2s;
 
-// By then a router must have dropped a route that has died, unless that leaves no time to send it a table.
-constexpr Duration kDeadRoutesGoAfter = 110s;
+// A router must drop a route that has died in time, unless that leaves less than this to send it a table.
 constexpr Duration kLeastTimeForATable = 3s;
 
 }  // namespace
@@ -142,7 +143,7 @@ void Peer::note_dead_routes(const PeerContext& context) {
   // One that we have sent them again will be sent their withdrawals.
   if (!context.has_missed_dead_routes && exporting_ && !context.table.is_sweeping(id_)) return;
   const Time due =
-      std::max(context.dead_routes_since + kDeadRoutesGoAfter, context.now + kLeastTimeForATable);
+      std::max(context.dead_routes_since + retention::kWholeOffer, context.now + kLeastTimeForATable);
   const Duration too_late_by = context.recovery.forced_end_of_rib(earlier_fault_) - due;
   if (too_late_by > 0s) earlier_fault_ = std::min(context.recovery.fault(), earlier_fault_) - too_late_by;
 }

@@ -1,6 +1,7 @@
 // From the table to a peer. Routes are taken from the table only as the peer's window opens, so a slow reader
 // costs a place in the table's log and no buffer.
 
+#include "base/retention.h"
 #include "bgp/monitor.h"
 #include "bgp/peer.h"
 #include "bgp/render.h"
@@ -15,9 +16,6 @@ constexpr size_t kPullCost = 8;
 constexpr size_t kBytesForAPrefix = 128;  // to send this much costs as much as one prefix
 
 constexpr size_t kUsualBytesOfAPrefix = 16;  // with its share of an UPDATE
-
-// For a forced End-of-RIB to get past what was queued before it.
-constexpr Duration kDeliveryTime = 5s;
 
 bool contains(std::span<const config::ExtendedCommunity> targets, config::ExtendedCommunity target) {
   return std::ranges::find(targets, target) != targets.end();
@@ -195,7 +193,7 @@ Time Peer::delivery_deadline(const Recovery& recovery) const {
   const Channel* channel = session_.established();
   if (channel == nullptr || !channel->graceful() || channel->sent().graceful_restart->forwarding.empty())
     return kNever;
-  return recovery.forced_end_of_rib(earlier_fault_) + kDeliveryTime;
+  return recovery.forced_end_of_rib(earlier_fault_) + retention::kDeliveryTime;
 }
 
 void Peer::Listener::on_route_refresh(AfiSafi kind) {

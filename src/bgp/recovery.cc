@@ -1,8 +1,13 @@
 #include "bgp/recovery.h"
 
+#include "base/retention.h"
+
 namespace perch::bgp {
 namespace {
 
+using retention::kEndOfRibAfter;
+using retention::kGiveUpAfter;
+using retention::kPromise;
 using std::chrono::seconds;
 
 // For how long a peer is asked to keep the routes of a sandbox that falls silent.
@@ -11,19 +16,14 @@ struct Retention {
   seconds longest_hold;
 };
 
-constexpr Duration kPromise = 120s;
-// The rest of the promise is for peers' timers to be late and for withdrawals to spread.
-constexpr Retention kWholeRetention{110s, 90s};
+constexpr Retention kWholeRetention{retention::kWholeOffer, 90s};
 // While the peer still holds a predecessor's routes. An OPEN cannot be amended, so the session keeps it.
-constexpr Retention kShortRetention{30s, 15s};
+constexpr Retention kShortRetention{retention::kShortOffer, 15s};
 static_assert(kShortRetention.total - kShortRetention.longest_hold == Recovery::kShortestRestartTime);
 
-constexpr Duration kEndOfRibAfter = kWholeRetention.total - kShortRetention.total;
-// Leaves time to send our own withdrawals before End-of-RIB is forced.
-constexpr Duration kGiveUpAfter = kEndOfRibAfter - 5s;
 // One peer that stays away holds back End-of-RIB, but not for long what the others have to say.
 constexpr Duration kWaitForMissingPeers = 5s;
-constexpr Duration kDatesAgreeWithin = 1s;
+constexpr Duration kGatesDatesAgreeWithin = 1s;
 
 }  // namespace
 
@@ -45,7 +45,7 @@ void Recovery::begin(Time now, std::optional<Duration> outage, std::optional<Tim
   Time fault = std::min(reported, this->fault());
   if (active() && last_heard) {
     // The gate's date for the first fault shows how much time the clock of this copy has missed.
-    const bool is_first = reported <= first_fault_ + kDatesAgreeWithin;
+    const bool is_first = reported <= first_fault_ + kGatesDatesAgreeWithin;
     fault = std::max(fault, is_first ? *last_heard - (first_fault_ - first_fault) : std::min(reported, now));
   }
   *this = {};

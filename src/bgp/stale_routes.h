@@ -3,6 +3,7 @@
 // Keeps a peer's routes while it has no session, and sees that they go in the end: as a helper (RFC 4724,
 // 4.2; RFC 8538, 4; RFC 9494, 4.2), and after a restart of our own.
 
+#include "base/retention.h"
 #include "bgp/channel.h"
 #include "routing/table.h"
 
@@ -35,7 +36,7 @@ class AdjRibInOf final : public AdjRibIn {
 
 // A reflector's routes are those of other sandboxes, which may have crashed when it did. So whatever times it
 // offers, they go within the promise's 120 s, with time left to withdraw them.
-inline constexpr Duration kLongestWithoutReflector = 115s;
+inline constexpr Duration kLongestWithoutReflector = retention::kLastWithdrawal;
 
 class StaleRoutes {
  public:

@@ -206,7 +206,7 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
 Time Peer::end_of_rib_deadline() const {
   if (end_of_rib_by_ == kNever || owes_end_of_rib_) return end_of_rib_by_;
   if (session_.established() != nullptr) return end_of_rib_by_ + kDeliveryTime;
-  return std::max(end_of_rib_by_, session_.changed_at()) + kRetention;
+  return std::max(end_of_rib_by_, session_.changed_at()) + kWholeOffer;
 }
 
 Time Peer::next_deadline(const Rib& rib) const {
@@ -238,8 +238,8 @@ bgp::Open Peer::offer(const PeerContext& context) const {
   } else {
     // The F bits are clear when the peer's old routes are overdue.
     const bool forwarding = context.now < end_of_rib_by_;
-    bgp::offer_restart(open, continues_predecessor(context) ? kReplacementsOffer : offer_of(context.id),
-                       restarted, forwarding);
+    bgp::offer_restart(open, continues_predecessor(context) ? kShortOffer : offer_of(context.id), restarted,
+                       forwarding);
   }
   return open;
 }

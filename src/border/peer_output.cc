@@ -47,7 +47,7 @@ void Peer::note_dead_routes(Time now, TableKey table, Time died_at) {
   const bgp::Channel* channel = session_.established();
   if (!is_client()) {
     if (channel != nullptr)
-      due_withdrawals_.add(now, table, std::max(died_at + kRetention, now + kDeliveryTime));
+      due_withdrawals_.add(now, table, std::max(died_at + kWholeOffer, now + kDeliveryTime));
     return;
   }
   if (channel != nullptr) forget_dead_routes(channel->last_heard());

@@ -3,14 +3,8 @@
 namespace perch::border {
 namespace {
 
-// Leaves time to send what has come before End-of-RIB is forced.
-constexpr Duration kGiveUpAfter = kEndOfRibAfter - kDeliveryTime;
-
-// A peer that stays away for so long has dropped our old routes by its own timers.
-constexpr Duration kOverAfter = 120s;
-
 // The leader dates a fault early by a few seconds, and each fault by another amount.
-constexpr Duration kDatesAgreeWithin = 5s;
+constexpr Duration kLeadersDatesAgreeWithin = 5s;
 
 }  // namespace
 
@@ -25,7 +19,7 @@ Restart::Restart(Time now, Time fault, const std::vector<bgp::KnownClient>* clie
     for (const Target target : client.exports) ++exporters_[target];
     // The routes of a client that was lost before that had been withdrawn.
     const Time lost_at = now - client.outage;
-    if (lost_at + patience + kDatesAgreeWithin > fault) fault_ = std::min(fault_, lost_at);
+    if (lost_at + patience + kLeadersDatesAgreeWithin > fault) fault_ = std::min(fault_, lost_at);
   }
 }
 
@@ -63,11 +57,12 @@ Time Restart::next_deadline() const {
   switch (stage_) {
     case Stage::clients_unknown:
     case Stage::awaiting_clients:
-      return fault_ + kGiveUpAfter;
+      return fault_ + retention::kGiveUpAfter;
     case Stage::awaiting_outside:
       return began_ + kEndOfRibAfter;
     case Stage::whole:
-      return began_ + kOverAfter;
+      // A peer that stays away for so long has dropped our old routes by its own timers.
+      return began_ + retention::kPromise;
     case Stage::over:
       break;
   }

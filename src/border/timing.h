@@ -10,34 +10,29 @@
 // Neither time can be short, so the two borders differ: A outlasts a slow replacement of a sandbox, and B a
 // blackout. See journal/borders-and-the-120-seconds.md.
 
+#include "base/retention.h"
 #include "bgp/membership.h"
 #include "config/borders.h"
 
 namespace perch::border {
 
-// Of the promise's 120 s. The rest is for peers' timers to be late and for withdrawals to spread.
-inline constexpr std::chrono::seconds kRetention = 110s;
+using retention::kDeliveryTime;
+using retention::kEndOfRibAfter;
+using retention::kShortOffer;
+using retention::kWholeOffer;
 
 // The hold time and the restart time together, toward peers outside the site.
 constexpr std::chrono::seconds offer_of(config::BorderId id) { return id == config::BorderId::a ? 40s : 85s; }
-constexpr Duration patience_of(config::BorderId id) { return kRetention - offer_of(id); }
+constexpr Duration patience_of(config::BorderId id) { return kWholeOffer - offer_of(id); }
 // Toward its other clients, to which no offer is added. The borders must agree on it, as a sandbox lets one
 // stand in for the other.
 inline constexpr Duration kPatienceInside = patience_of(config::BorderId::a);
 
-// What a replacement offers while the peer holds its predecessor's routes: its own loss would start the
-// peer's timers again.
-inline constexpr std::chrono::seconds kReplacementsOffer = 30s;
 inline constexpr std::chrono::seconds kLongestHold = bgp::kBordersLongestHold;
 
 // Clients keep the promise by their own timers and probes (bgp/peer.cc), whatever they are offered. A border
 // remembers for as long what a lost client imports, so that its return asks nothing of the backbone.
-inline constexpr std::chrono::seconds kOfferToClients = 120s;
-
-// A peer that is connected again keeps our old routes until End-of-RIB. That is forced so long after the
-// oldest of them can have died, and has kDeliveryTime to get past what was queued before it.
-inline constexpr Duration kEndOfRibAfter = kRetention - kReplacementsOffer;
-inline constexpr Duration kDeliveryTime = 5s;
+inline constexpr std::chrono::seconds kOfferToClients = retention::kPromise;
 
 // By then a client that lives has connected again, and the sibling has lost one that is dead.
 inline constexpr Duration kClientsReturnWithin = 5s;

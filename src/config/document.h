@@ -7,6 +7,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/result.h"
+#include "base/retention.h"
 #include "config/problem.h"
 #include "config/site.h"
 
@@ -23,7 +24,7 @@ struct IoNode {
 };
 
 // The longest that a peer keeps a route which no sandbox sends any more (docs/guarantees.md).
-inline constexpr std::chrono::seconds kStaleRouteLifetime{120};
+inline constexpr std::chrono::seconds kStaleRouteLifetime = retention::kPromise;
 
 // A router that has the route from a reflector may keep it as long again, if that reflector is lost.
 inline constexpr std::chrono::seconds kLongestHold = 2 * kStaleRouteLifetime + std::chrono::seconds{60};

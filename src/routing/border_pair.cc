@@ -1,5 +1,6 @@
 #include "routing/border_pair.h"
 
+#include "base/retention.h"
 #include "routing/route_writer.h"
 #include "routing/upkeep.h"
 
@@ -9,7 +10,7 @@ namespace {
 using std::chrono::seconds;
 
 // No border passes on a dead route for longer. So long is a peer taken to lag, and a replaced copy held back.
-constexpr seconds kLongestLag = 120s;
+constexpr seconds kLongestLag = retention::kPromise;
 // A copy that may as well be the newer one waits for no longer than it takes to find a session dead.
 constexpr seconds kLongestDoubt = 10s;
 constexpr seconds kWalkIntervalInARevisit = 1s;

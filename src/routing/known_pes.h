@@ -8,14 +8,14 @@
 #include "base/cost.h"
 #include "base/prefetch.h"
 #include "base/random.h"
-#include "base/time.h"
+#include "base/retention.h"
 
 namespace perch::routing {
 
 class KnownPes {
  public:
   // A PE that restarts, or has lost its reflectors, goes on forwarding by its last routes for this long.
-  static constexpr Duration kGraceAfterWithdrawal = 120s;
+  static constexpr Duration kGraceAfterWithdrawal = retention::kPromise;
 
   [[nodiscard]] bool contains(Time now, Ipv4Address address) const { return now < expiry_of(address); }
   [[nodiscard]] Time expiry_of(Ipv4Address address) const { return slots_[slot_of(address)].expiry; }

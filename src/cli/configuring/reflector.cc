@@ -6,6 +6,7 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
+#include "base/retention.h"
 #include "bgp/reflector_notes.h"
 #include "bgp/sandbox_mark.h"
 #include "bgp/tenant_mark.h"
@@ -20,7 +21,7 @@ namespace perch::cli {
 namespace {
 
 // The longest that a reflector may keep a dead sandbox's routes. Sandboxes themselves ask for less.
-constexpr int kStaleS = 120;
+constexpr auto kStaleS = retention::kPromise.count();
 
 // A reflector that restarts waits so long for a sandbox that is absent. The others keep its routes for 115 s.
 constexpr int kDeferralS = 60;
