@@ -1153,7 +1153,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G612 | [The audit convicted a gate for lacking a route that had been withdrawn](bug-audit-dates-a-withdrawal-late.md) | fixed |
 | G615 | [The audit convicts a drain that is blocked until a mended path has been measured again](bug-audit-convicts-a-drain-after-a-narrow-path.md) | open |
 | G620 | [The lab gave up on a drain whose last copy took over 30 s](bug-lab-takes-a-long-copy-for-a-stuck-drain.md) | fixed |
-| KN113 | [The lab excuses any loss while a reflector is cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | open |
+| KN113 | [The lab excused any loss while a reflector was cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |

@@ -9,14 +9,14 @@ The rules for unread changes in `lab/speakers` were judged by their entries. PR 
 | --- | --- | --- | --- |
 | lab, KN107 | A wrong exit for 11 s around a session that went unheard | **Removed if the session survives.** It stays if that ends, or the run does first. | PR97: an expired hold timer takes the routes |
 | lab, KN107, KN108 | A packet by a change that was unread, at a sandbox or a border | Kept. It needs proof from the TCP window, and counts as a delay. | PR22: a slow node may cost time. PR82 binds once a peer has seen the change. |
-| lab, KN107 | A packet that is aimed at a changing route is checked only for its customer | **Not granted, and not removed.** The lab has no expected exit for it. The audit's probes of changing routes check that. | PR101 |
+| lab, KN107 | A packet that is aimed at a changing route is checked only for its customer | **Removed** [later](bug-lab-excuses-too-much.md). It must take an exit that the change could lead to. | PR101 |
 | lab, KN108 | A border is silent behind a sandbox's closed window | Kept. A real end of the session still counts. | PR97: TCP may send nothing. PR133 |
 | lab, KN108 | Config changes wait 30 s for the peers' machine | Kept. It excuses nothing. | |
 | lab | Order is judged by flow in plain VXLAN | Kept. Flows take different paths. | PR59 |
 | lab, audit | A border's faults excuse the resets of its own sessions, by a customer's rules | Kept | PR111, PR79 |
-| lab, KN113 | A lost reflector excuses every loss and reset in its site. This is older than a1e777d. | **Removed,** but for its own sessions, and for losses in a fault of its link: [open](bug-lab-excuses-too-much.md) | PR110 grants six probes |
-| lab, KN113 | A lossy node excuses any loss or reset. Older too. | Not granted: [open](bug-lab-excuses-too-much.md) | PR72, PR93 |
-| lab | 64 late frames for each pause, summed over the run. Older too. | The sum hides large batches. A new test judges each: [LD9b](bug-late-batch-costs-packets.md). | PR5: one batch |
+| lab, KN113 | A lost reflector excuses every loss and reset in its site. This is older than a1e777d. | **Removed,** but for its own sessions, and for [what enters by its link](bug-lab-excuses-too-much.md) | PR110 grants six probes |
+| lab, KN113 | A lossy node excuses any loss or reset. Older too. | **Narrowed** [later](bug-lab-excuses-too-much.md) | PR72, PR93 |
+| lab | 64 late frames for each pause, summed over the run. Older too. | **Removed,** as the sum hid large batches: [LD9b](bug-late-batch-costs-packets.md). | PR5: one batch |
 | `nearly-full`, KN106 | 281 MB with borders | Kept, and now played by a long test. It adds 62.6 MB of room to a host, for a border's copy of 63. With seed 33094 it passes, and at 274 the drain is blocked for room and says so. Growth is [KN68](bug-border-outgrows-its-host.md). | PR71: 85% at most. PR64 |
 | audit, KN109 | Border B ends a session that had a short offer | **Narrowed** to a TCP reset. Any NOTIFICATION had passed too. | PR85, PR113 |
 | audit, KN109 | 400 ms more of loss at a gate's crash behind EVPN | **Removed.** The tour `tables` then had no such violation. It failed for one episode that was left out, on busy cores. | none; PR73 and PR76 ask for less |

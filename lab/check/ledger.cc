@@ -72,7 +72,7 @@ void Ledger::arrived(Time now, const Arrival& arrival) {
   if (arrival.size != entry.size || arrival.destination != entry.destination) {
     return recorder_.incident(Kind::corrupted, arrival.customer, now, evidence);
   }
-  if (arrival.exit == entry.exit || entry.apart) return deliver(now, entry, arrival);
+  if (arrival.exit == entry.exit) return deliver(now, entry, arrival);
   went_astray(now, entry, arrival);
 }
 
@@ -87,7 +87,7 @@ void Ledger::deliver(Time now, Entry& entry, const Arrival& arrival) {
 
 void Ledger::went_astray(Time now, Entry& entry, const Arrival& arrival) {
   const bool is_by_change = witness_.changes_lead_to(entry, arrival.exit);
-  if (is_by_change && witness_.overtaken(entry, std::min(now, entry.at + kPacketPatience))) {
+  if (is_by_change && (entry.apart || witness_.overtaken(entry, std::min(now, entry.at + kPacketPatience)))) {
     entry.apart = true;
     return deliver(now, entry, arrival);
   }

@@ -58,6 +58,7 @@ void Record::merge(const Record& other) {
   extend(skipped_changes, other.skipped_changes);
   extend(incidents, other.incidents);
   std::ranges::stable_sort(incidents, {}, &Incident::at);
+  for (const auto& [at, frames] : other.late_frames) late_frames[at] += frames;
   lab.merge(other.lab);
   load_time = std::max(load_time, other.load_time);
 }

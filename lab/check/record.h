@@ -135,6 +135,7 @@ struct Record {
   std::vector<Outage> outages;
   std::vector<CoveredChange> skipped_changes;
   std::vector<Incident> incidents;
+  std::map<Duration, uint64_t> late_frames;  // of all customers, by when they came
   LabFaults lab;
   Duration load_time{};  // for how long load was offered
 

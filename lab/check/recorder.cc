@@ -9,6 +9,7 @@ using Kind = Incident::Kind;
 
 constexpr uint32_t kIncidentsKept = 4;
 constexpr Duration kSameLossRun = 5ms;
+constexpr Duration kSameBatch = 10ms;
 constexpr Duration kShortestGapKept = 100ms;
 constexpr size_t kMaxLossRuns = 1 << 20;
 
@@ -94,6 +95,7 @@ bool Recorder::count_incident(Kind kind, CustomerIndex customer, Time at, uint64
   // The verdict needs the time of each of these.
   if (kind == Kind::session_reset) limit = plan_.customer(customer).peers() * seconds;
   if (kind == Kind::late_frame) limit = kIncidentsKept * seconds;
+  if (kind == Kind::late_frame) record_.late_frames[since_zero(at) - since_zero(at) % kSameBatch] += count;
   uint32_t& kept = entry(customer).incidents_kept[kind];
   if (kept >= limit) return false;
   ++kept;

@@ -38,7 +38,8 @@ std::optional<Fault> fault_of(const Action& action, const std::vector<Nodes>& si
   if (std::holds_alternative<step::Kill>(action)) return Fault{Fault::Kind::kill, sides};
   if (std::holds_alternative<step::Pause>(action)) return Fault{Fault::Kind::pause, sides};
   if (std::holds_alternative<step::Partition>(action)) return Fault{Fault::Kind::partition, sides};
-  if (std::holds_alternative<step::Loss>(action)) return Fault{Fault::Kind::loss, sides};
+  if (const auto* loss = std::get_if<step::Loss>(&action))
+    return Fault{Fault::Kind::loss, sides, {}, static_cast<uint32_t>(loss->percent * 10'000)};
   if (std::holds_alternative<step::Slow>(action)) return Fault{Fault::Kind::slow, sides};
   return std::nullopt;
 }

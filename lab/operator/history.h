@@ -61,6 +61,7 @@ struct Fault {
   Kind kind{};
   std::vector<Nodes> sides;  // one, but in a partition
   Span span;
+  uint32_t lost_ppm = 1'000'000;  // of a `loss`
 
   [[nodiscard]] bool stops_nodes() const { return kind == Kind::kill || kind == Kind::pause; }
   [[nodiscard]] bool leaves_nodes_working() const { return kind == Kind::loss || kind == Kind::slow; }

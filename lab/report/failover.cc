@@ -23,7 +23,6 @@ bool strikes(const Fault& fault, uint32_t site, Nodes nodes) {
 }  // namespace
 
 bool takes_one_replaceable_node(const Fault& fault, uint32_t site, const std::vector<Placement>& placements) {
-  if (fault.leaves_nodes_working()) return false;
   const Nodes nodes = nodes_of(placements);
   return std::ranges::any_of(nodes, [&](NodeName taken) {
     const auto has_no_standby = [&](const Placement& at) { return at.gate == taken && !at.standby; };

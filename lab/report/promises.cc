@@ -196,12 +196,6 @@ class PromiseChecks {
     }
   }
 
-  [[nodiscard]] uint64_t late_frames() const {
-    uint64_t frames = 0;
-    for (const auto& [customer, figures] : evidence_.peers.customers) frames += figures.late_frames;
-    return frames;
-  }
-
   void check_late_frames() {
     std::vector<Span> wakings;
     for (const Fault& fault : history_.faults) {
@@ -209,17 +203,28 @@ class PromiseChecks {
       wakings.insert(wakings.end(), std::ranges::count(fault.sides[0], Role::io, &NodeName::role),
                      {fault.span.until - kWakingUp, fault.span.until + kWakingUp});
     }
-    const bool bundled = plan_.scenario().load.framing == LoadFraming::bundled;
-    const uint64_t allowed = wakings.size() * kDatagramsInBatch * (bundled ? kFramesInBundle : 1);
-    const uint64_t late = late_frames();
+    std::ranges::sort(wakings, {}, &Span::from);
+    const auto is_waking = [&](Duration moment) {
+      return std::ranges::any_of(wakings, [&](Span span) { return span.holds(moment); });
+    };
     for (const Incident& frame : evidence_.peers.incidents) {
-      if (frame.kind != Kind::late_frame) continue;
-      if (late <= allowed && std::ranges::any_of(wakings, [&](Span span) { return span.holds(frame.at); }))
-        continue;
+      if (frame.kind != Kind::late_frame || is_waking(frame.at)) continue;
+      return violations_.add("one_owner", frame.customer, frame.at,
+                             "with no paused gate waking, " + frame.evidence);
+    }
+
+    const bool bundled = plan_.scenario().load.framing == LoadFraming::bundled;
+    std::vector<uint64_t> room(wakings.size(), kDatagramsInBatch * (bundled ? kFramesInBundle : 1));
+    for (auto [at, frames] : evidence_.peers.late_frames) {
+      for (size_t i = 0; i < wakings.size(); ++i) {
+        const uint64_t taken = wakings[i].holds(at) ? std::min(frames, room[i]) : 0;
+        room[i] -= taken;
+        frames -= taken;
+      }
+      if (frames == 0) continue;
       return violations_.add(
-          "one_owner", frame.customer, frame.at,
-          fmt::format("{} frames came from replaced gates, more than one batch for each pause: {}", late,
-                      frame.evidence));
+          "one_owner", {}, at,
+          fmt::format("{} frames came from replaced gates beyond one batch for each that woke", frames));
     }
   }
 

@@ -1,6 +1,7 @@
 #include "lab/report/story.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "lab/report/failover.h"
 
@@ -19,6 +20,8 @@ constexpr Duration kInFlight = 250ms;
 
 // Several times what a shadow or a standby gate should take, for the sake of busy machines.
 constexpr Duration kLongestFailover = 2s;
+
+constexpr double kSigmas = 5;
 
 constexpr Duration kLongestRecovery = 120s;  // promise 4
 
@@ -55,6 +58,9 @@ class Teller {
   void add(const Outage& outage) { outages_.push_back({outage.from, outage.until.value_or(history_.end)}); }
   void add(const LossRun& run) { losses_.push_back(run); }
   void add_gap(const LossRun& gap) { gaps_.push_back(gap); }
+  void add(const Figures& figures) {
+    packets_per_s_ = figures.packets_sent / std::max(1.0, scenario_.load.full_seconds(history_.load_end));
+  }
   void add(const CoveredChange& change) { skipped_.push_back(change); }
 
   // For a border, which has no packets. Its peers may notice a fault as late as their hold time.
@@ -69,7 +75,7 @@ class Teller {
   Story tell() {
     for (uint32_t fault = 0; fault < history_.faults.size(); ++fault) follow_fault(fault);
     find_floods();
-    std::ranges::sort(story_.excuses, {}, &Span::from);
+    std::ranges::sort(story_.excuses, {}, [](const Excuse& excuse) { return excuse.span.from; });
     find_moves();
     for (const LossRun& run : losses_) place(run);
     for (const CoveredChange& change : skipped_) judge(change);
@@ -217,23 +223,50 @@ class Teller {
     const std::vector<Span> hit = exposure(fault, roles_in_doubt ? Harm::backup : Harm::service);
     if (hit.empty()) return;
     Span span{hit.front().from - kInFlight, hit.back().until + kSlack};
-    if (fault.kind == Fault::Kind::slow) return story_.excuses.push_back(span);
+    if (fault.kind == Fault::Kind::slow) return story_.excuses.push_back({span});
 
     span.until = std::max(span.until, end_of_trouble(hit.front().from, hit, not_served()) + kSlack);
     span.until = std::min(span.until, latest_recovery(fault));
+    const bool is_lossy = fault.kind == Fault::Kind::loss;
+    const Excuse whole{.span = span, .most_packets = is_lossy ? most_dropped(fault, span) : UINT64_MAX};
+    const Span failover{span.from, std::min(span.until, fault.span.from + kLongestFailover)};
     if (hit.front().from == fault.span.from && must_fail_over(fault)) {
       story_.failovers.push_back({span.from, span.until + customer_.slowest_notice()});
-      return story_.excuses.push_back({span.from, std::min(span.until, fault.span.from + kLongestFailover)});
+      return story_.excuses.push_back(is_lossy ? whole : Excuse{failover});
     }
     for (PeerIndex reflector = 0; reflector < kReflectors; ++reflector) {
       if (!takes_only(fault, {customer_.name.site, Role::reflector, reflector})) continue;
       story_.backbone_reset_excuses.at(reflector).push_back(span);
-      // A fault of its link takes its switch too, where the lab's own packets enter and leave.
-      if (!fault.stops_nodes()) story_.excuses.push_back(span);
-      return;
+      if (fault.stops_nodes()) return;
+      // A fault of its link takes its switch too. The lab goes on sending by that, but Perch has another.
+      if (is_lossy) return story_.excuses.push_back(whole);
+      story_.excuses.push_back({span, Direction::down});
+      // As a PE it answers no probes, so it is in use for as long as its session lasts.
+      const Duration given_up = hit.front().from + customer_.slowest_notice();
+      return story_.excuses.push_back({span.within({span.from, given_up}), Direction::up});
     }
-    story_.excuses.push_back(span);
+    story_.excuses.push_back(whole);
     story_.reset_excuses.push_back(span);
+    // A customer that has lost sessions lacks their routes, too.
+    for (const Span outage : is_lossy ? outages_ : std::vector<Span>{}) {
+      if (outage.meets(span))
+        story_.excuses.push_back(
+            {span.within({outage.from - customer_.slowest_notice(), outage.until + kSlack})});
+    }
+  }
+
+  // By the lossy links that a packet can cross, and one failover.
+  [[nodiscard]] uint64_t most_dropped(const Fault& fault, Span span) const {
+    const auto crossings = [&](Role role, int count) {
+      return std::ranges::count(fault.sides[0], role, &NodeName::role) > 0 ? count : 0;
+    };
+    const int links = crossings(Role::io, 4) + crossings(Role::host, 2) + crossings(Role::customers, 2) +
+                      crossings(Role::reflector, 1);
+    const double share = 1 - std::pow(1 - fault.lost_ppm / 1e6, links);
+    const double seconds =
+        share * to_seconds(span.within({0s, history_.end}).length()) + to_seconds(kLongestFailover);
+    const double packets = seconds * packets_per_s_;
+    return static_cast<uint64_t>(packets + kSigmas * std::sqrt(packets));
   }
 
   [[nodiscard]] bool takes_only(Fault fault, NodeName node) const {
@@ -282,10 +315,13 @@ class Teller {
     const Duration began = fault.span.from;
     const std::vector<Placement> placements = placements_in({began, began + kSightingLag});
     if (placements.empty() || !placements.front().serving || !placements.front().is_protected) return false;
+    // A lossy node may be given up at any moment.
+    const Span due{last_known(began), fault.kind == Fault::Kind::loss
+                                          ? std::max(fault.span.until, began + kLongestFailover)
+                                          : began + kLongestFailover};
     const auto interferes = [&](const Fault& other) {
       return &other != &fault && (other.kind != Fault::Kind::slow || !was_steadily_protected(began)) &&
-             other.span.meets({last_known(began), began + kLongestFailover}) &&
-             strikes_any(other, customer_.name.site, placements);
+             other.span.meets(due) && strikes_any(other, customer_.name.site, placements);
     };
     return takes_one_replaceable_node(fault, customer_.name.site, placements) &&
            std::ranges::none_of(history_.faults, interferes);
@@ -294,7 +330,7 @@ class Teller {
   // When config may have been unable to reach its owner, or the effect to reach its reflectors.
   [[nodiscard]] std::vector<Span> config_held_up() const {
     std::vector<Span> spans = unwell(false);
-    spans.insert(spans.end(), story_.excuses.begin(), story_.excuses.end());
+    for (const Excuse& excuse : story_.excuses) spans.push_back(excuse.span);
     for (const Fault& fault : history_.faults) {
       const Duration until = fault.kind == Fault::Kind::kill ? fault.span.from : fault.span.until;
       if (fault.reaches(customer_.name.site))
@@ -318,9 +354,9 @@ class Teller {
       const StepLog& log = history_.steps[number];
       const auto* flood = std::get_if<step::Flood>(&step.action);
       if (flood == nullptr || flood->customer != customer_.name || !log.window) continue;
-      story_.excuses.push_back(
-          {log.span.from - kInFlight, (step.lasts ? log.span.until : history_.load_end) + kSlack});
-      story_.reset_excuses.push_back(story_.excuses.back());
+      const Span span{log.span.from - kInFlight, (step.lasts ? log.span.until : history_.load_end) + kSlack};
+      story_.excuses.push_back({span});
+      story_.reset_excuses.push_back(span);
     }
   }
 
@@ -347,10 +383,22 @@ class Teller {
     }
   }
 
+  static void shorten(LossRun& run, Excuse& excuse) {
+    const Span span = excuse.span;
+    if (run.first > run.last || excuse.direction.value_or(run.direction) != run.direction ||
+        !(span.holds(run.first) || span.holds(run.last)) || run.packets > excuse.most_packets)
+      return;
+    if (excuse.most_packets != UINT64_MAX) excuse.most_packets -= run.packets;
+    if (span.holds(run.first)) run.first = span.until;
+    if (span.holds(run.last)) run.last = span.from;
+  }
+
+  // What an excuse without a bound covers takes nothing from those that have one.
   void place(LossRun run) {
-    for (const Span excuse : story_.excuses) {
-      if (excuse.holds(run.first)) run.first = excuse.until;
-      if (excuse.holds(run.last)) run.last = excuse.from;
+    for (const bool is_bounded : {false, true}) {
+      for (Excuse& excuse : story_.excuses) {
+        if ((excuse.most_packets != UINT64_MAX) == is_bounded) shorten(run, excuse);
+      }
     }
     if (run.first > run.last) return;
     for (PlannedMove& move : story_.moves) {
@@ -371,12 +419,15 @@ class Teller {
   std::vector<LossRun> losses_;
   std::vector<LossRun> gaps_;
   std::vector<CoveredChange> skipped_;
+  double packets_per_s_ = 0;
   Story story_;
 };
 
 }  // namespace
 
-bool Story::is_excused(Duration moment) const { return any_holds(excuses, moment); }
+bool Story::is_excused(Duration moment) const {
+  return std::ranges::any_of(excuses, [&](const Excuse& excuse) { return excuse.span.holds(moment); });
+}
 
 bool Story::is_reset_excused(Duration moment, std::optional<PeerIndex> peer) const {
   return any_holds(reset_excuses, moment) ||
@@ -393,6 +444,7 @@ std::vector<Story> tell_stories(const Plan& plan, const Evidence& evidence) {
   std::vector<Teller> tellers;
   for (const CustomerPlan& customer : plan.customers())
     tellers.emplace_back(customer, plan.scenario(), evidence.history);
+  for (const auto& [customer, figures] : evidence.peers.customers) tellers[customer].add(figures);
   for (const Outage& outage : evidence.peers.outages) tellers[outage.customer].add(outage);
   for (const LossRun& run : evidence.peers.losses) tellers[run.customer].add(run);
   for (const LossRun& gap : evidence.peers.gaps) tellers[gap.customer].add_gap(gap);

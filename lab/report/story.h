@@ -6,7 +6,7 @@
 // A fault excuses losses and resets only for the customers whose gate, owner, peers or move it hit, and only
 // until they were served again by nodes that it had not hit. The loss of a shadow or a controller excuses
 // nothing. Where the API had called the customer protected and one node was lost, a failover is due: no reset
-// is excused, and losses only briefly.
+// is excused, and losses only briefly. A lossy node excuses no more packets than it can have dropped.
 
 #include "lab/report/evidence.h"
 
@@ -18,10 +18,17 @@ struct PlannedMove {
   uint64_t packets_lost = 0;
 };
 
+// For lost packets.
+struct Excuse {
+  Span span;
+  std::optional<Direction> direction{};  // nothing for both
+  uint64_t most_packets = UINT64_MAX;
+};
+
 struct Story {
   // For each fault that hit it: the time until sessions, routes and protection were back.
   std::map<uint32_t, Duration> recoveries;
-  std::vector<Span> excuses;  // for lost packets: by faults, and by its own floods
+  std::vector<Excuse> excuses;  // by faults, and by its own floods
   std::vector<Span> reset_excuses;
   // For its session to one reflector alone, or through that one's border.
   std::array<std::vector<Span>, kReflectors> backbone_reset_excuses;

@@ -596,7 +596,12 @@ TEST(LatePacket, IsLostAndNotMisdeliveredIfItsRouteChangedMeanwhile) {
 }
 
 // Of ten routers, each packet is handed to one that has no route for it at all.
-TEST(ChangedRoutes, ExcuseNoExitThatTheyCouldNotHaveLedTo) {
+// The parameter is for how long packets are taken. The first change comes after 10 ms.
+class ChangedRoutes : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(BeforeAndWhileTheyChange, ChangedRoutes, testing::Values(9, 200));
+
+TEST_P(ChangedRoutes, ExcuseNoExitThatTheyCouldNotHaveLedTo) {
+  const Duration taken_for = GetParam() * 1ms;
   Rig rig("[{group: a, count: 1, routes: 100, from_backbone: 0, sessions: 12}]",
           "{pps: 4000, churn_per_s: 100}");
   rig.begin();
@@ -604,9 +609,9 @@ TEST(ChangedRoutes, ExcuseNoExitThatTheyCouldNotHaveLedTo) {
   const Table table(plan);
   std::vector<Frame> held;
   rig.doctor = [&](const Frame& frame) { frame.is_data() ? held.push_back(frame) : rig.deliver(frame); };
-  rig.run_for(9ms);  // the first change comes after 10
+  rig.run_for(taken_for);
   rig.doctor = nullptr;
-  rig.run_for(kOvertaking - 10ms);
+  rig.run_for(kOvertaking - taken_for - 1ms);
   for (Frame& frame : held) {
     std::set<PeerIndex> origins;
     table.covering(shorten(wire::parse_ip(*wire::parse_ethernet(frame.bytes))->destination),
@@ -735,6 +740,8 @@ TEST_F(Checker, TellsAChangeOfGateFromLateFrames) {
   wakes = true;
   rig.run_for(2s);
   EXPECT_EQ(faults(), "late_frames=1");
+  ASSERT_EQ(record.late_frames.size(), 1);
+  EXPECT_EQ(record.late_frames.begin()->second, 1);
 }
 
 }  // namespace

@@ -4,7 +4,6 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "lab/operator/acknowledgements.h"
 #include "lab/scenario/parse.h"
 #include "lab/scenario/report_keys.h"
@@ -112,18 +111,30 @@ TEST_F(Verdict, OneStoppedReflectorExcusesNoLoss) {
 }
 
 TEST_F(Verdict, OneCutOffReflectorExcusesNoLossTowardTheBackboneOnceItIsOutOfUse) {
-  const KnownBug bug("KN113", "Actual: \\{\\}");
   const Nodes others{io(0), host(0), host(1), kCustomers, {0, Role::reflector, 1}};
   history.faults.push_back({Fault::Kind::partition, {Nodes{{0, Role::reflector, 0}}, others}, {20s, 80s}});
+  lose(20s, 1s);
+  seen.losses.push_back({0, Direction::down, 20s, 80s, 1000});
+  EXPECT_THAT(broken(), IsEmpty());
   lose(50s, 20s);
-  EXPECT_THAT(broken(), testing::Not(IsEmpty()));
+  EXPECT_THAT(broken(), ElementsAre("partitions"));
 }
 
 TEST_F(Verdict, OneLossyNodeExcusesNoResetOfAProtectedCustomer) {
-  const KnownBug bug("KN113", "Actual: \\{\\}");
   history.faults.push_back({Fault::Kind::loss, {{host(0)}}, {20s, 80s}});
   reset(30s);
-  EXPECT_THAT(broken(), testing::Not(IsEmpty()));
+  EXPECT_THAT(broken(), ElementsAre("crashes"));
+  unprotect(0);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
+TEST_F(Verdict, OneLossyNodeExcusesNoMorePacketsThanItCanHaveDropped) {
+  history.faults.push_back({Fault::Kind::loss, {{host(0)}}, {20s, 80s}, 50'000});
+  seen.customers[0].packets_sent = 10'000;
+  for (Duration at = 20s; at < 80s; at += 2s) lose(at, 1ms);  // a tenth
+  EXPECT_THAT(broken(), IsEmpty());
+  for (Duration at = 21s; at < 80s; at += 2s) lose(at, 1ms);
+  EXPECT_THAT(broken(), ElementsAre("forwarding"));
 }
 
 TEST(Sites, EachHaveTheirOwnFigures) {
@@ -423,6 +434,16 @@ TEST_F(Verdict, AllowsLateFramesOnlyAsAPausedGateWakes) {
   seen.incidents.push_back({Incident::Kind::late_frame, 0, 30s});
   EXPECT_THAT(broken(), IsEmpty());
   seen.incidents.push_back({Incident::Kind::late_frame, 0, 33s});
+  EXPECT_THAT(broken(), ElementsAre("one_owner"));
+}
+
+TEST_F(Verdict, AllowsEachWakingItsOwnBatchOnly) {
+  constexpr uint64_t kBatch = 64 * 128;
+  history.faults.push_back({Fault::Kind::pause, {{io(0)}}, {20s, 30s}});
+  history.faults.push_back({Fault::Kind::pause, {{io(0)}}, {50s, 60s}});
+  seen.late_frames = {{30s, kBatch}, {60s, kBatch}};
+  EXPECT_THAT(broken(), IsEmpty());
+  seen.late_frames = {{30s, kBatch}, {30100ms, 1}};
   EXPECT_THAT(broken(), ElementsAre("one_owner"));
 }
 
