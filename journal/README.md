@@ -135,6 +135,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
+| [one-release-back](one-release-back.md) | Commit af2ea8cd is release 0.2.1, and the code that took sessions over from 0.2.0 is gone. What 0.2.0 stored still opens. |
 | [operator-commands](operator-commands.md) | A clear is a numbered input of the sandbox's journal, which the leader offers to each owner in turn. Disabling a peer or a circuit is a revision of the config that an operator may make. |
 | [patching-by-rack](patching-by-rack.md) | `perch patch --by rack` takes every role of a rack in one wave, after asking whether the rest could lose another. It waits out failures that it cannot have caused, and goes on past resets that routers chose. |
 | [patching](patching.md) | Racks take turns, drains favour patched hosts, and refilling comes last. |
@@ -764,7 +765,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | YD2 | [A customer with the RD of another vendor's PE hid that PE's route from another tenant, if its own was the better](bug-customer-first-hides-another-pe.md) | fixed |
 | YF1 | [Disabling a circuit deprecated its hosts' IPv6 addresses, though a second router served the LAN](bug-other-routers-subnet-is-taken-back.md) | fixed |
 | YF2 | [After `bfd` is taken off a neighbour but not off its router, an outage of 5 s still resets the session once](bug-bfd-that-is-off-resets.md) | fixed |
-| YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](bug-rollback-after-bfd-is-taken-off.md) | open |
+| YF3 | [Going back to 0.2.0 resets a session whose `bfd` was taken off the neighbour but not off its router](bug-rollback-after-bfd-is-taken-off.md) | fixed |
 | Z4 | [A packet that waited for its neighbour at a stalled owner could leave twice if the gate changed meanwhile](bug-reclaimed-waiting-packet-leaves-twice.md) | fixed |
 | Z23 | [A flood in transit took its sender's sessions with it, on a circuit of over four addresses](bug-transit-flood-and-many-addresses.md) | fixed |
 | Z30 | [Replies that had been overtaken lost a sound path for seconds](bug-overtaken-replies-lose-a-path.md) | fixed |
@@ -892,7 +893,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V11 | [`perch diff` hid that BFD was turned on or off](bug-diff-hides-bfd.md) | fixed |
 | V20 | [Pages of `perch show neighbours` missed and repeated hosts that were there all along](bug-neighbours-shift-between-pages.md) | fixed |
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
-| VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](bug-claim-outlives-the-way-back.md) | open |
+| VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](bug-claim-outlives-the-way-back.md) | fixed |
 | VC2 | [A host that goes back to a slow RPKI cache raises no alert](bug-slow-cache-raises-no-alert.md) | fixed |
 | VF4 | [If gate, owner and shadow stall and only the owner returns, the outage on record is too short](bug-stall-of-three-is-recorded-as-short.md) | open |
 | WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | fixed |
@@ -957,7 +958,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN16 | [An I/O node is "safe to switch off" while a switch whose stations do not answer still points at it](bug-drained-while-a-quiet-switch-points-there.md) | open |
 | KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](bug-new-leader-forgets-the-peak.md) | fixed |
 | L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
-| LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | open |
+| LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | fixed |
 | LK3 | [A host behind a narrow switch port lost its customers' shadows for good, and its drain never ended](bug-narrow-port-stops-copies.md) | fixed |
 | LK6 | [A drain moved a customer to an I/O node that had already found its own path lossy](bug-drain-onto-a-path-known-as-lossy.md) | fixed |
 | M6 | [One customer could hold up its gate's drain for ever, though other customers showed the paths to be sound](bug-probe-answers-block-drain.md) | fixed |
@@ -994,7 +995,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XB5 | [`perch patch --resume` emptied a file that was no log](bug-resume-empties-another-file.md) | fixed |
 | ZA4 | [A drain whose only target reports light loss stands still for 15 s with no reason](bug-drain-waits-without-a-reason.md) | fixed |
 | ZE3 | [One customer's flood blocks its gate's drain, though the other gate is empty](bug-one-flood-blocks-a-drain.md) | fixed |
-| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | open |
+| ZF1 | [A patch back to 0.2.0 stops half way if the borders are large](bug-way-back-with-large-borders.md) | fixed |
 | ZF2 | [While any host is drained `--unprotected`, a large border on hosts of 0.2.0 gets no new shadow](bug-large-border-gets-no-shadow.md) | fixed |
 
 ### A restore, rollback or recovery does not work by itself

@@ -1,6 +1,6 @@
 # A public prefix that is given up after a way back to 0.2.0 stays claimed
 
-Bug VA3. Open. Effect: status.
+Bug VA3. Fixed. Effect: status.
 
 **Found by** an independent test of [the fix for KN37b](bug-silent-holder-loses-its-prefix.md), VA3.
 
@@ -18,6 +18,8 @@ The fix for KN37b stays, as it keeps strangers from being given a prefix.
 | The sandbox tells its borders to drop its other claims | A border may still be on 0.2.0 then, and would overlook it. |
 | A border sends each client its own claims, whenever either is taken over from 0.2.0 | This should work. It takes a new exchange, and a walk in slices at the border. |
 
-**Until it is fixed.** Run `perch clear CUSTOMER ADDRESS` for the former holder, with each border's address in turn. The refusal names that customer's address.
+**Outcome.** The cause is in 0.2.0, from which [no later release than 0.2.1 takes over](one-release-back.md). It remains a hazard of the step between those two.
 
-**Test.** `test_a_prefix_that_was_given_up_under_0_2_0_is_free` in `tests/interop/test_public_routes_between_builds.py`. No fix has been tried.
+**In that step.** Run `perch clear CUSTOMER ADDRESS` for the former holder, with each border's address in turn. The refusal names that customer's address.
+
+**Test.** `test_a_prefix_that_was_given_up_under_0_2_0_is_free` in tests/interop/test_public_routes_between_builds.py (of 0.2.1). No fix has been tried.

@@ -14,6 +14,6 @@ A gateway that is taken over from 0.2.0 asks its borders for the routes again.
 
 **Not changed.** A drained gateway's route names no tenant. At worst it reaches a router of a customer on 0.2.0, which needs it to take that gateway's packets.
 
-**Test.** `test_the_upstream_of_the_other_site_gets_only_public_prefixes` and `test_a_backup_office_is_known_once_the_gateway_is_upgraded` in `tests/interop/test_public_routes_between_builds.py`.
+**Test.** `test_the_upstream_of_the_other_site_gets_only_public_prefixes` and `test_a_backup_office_is_known_once_the_gateway_is_upgraded` in tests/interop/test_public_routes_between_builds.py (of 0.2.1).
 
 **Cost.** [A backup office](bug-backup-office-cannot-send.md) can send through a gateway only once both are upgraded. Each upgrade of a gateway has the customers' public routes sent to it once more.

@@ -11,6 +11,6 @@ Bug ZF2. Fixed. Effect: drain.
 **Fix.** Only a border whose own host was drained so does without a shadow. Its term's record says that, so a new leader knows it too. A shadow that a fault has taken is
 replaced. So it is beside upgraded hosts, but then not on a host of the other border, or the upgrade could restart both together.
 
-**Test.** `tests/interop/test_large_border_gets_no_shadow.py`, and `Borders.ThatAreLargeRegainAShadow*`.
+**Test.** tests/interop/test_large_border_gets_no_shadow.py (of 0.2.1), and `Borders.ThatAreLargeRegainAShadow*`.
 
 **Cost.** The new copy stalls two hosts of 0.2.0 once, for up to 190 ms with 30,000 RDs. A term's record has one more field, which 0.2.0 skips.

@@ -12,7 +12,7 @@ A true way back of that size reset up to all eight routers, with BFD at 3 x 100 
 
 **Fix.** The fix for ZF1 is undone. Such a patch stops at the borders' hosts again, and says why.
 
-**Test.** `Borders.ThatAreLargeStayOffEarlierHostsThatAPatchHasOnlyRestarted` and `tests/interop/test_nightly_patch_of_a_mixed_site.py`.
+**Test.** `Borders.ThatAreLargeStayOffEarlierHostsThatAPatchHasOnlyRestarted` and tests/interop/test_nightly_patch_of_a_mixed_site.py (of 0.2.1).
 The second failed its first run since the fix, on an overloaded machine, with 3 failovers. A host had woken 180 ms late, having used no CPU.
 No border went to 0.2.0, no step took over 5 ms of CPU, and no session was reset.
 That is [the limit for a node that gets no CPU](bug-lone-starved-node-is-replaced.md): with no patch and one build, stopping a host of that site for 180 ms gave 2 failovers and no other harm.

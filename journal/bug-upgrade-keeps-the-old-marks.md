@@ -12,6 +12,6 @@ Bug ZB3. Fixed. Effect: isolation.
 Neighbours are sent theirs only if the choice of a floating route or of our next hop can have differed, and a floating route that is no longer offered is withdrawn.
 The number is advisory, so 0.2.0 takes the sandbox back and forgets it, and the next upgrade does all this again. A check in `resume()` would have missed moves, which are not an input.
 
-**Test.** `tests/interop/test_upgrade_keeps_the_old_marks.py`.
+**Test.** tests/interop/test_upgrade_keeps_the_old_marks.py (of 0.2.1).
 
 **Cost.** Each time that a sandbox passes from 0.2.0 to this release, it walks its table and sends each border or reflector its routes once more. A border passes on only those that differ.

@@ -1,6 +1,6 @@
 # A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size
 
-Bug LD6. Open. Effect: drain.
+Bug LD6. Fixed. Effect: drain.
 
 **Found by** an independent test under load, LD6.
 
@@ -29,9 +29,11 @@ route withdrawn. But the lab counted 8 failed moves of 3,187, in one run on thre
   which made 19 failovers among eight customers.
 - A leader cannot restart a border by itself, since a gate takes a term from a living owner only for a host that has a copy.
 
-**Until it is fixed.** Upgrade the controllers first, and then the hosts [by hand](../docs/releases.md#large-borders-of-020).
+**Outcome.** The cause is in 0.2.0, from which [no later release than 0.2.1 takes over](one-release-back.md). It remains a hazard of the step between those two.
+
+**In that step.** Upgrade the controllers first, and then the hosts [by hand](../CHANGELOG.md#upgrading-from-020).
 
 **Cost.** Each large border restarts once. From the drain of its first host until then, it has no shadow. A hello has one more field.
 
-**Test.** `tests/interop/test_upgrade_stalls_a_borders_hosts.py` shows what is left. The step is in `tests/interop/test_upgrade_step_for_large_borders.py` and
+**Test.** `tests/interop/test_upgrade_stalls_a_borders_hosts.py` showed what was left, and now begins on 0.2.1. The step is in tests/interop/test_upgrade_step_for_large_borders.py (of 0.2.1) and
 `tests/controller/borders_test.cc`.

@@ -144,7 +144,7 @@ class Border {
 
   template <class Archive>
   void saved_fields(Archive& archive) {
-    Time no_pause = kNever;  // release 0.2.0 would end one only during a restart
+    Time no_pause = kNever;  // unused; see paused_until_
     archive(rib_, peers_, outside_, refusals_, restart_, pace_, no_pause, random_, last_reader_, last_writer_,
             earlier_resets_, relays_stale_routes_, running_, sibling_, named_senders_, reviewed_targets_,
             history_);

@@ -39,16 +39,13 @@ struct Source {
     bool only_outside = false;  // or for all other peers
 
     bool operator==(const Kind&) const = default;
-    [[nodiscard]] bool is_confined() const { return only_inside || only_outside || action > Action::flush; }
 
-    // To a release that cannot confine routes, such routes are saved as about to be flushed.
     template <class Archive>
     void fields(Archive& archive) {
-      std::optional<Action> true_action = is_confined() ? std::optional(action) : std::nullopt;
-      Action feigned = true_action ? Action::flush : action;
-      archive(peer, from_client, external, stale, long_lived_stale, feigned, targets);
+      std::optional<Action> true_action;  // release 0.2.1 saves a confined route's action here
+      archive(peer, from_client, external, stale, long_lived_stale, action, targets);
       archive.advisory(only_inside, only_outside, true_action);
-      if constexpr (Archive::kLoading) action = true_action.value_or(feigned);
+      if constexpr (Archive::kLoading) action = true_action.value_or(action);
     }
   };
 

@@ -177,19 +177,17 @@ class Rib {
   // nor for tables that are held.
   template <class Archive>
   void fields(Archive& archive) {
+    std::vector<TableKey> unused;
     if constexpr (Archive::kLoading) {
-      std::vector<TableKey> feigned;
       common_fields(archive);
-      archive.advisory(feigned, watched_);
-      for (const TableKey key : feigned) sweeps_.erase(key);
+      archive.advisory(unused, watched_);
       archive.require(archive.ok() && finish_loading());
     } else {
       Rib walked = *this;
       walked.advance_walks(kUnlimited);
       walked.release_held();
-      const std::vector<TableKey> feigned = walked.feign_sweeps();
       walked.common_fields(archive);
-      archive.advisory(feigned, watched_);
+      archive.advisory(unused, watched_);
     }
   }
 
@@ -346,7 +344,6 @@ class Rib {
 
   // rib_copy.cc
   bool finish_loading();
-  std::vector<TableKey> feign_sweeps();  // of the tables with confined routes; see Source::Kind::fields()
 
   // rib_export.cc
   Subscription* subscribe(Ipv4Address address, TableKey key, Table& table);

@@ -78,14 +78,4 @@ bool Rib::finish_loading() {
   return true;
 }
 
-std::vector<TableKey> Rib::feign_sweeps() {
-  std::vector<TableKey> feigned;
-  visit_tables({}, [&](TableKey key, const RdTable& routes) {
-    const auto is_confined = [](const Source& each) { return each.routes != 0 && each.kind.is_confined(); };
-    if (std::ranges::any_of(routes.sources(), is_confined) && sweeps_.insert(key)) feigned.push_back(key);
-    return true;
-  });
-  return feigned;
-}
-
 }  // namespace perch::border

@@ -33,14 +33,12 @@ CheckpointLog::CheckpointLog(Time now, sandbox::Sandbox& source, Position head, 
       appended_at_(now) {}
 
 bool CheckpointLog::is_overdue() const {
-  if (!is_border_) return unlogged_cost() > kMostUnloggedCost;
-  return form_ == sandbox::BorderAs::changes && unlogged_cost() > kMostUnloggedBordersCost;
+  return unlogged_cost() > (is_border_ ? kMostUnloggedBordersCost : kMostUnloggedCost);
 }
 
 void CheckpointLog::append(Time now, Position head) {
   if (head == head_) return;
-  if (auto checkpoint = writer_->next(now, format_, form_.value_or(sandbox::BorderAs::changes))) {
-    if (is_border_ && !checkpoint->has_whole_border) changes_through_ = head.index;
+  if (auto checkpoint = writer_->next(now, format_)) {
     snapshot_cost_ = checkpoint->snapshot_bytes * kSnapshotByteCost;
     paced_until_ = pacer_.after(now, snapshot_cost_);
     bytes_ += checkpoint->bytes.size();

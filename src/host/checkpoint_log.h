@@ -45,12 +45,6 @@ class CheckpointLog {
   // The same, and then a follower that has had none of the entries can go on from `head`.
   void admit_follower(Time now, Position head);
 
-  // One follower that needs borders whole decides for all, and for good: the others' copies are then no base
-  // for changes.
-  void note_follower(sandbox::BorderAs form) { form_ = std::max(form_.value_or(form), form); }
-  // Such a follower could not read all the entries after that position.
-  [[nodiscard]] bool has_changes_after(Position position) const { return position.index < changes_through_; }
-
   // Each entry is written and applied in one step, which must stay short.
   [[nodiscard]] bool is_overdue() const;
 
@@ -81,10 +75,8 @@ class CheckpointLog {
   size_t bytes_ = 0;
   Position head_;
   Cost spent_;
-  Cost snapshot_cost_ = 0;                 // of the last
-  std::optional<sandbox::BorderAs> form_;  // once a follower has said what it reads
+  Cost snapshot_cost_ = 0;  // of the last
   bool is_border_;
-  uint64_t changes_through_ = 0;  // the end of the last entry that has a border's changes
   Time appended_at_;
   Time paced_until_{};
 };

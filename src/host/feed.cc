@@ -70,9 +70,6 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
   dismiss_lagging_reserve(now);
   for (Subscriber& subscriber : subscribers_) {
-    using enum sandbox::BorderAs;
-    if (CheckpointLog* log = journal_.checkpoints(); log != nullptr && subscriber.is_other_build)
-      log->note_follower(subscriber.request.takes_changes ? changes : whole);
     if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
   }
   if (checkpoint_due_at(awaited) <= now) journal_.checkpoints()->append(now, journal_.head());
@@ -117,10 +114,8 @@ void Feed::dismiss_lagging_reserve(Time now) {
 void Feed::answer(Time now, Subscriber& subscriber) {
   const auto& [request, epoch, have, takes_changes] = subscriber.request;
   const CheckpointLog* log = journal_.checkpoints();
-  const bool leads_on =
-      have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have) &&
-                                               (takes_changes || !log->has_changes_after(*have))
-                                         : journal_.leads_on_from(*have));
+  const bool leads_on = have && (subscriber.is_other_build ? log != nullptr && log->leads_on_from(*have)
+                                                           : journal_.leads_on_from(*have));
   if (!leads_on) return ask_to_copy(subscriber);
   subscriber.state = State::following;
   subscriber.sent = have->index;

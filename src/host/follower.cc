@@ -192,10 +192,9 @@ bool Follower::replay_one(Time now) {
   Queued batch = std::move(queue_.front());
   queue_.pop_front();
   holding_.journal().end_checkpoints();  // of its own time as the owner
-  Result<> replayed = batch.is_checkpoint ? holding_.apply_checkpoint(now, batch.position, batch.bytes)
-                                          : holding_.settle(now);
-  const Cost spent_before = replayed ? holding_.sandbox()->spent() : 0;
-  if (replayed && !batch.is_checkpoint) replayed = holding_.sandbox()->replay(now, batch.bytes);
+  const Cost spent_before = holding_.sandbox()->spent();
+  const Result<> replayed = batch.is_checkpoint ? holding_.apply_checkpoint(now, batch.position, batch.bytes)
+                                                : holding_.sandbox()->replay(now, batch.bytes);
   if (!replayed) {
     spdlog::error("event=replay_failed customer={} epoch={} index={} cause={:?}", raw(customer_),
                   raw(batch.position.epoch), batch.position.index, replayed.error().message);
@@ -237,10 +236,6 @@ void Follower::add_chunk(Time now) {
 void Follower::finish(Time now) {
   if (epoch_ == Epoch{}) has_other_builds_ = false;  // it has not followed since it last finished
   while (!queue_.empty()) replay_one(now);
-  if (const Result<> settled = holding_.settle(now); !settled) {
-    spdlog::error("event=replay_failed customer={} cause={:?}", raw(customer_), settled.error().message);
-    note_divergence(settled.error().message);
-  }
   unsubscribe();
   download_.reset();
   epoch_ = {};

@@ -22,20 +22,7 @@ Result<> Holding::apply_checkpoint(Time now, Position position, Bytes checkpoint
   // Nothing says which entries have changed, so a gate whose table is older will be sent a whole one.
   fib_history_.clear();
   if (!checkpoint_reader_) checkpoint_reader_ = std::make_unique<sandbox::CheckpointReader>();
-  return conclude_checkpoint(now, checkpoint_reader_->apply(now, checkpoint, *sandbox_, host_.spoken));
-}
-
-Result<> Holding::settle(Time now) {
-  if (!checkpoint_reader_) return Ok{};
-  auto former = checkpoint_reader_->settle(*sandbox_);
-  if (!former) return conclude_checkpoint(now, former.error());
-  if (*former == nullptr) return Ok{};
-  host_.scrapyard.add(*std::move(former));
-  fib_history_.clear();
-  return conclude_checkpoint(now, Ok{});
-}
-
-Result<> Holding::conclude_checkpoint(Time now, Result<> applied) {
+  Result<> applied = checkpoint_reader_->apply(now, checkpoint, *sandbox_, host_.spoken);
   if (applied) {
     note_fib_changes(now);
   } else {

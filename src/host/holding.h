@@ -31,8 +31,6 @@ class Holding {
 
   // After an error there is no sandbox.
   Result<> apply_checkpoint(Time now, Position position, Bytes checkpoint);
-  // Likewise. The sandbox may lack the last checkpoints until this is called.
-  Result<> settle(Time now);
 
   // The sandbox's present state was saved by another build.
   [[nodiscard]] bool is_from_other_build() const { return checkpoint_reader_ != nullptr; }
@@ -71,7 +69,6 @@ class Holding {
 
  private:
   [[nodiscard]] size_t journal_limit(Time now) const;
-  Result<> conclude_checkpoint(Time now, Result<> applied);
   void discard();
   void end_uploads();
   void note_fib_changes(Time now);

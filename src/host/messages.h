@@ -27,7 +27,7 @@ struct Follow {
   Request request{};
   Epoch epoch{};  // the owner may hear of it after the follower does, and answers then
   std::optional<Position> have;
-  bool takes_changes = false;  // of a border; see sandbox/checkpoint.h
+  bool takes_changes = false;  // release 0.2.1 sends whole borders without it
 };
 struct Following {
   Request request{};
@@ -70,7 +70,7 @@ struct Unfollow {};
 struct Fetch {
   Request request{};
   bool first = false;
-  bool takes_slices = false;  // of a border; see sandbox/copy.h
+  bool takes_slices = false;  // release 0.2.1 sends a border in one step without it
 };
 struct Chunk {
   Request request{};

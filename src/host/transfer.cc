@@ -19,9 +19,7 @@ Upload::Upload(runtime::StreamId stream, const Fetch& first, sandbox::Sandbox& s
     : stream_(stream),
       request_(first.request),
       sender_(source.start_copy().release(), Scrap{&host.scrapyard}),
-      share_(host.uploads) {
-  if (!first.takes_slices) sender_->send_border_whole();
-}
+      share_(host.uploads) {}
 
 void Upload::Scrap::operator()(sandbox::CopySender* sender) const {
   std::unique_ptr<sandbox::CopySender> owned(sender);

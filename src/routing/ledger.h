@@ -85,7 +85,7 @@ struct Ledger {
   std::vector<TrueUpkeep> true_upkeep;  // one at most, and only in a saved ledger
   bool has_doubted_origins = false;     // some may be filtered for want of the RPKI data
   bool has_had_rpki_data = false;
-  bool has_present_offers = false;   // see earlier_offers.h
+  bool has_present_offers = true;    // or release 0.2.1 would advertise floating routes again
   bool walk_keeps_partners = false;  // no change of which PEs' routes are imported awaits the walk
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }

@@ -1,7 +1,6 @@
 #include "routing/route_writer.h"
 
 #include "routing/backlog.h"
-#include "routing/earlier_offers.h"
 #include "routing/vpn_space.h"
 
 namespace perch::routing {
@@ -30,7 +29,7 @@ bool forward_alike(const Paths& paths, Entry a, Entry b) {
 
 }  // namespace
 
-RouteWriter::RouteWriter(TableState& table) : table_(table) { correct_earlier_offers(table); }
+RouteWriter::RouteWriter(TableState& table) : table_(table) {}
 
 void RouteWriter::put(const Prefix& prefix, PathName name, PathId path) {
   table_.spent += trie_cost(prefix);
@@ -51,13 +50,6 @@ void RouteWriter::set(const Prefix& prefix, PathIds paths) {
   plan(Entry(cell), table_.paths.entry_of(std::move(paths), table_.max_paths));
   step_puts_.reset();
   take_step(prefix, cell);
-}
-
-void RouteWriter::replace_offer(const Prefix& prefix, PathId sent) {
-  step_puts_.reset();
-  step_.before = sent;
-  step_.after = table_.paths.offer_of(Entry(table_.entries.get(prefix)));
-  if (!table_.paths.same_offer(step_.before, step_.after)) log(prefix);
 }
 
 void RouteWriter::plan(Entry from, Held<Entry> to) {

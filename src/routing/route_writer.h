@@ -19,9 +19,6 @@ class RouteWriter {
   // `paths` are in the order of their names.
   void set(const Prefix& prefix, PathIds paths);
 
-  // Changes no route. Peers hold `sent`, and are to be sent the prefix's offer if that differs.
-  void replace_offer(const Prefix& prefix, PathId sent);
-
  private:
   struct Step {
     Held<Entry> from;

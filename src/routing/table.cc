@@ -3,7 +3,6 @@
 #include <set>
 
 #include "routing/backlog.h"
-#include "routing/earlier_offers.h"
 #include "routing/exporter.h"
 #include "routing/importer.h"
 #include "routing/local_routes.h"
@@ -77,7 +76,6 @@ Table& Table::operator=(Table&&) noexcept = default;
 Table::~Table() = default;
 
 void Table::configure(const config::Customer& customer) {
-  correct_earlier_offers(*state_);
   const std::vector<PrefixList> lists(customer.prefix_lists.begin(), customer.prefix_lists.end());
   const PrefixListsByName lists_by_name = index_by_name(lists);
   decltype(state_->policies) policies;
@@ -383,7 +381,6 @@ bool Table::is_freeing_backlogs() const {
 // Tidying goes first, as it frees what the walk would add to. But new routes can keep the table untidy for
 // ever, so the walk waits only when they do too.
 void Table::work() {
-  correct_earlier_offers(*state_);
   tidy();
   if (is_congested()) return;
   if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);

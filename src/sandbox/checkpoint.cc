@@ -26,13 +26,12 @@ struct Content {
   Bytes hashes;  // eight bytes for each attachment of the snapshot
   std::vector<Bytes> new_attachments;
 
-  // Only of a border that is not whole. The attachments of its changes follow those of the snapshot.
+  // Only of a border. The attachments of its changes follow those of the snapshot.
   Bytes changes;
   std::vector<border::TableKey> large_tables;  // that have changed, and whose earlier pages are counted on
   uint64_t base = 0;                           // the fingerprint of what has changed
 };
 
-// A whole border has its walks done, so a copy that was loaded from one may differ from its source.
 uint64_t fingerprint(const border::Rib& rib) {
   return mix(mix(rib.memory_bytes()) + rib.routes()) + (rib.has_walks() ? 1 : 0);
 }
@@ -126,7 +125,7 @@ struct CheckpointWriter::State {
   routing::TableSender table;
   uint64_t seed;
   std::shared_ptr<const config::Packed> config;  // the last that was sent
-  std::optional<Bulk> base;  // of a border, as of the last checkpoint, until one has been whole
+  std::optional<Bulk> base;                      // of a border, as of the last checkpoint
 
   // Of the last snapshot. The sandbox copies a buffer that is held here before it changes it, so a buffer's
   // address stands for its content.
@@ -139,19 +138,13 @@ CheckpointWriter::CheckpointWriter(Time now, Sandbox& source)
 
 CheckpointWriter::~CheckpointWriter() = default;
 
-std::optional<CheckpointWriter::Checkpoint> CheckpointWriter::next(Time now, Format format, BorderAs form) {
+std::optional<CheckpointWriter::Checkpoint> CheckpointWriter::next(Time now, Format format) {
   State& state = *state_;
   PERCH_CHECK(state.source.journal.empty());
   if (state.table.is_spoiled()) return std::nullopt;
 
   Content content{.format = format};
   if (state.config == nullptr) content.seed = state.seed;
-  if (state.base && form == BorderAs::whole) {
-    content.seed = state.seed;
-    state.hashes.clear();
-    state.attachments = attachments_of(state.base->rib, state.base->peers);
-    state.base.reset();
-  }
   const bool has_new_config = state.config != state.source.control.config();
   state.config = state.source.control.config();
   const Buffer config = has_new_config ? save_config(*state.config) : Buffer();
@@ -167,25 +160,18 @@ std::optional<CheckpointWriter::Checkpoint> CheckpointWriter::next(Time now, For
   content.hashes = hashes;
 
   Checkpoint checkpoint{save_tagged(content, TaggedSaver::Fields::critical),
-                        snapshot.state.size() + changes.size() + hashes.size(),
-                        state.source.control.border() != nullptr && !state.base};
+                        snapshot.state.size() + changes.size() + hashes.size()};
   seal(checkpoint.bytes);
   return checkpoint;
 }
 
 struct CheckpointReader::State {
-  struct Unloaded {
-    Time at;
-    Buffer snapshot;
-    Attachments attachments;
-  };
-
   // A new writer counts on the buffers that the copy has, whichever build has filled them.
   void begin(Time now, const Sandbox::State& copy, uint64_t writers_seed, bool sends_changes) {
     seed = writers_seed;
     attachments.clear();
     addresses.clear();
-    if (!sends_changes) offer(unloaded ? unloaded->attachments : Snapshot::of(now, copy).attachments);
+    if (!sends_changes) offer(Snapshot::of(now, copy).attachments);
   }
 
   void offer(const Attachments& own) {
@@ -217,7 +203,6 @@ struct CheckpointReader::State {
   uint64_t seed = 0;
   absl::flat_hash_map<uint64_t, SharedBytes> attachments;  // of the last snapshot, by their hashes
   absl::flat_hash_set<const uint8_t*> addresses;           // of those, which need not be hashed again
-  std::optional<Unloaded> unloaded;
 };
 
 CheckpointReader::CheckpointReader() : state_(std::make_unique<State>()) {}
@@ -237,8 +222,8 @@ Result<> CheckpointReader::apply(Time now, Bytes checkpoint, Sandbox& copy, Form
   const auto config = content->config.empty() ? former.config() : load_config(content->config, spoken);
   if (!config) return config.error();
   const bool has_changes = !content->changes.empty();
-  if (has_changes && (former.border() == nullptr || state_->unloaded ||
-                      fingerprint(former.border()->rib()) != content->base))
+  if (has_changes != (former.border() != nullptr) ||
+      (has_changes && fingerprint(former.border()->rib()) != content->base))
     return fail("a checkpoint does not lead on from the copy's border");
   if (content->seed) state_->begin(now, *copy.state_, *content->seed, has_changes);
   if (has_changes) state_->offer(pages_of(former.border()->rib(), content->large_tables));
@@ -247,12 +232,6 @@ Result<> CheckpointReader::apply(Time now, Bytes checkpoint, Sandbox& copy, Form
 
   former.table().set_fib_log(nullptr);
   if (const auto updated = state_->table.apply(content->table, former.table()); !updated) return updated;
-  state_->unloaded.reset();
-  if (former.border() != nullptr && !has_changes &&
-      (*config)->outline().revision == former.config()->outline().revision) {
-    state_->unloaded = {now, copy_of(content->snapshot), *std::move(attachments)};
-    return Ok{};
-  }
   const auto before =
       std::exchange(copy.state_, std::make_unique<Sandbox::State>(*config, std::move(former.table()), 0));
   Result<> restored = Snapshot::restore(now, content->snapshot, *attachments, *copy.state_);
@@ -266,16 +245,6 @@ Result<> CheckpointReader::apply(Time now, Bytes checkpoint, Sandbox& copy, Form
   if (border == nullptr || !border->add_changes(*before->control.border(), std::move(changes)))
     return fail("the border's changes do not fit the copy");
   return Ok{};
-}
-
-Result<std::unique_ptr<Sandbox>> CheckpointReader::settle(Sandbox& copy) {
-  const std::optional<State::Unloaded> last = std::exchange(state_->unloaded, std::nullopt);
-  if (!last) return std::unique_ptr<Sandbox>();
-  ControlPlane& former = copy.state_->control;
-  auto state = std::make_unique<Sandbox::State>(former.config(), std::move(former.table()), 0);
-  if (const auto restored = Snapshot::restore(last->at, last->snapshot, last->attachments, *state); !restored)
-    return restored.error();
-  return std::unique_ptr<Sandbox>(new Sandbox(std::exchange(copy.state_, std::move(state))));
 }
 
 }  // namespace perch::sandbox

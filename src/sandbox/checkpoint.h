@@ -8,13 +8,10 @@
 // only those are sent that the sandbox did not have at the earlier point.
 //
 // A border is too large for a snapshot, so its checkpoints have only the tables and peers that have changed.
-// Release 0.2.0 reads and writes only *whole* borders.
 
 #include "sandbox/sandbox.h"
 
 namespace perch::sandbox {
-
-enum class BorderAs : uint8_t { changes, whole };
 
 // Must be destroyed before its source.
 class CheckpointWriter {
@@ -26,12 +23,10 @@ class CheckpointWriter {
   struct Checkpoint {
     Buffer bytes;
     size_t snapshot_bytes = 0;  // the part that is saved field by field, which is what takes time
-    bool has_whole_border = false;
   };
 
   // Call it between journal batches. Nothing if the sandbox has restarted: its copies must be made again.
-  std::optional<Checkpoint> next(Time now, Format format = kFormats.newest,
-                                 BorderAs form = BorderAs::changes);
+  std::optional<Checkpoint> next(Time now, Format format = kFormats.newest);
 
  private:
   struct State;
@@ -46,11 +41,6 @@ class CheckpointReader {
 
   // `copy` must have no CopySender or CheckpointWriter. After an error it is good only for dismantle().
   Result<> apply(Time now, Bytes checkpoint, Sandbox& copy, Formats spoken = kFormats);
-
-  // A whole border takes long to load, and needs nothing of the one before. So apply() only keeps it, unless
-  // the config has changed. This loads the last, and must precede any other change of `copy`. It returns what
-  // `copy` was before, if that is another, to be freed in slices.
-  Result<std::unique_ptr<Sandbox>> settle(Sandbox& copy);
 
  private:
   struct State;

@@ -26,7 +26,7 @@ struct CopySender::State {
   void take_snapshot(Time now) {
     table.reset();
     config = source.control.config();
-    border::Border* border = sends_slices ? source.control.border() : nullptr;
+    border::Border* border = source.control.border();
     if (border != nullptr) bulk = border->exchange_bulk({});
     snapshot = Snapshot::of(now, source);
     if (border != nullptr) border->exchange_bulk(*bulk);
@@ -61,14 +61,11 @@ struct CopySender::State {
   std::optional<Snapshot> snapshot;              // or a later slice; what is not yet sent of it
   std::shared_ptr<const config::Packed> config;  // as of the snapshot, until that is sent
   std::optional<Bulk> bulk;                      // what is left of a border's
-  bool sends_slices = true;
 };
 
 CopySender::CopySender(Sandbox& source) : state_(std::make_unique<State>(*source.state_)) {}
 
 CopySender::~CopySender() = default;
-
-void CopySender::send_border_whole() { state_->sends_slices = false; }
 
 CopySender::Chunk CopySender::next(Time now, size_t size, Format format) {
   State& state = *state_;

@@ -19,9 +19,6 @@ class CopySender {
   explicit CopySender(Sandbox& source);
   ~CopySender();
 
-  // For a receiver whose build knows no slices. A border is then saved, and loaded, in one step.
-  void send_border_whole();
-
   struct Chunk {
     Buffer bytes;
     bool last = false;

@@ -8,8 +8,6 @@
 namespace perch::test {
 namespace {
 
-using sandbox::BorderAs;
-
 class BordersCheckpoints : public Sites {
  protected:
   Router& border() { return *borders[0]; }
@@ -21,33 +19,32 @@ class BordersCheckpoints : public Sites {
     writer = std::make_unique<sandbox::CheckpointWriter>(now, border().owner());
   }
 
-  size_t send_checkpoint(BorderAs form = BorderAs::changes) {
-    const Buffer checkpoint = writer->next(now, kFormats.newest, form).value().bytes;
+  size_t send_checkpoint() {
+    const Buffer checkpoint = writer->next(now).value().bytes;
     const Result<> applied = reader.apply(now, checkpoint, border().shadow());
     EXPECT_TRUE(applied) << applied.error().message;
     return checkpoint.size();
   }
 
-  void run_with_checkpoints(Duration duration, BorderAs form) {
-    for (const Time end = now + duration; now < end && !HasFailure(); send_checkpoint(form)) run_round();
+  void run_with_checkpoints(Duration duration) {
+    for (const Time end = now + duration; now < end && !HasFailure(); send_checkpoint()) run_round();
   }
 
   // Tables, subscriptions and peers come and go.
-  void churn(BorderAs form) {
+  void churn() {
     set_routes(west, 6000);
     set_routes(east, 0);
     Router& passer_by = add_office(0, 1);
-    run_with_checkpoints(2s, form);
+    run_with_checkpoints(2s);
     passer_by.crash();
-    for (const Time end = now + 130s; now < end; send_checkpoint(form)) run_for(1s);
+    for (const Time end = now + 130s; now < end; send_checkpoint()) run_for(1s);
     set_routes(east, kRoutes);
     set_routes(west, kRoutes);
-    run_with_checkpoints(3ms, form);
+    run_with_checkpoints(3ms);
   }
 
   // Replay compares every frame that the two send, and throws if one differs.
   void expect_shadow_to_be_exact() {
-    ASSERT_TRUE(reader.settle(border().shadow()));
     writer.reset();
     border().divert_journal = nullptr;
     run_for(10s);
@@ -64,14 +61,7 @@ class BordersCheckpoints : public Sites {
 
 TEST_F(BordersCheckpoints, KeepACopyExact) {
   follow();
-  churn(BorderAs::changes);
-  expect_shadow_to_be_exact();
-}
-
-TEST_F(BordersCheckpoints, DoSoWhenTheyBecomeWhole) {
-  follow();
-  churn(BorderAs::changes);
-  churn(BorderAs::whole);
+  churn();
   expect_shadow_to_be_exact();
 }
 
@@ -87,16 +77,6 @@ TEST_F(BordersCheckpoints, GrowNeitherWithThePeersNorWithTheTableThatChanged) {
     run_round();
     EXPECT_LT(send_checkpoint(), 30'000);
   }
-}
-
-TEST_F(BordersCheckpoints, OfWholeOnesOnlyTheLastIsLoaded) {
-  follow();
-  const uint64_t routes = border().shadow().summary().routes;
-  set_routes(west, kRoutes + 1);
-  run_with_checkpoints(1s, BorderAs::whole);
-  EXPECT_EQ(border().shadow().summary().routes, routes);
-  ASSERT_TRUE(reader.settle(border().shadow()));
-  EXPECT_EQ(border().shadow().summary().routes, routes + 1);
 }
 
 }  // namespace

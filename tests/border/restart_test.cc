@@ -240,20 +240,20 @@ TEST_F(RestartsOfB, ALostClientsRoutesLeaveTheSiteAgainWhenItReturnsAfter25Secon
   EXPECT_EQ(reflector().withdrawn, kRoutes);
 }
 
-TEST(ConfinedRoutes, AreFlushedByAReleaseThatKnowsNone) {
-  struct OlderKind {
-    Ipv4Address peer;
-    bool from_client = false;
-    bool external = false;
-    bool stale = false;
-    bool long_lived_stale = false;
-    Source::Action action{};
-    Targets targets;
-  };
-  const Source::Kind kind{.stale = true, .targets = {target(1)}, .only_inside = true};
-  const Buffer saved = save_tagged(kind, TaggedSaver::Fields::critical);
-  EXPECT_EQ(load_tagged<OlderKind>(saved).value_or(OlderKind{}).action, Source::Action::flush);
-  EXPECT_TRUE(load_tagged<Source::Kind>(saved) == kind);
+struct KindOfTheLastRelease {
+  template <class Archive>
+  void fields(Archive& archive) {
+    Source::Kind kind{.action = Source::Action::flush, .only_inside = true};
+    std::optional true_action(Source::Action::keep);
+    archive(kind.peer, kind.from_client, kind.external, kind.stale, kind.long_lived_stale, kind.action,
+            kind.targets);
+    archive.advisory(kind.only_inside, kind.only_outside, true_action);
+  }
+};
+
+TEST(ConfinedRoutes, KeepTheActionThatTheLastReleaseSavedApart) {
+  const Buffer saved = save_tagged(KindOfTheLastRelease{}, TaggedSaver::Fields::critical);
+  EXPECT_TRUE(load_tagged<Source::Kind>(saved) == Source::Kind{.only_inside = true});
 }
 
 }  // namespace

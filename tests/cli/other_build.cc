@@ -3,7 +3,7 @@
 #include "../sim/other_release.h"
 #include "version/build_name.h"
 
-const char* perch::build_name() { return "0.2.1+0"; }
+const char* perch::build_name() { return "0.3.1+0"; }
 
 namespace {
 

@@ -130,6 +130,13 @@ def test_a_resume_toward_another_build_repeats_the_nodes_that_were_done(site):
     assert site.node("io-0")["build"] == "b0"
 
 
+def test_a_site_of_0_2_0_is_not_taken_beyond_0_2_1(site):
+    node = site.node
+    site.node = lambda name: node(name) | {"build": "0.2.0+0"}
+    assert "must pass through 0.2.1" in site.patch("--to", "perchd 0.3.0+0 (formats 5-5)", exits=1).stderr
+    assert site.restarts("io-0") == site.restarts("io-1") == 0
+
+
 def test_a_log_whose_last_line_was_cut_short_is_resumed(site):
     site.patch(first="test {node} = io-0", exits=1)
     with (site.folder / "log").open("a") as log:

@@ -51,174 +51,20 @@ TEST(Borders, GetTheTopOfThePoolAndKeepItWhenThePoolChanges) {
   EXPECT_EQ(site.call("POST", "/v1/apply", grown).body["site"], "unchanged");
 }
 
-void restart(TestSite& site, const std::string& host) {
+void restart_with_0_2_0(TestSite& site, const std::string& host) {
+  site.stage.of_0_2_0.insert(host);
   site.machine(host).kill();
   site.start(host);
   site.run_for(5s);
 }
 
-void add_borders_on_earlier_hosts(TestSite& site, uint64_t bytes) {
-  for (const std::string& host : site.names("host")) {
-    site.stage.with_whole_borders.insert(host);
-    restart(site, host);
-  }
-  site.stage.border_bytes = bytes;
+TEST(Borders, KeepOffAHostOfARefusedReleaseWhichIsNamed) {
+  TestSite site;
+  restart_with_0_2_0(site, "host-0");
   add_borders(site);
-}
-
-void upgrade(TestSite& site, const std::string& host, bool unprotected = false) {
-  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", Names{host}}, {"unprotected", unprotected}}).status,
-            200);
-  site.run_for(10s);
-  site.stage.with_whole_borders.erase(host);
-  restart(site, host);
-  ASSERT_EQ(site.post("undrain", {host}).status, 200);
-  site.run_for(10s);
-}
-
-bool has_mixed_border(TestSite& site) {
-  const Json borders = borders_of(site);
-  return std::ranges::any_of(borders, [&](const Json& border) {
-    const auto is_earlier = [&](const std::string& host) {
-      return site.stage.with_whole_borders.contains(host);
-    };
-    const Json shadow = border.value("shadow", Json());
-    return !shadow.is_null() && is_earlier(border["owner"]) != is_earlier(shadow);
-  });
-}
-
-TEST(Borders, ThatAreSmallMoveLiveFromHostsThatCheckpointThemWhole) {
-  TestSite site;
-  add_borders_on_earlier_hosts(site, 0);
-  for (const std::string& host : site.names("host")) upgrade(site, host);
-  EXPECT_EQ(site.stage.cold_starts, 0);
-}
-
-TEST(Borders, ThatAreLargeRestartOnceAndInTurnInWhateverOrderTheirHostsAreUpgraded) {
-  Names order{"host-0", "host-1", "host-2", "host-3"};
-  do {
-    SCOPED_TRACE(Json(order).dump());
-    TestSite site;
-    add_borders_on_earlier_hosts(site, 20 << 20);
-    const int copies = site.stage.copies;
-    for (const std::string& host : order) {
-      const int before = site.stage.cold_starts;
-      upgrade(site, host, /*unprotected=*/true);
-      ASSERT_FALSE(has_mixed_border(site));
-      ASSERT_LE(site.stage.cold_starts, before + 1);
-      ASSERT_TRUE(site.stage.cold_starts > 0 || site.stage.copies == copies);
-    }
-    ASSERT_EQ(site.stage.cold_starts, 2);
-    ASSERT_TRUE(are_settled(site));
-  } while (std::ranges::next_permutation(order).found);
-}
-
-TEST(Borders, ThatAreLargeAreCopiedWhileNoHostIsBeingUpgraded) {
-  TestSite site;
-  add_borders_on_earlier_hosts(site, 20 << 20);
-  ASSERT_EQ(site.post("drain", {"host-0"}).status, 200);
-  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
-}
-
-TEST(Borders, ThatAreLargeAreCopiedWhileTheOnlyUpgradedHostIsOff) {
-  TestSite site;
-  add_borders_on_earlier_hosts(site, 20 << 20);
-  upgrade(site, "host-3");
-  site.machine("host-3").kill();
-  site.run_for(5s);
-  ASSERT_EQ(site.post("drain", {"host-0"}).status, 200);
-  EXPECT_TRUE(site.drain_becomes("done", {"host-0"}));
-}
-
-std::string holder_of_a(TestSite& site, const char* seat) { return borders_of(site)[0][seat]; }
-
-bool has_shadow(const Json& border) { return !border.value("shadow", Json()).is_null(); }
-
-void drain_unprotected(TestSite& site, const std::string& host) {
-  ASSERT_EQ(site.call("POST", "/v1/drain", {{"nodes", Names{host}}, {"unprotected", true}}).status, 200);
-  ASSERT_TRUE(site.drain_becomes("done", {host}));
-}
-
-void expect_to_outlive_two_crashes(TestSite& site) {
-  for (const char* seat : {"shadow", "owner"}) {
-    const std::string host = holder_of_a(site, seat);
-    site.machine(host).kill();
-    site.run_for(10s);
-    site.start(host);
-    site.run_for(10s);
-    ASSERT_TRUE(has_shadow(borders_of(site)[0])) << seat;
-  }
-  EXPECT_EQ(site.stage.cold_starts, 0);
-}
-
-// With three hosts, there is no place for the shadow until its host is back.
-TEST(Borders, ThatAreLargeRegainAShadowWhileAnotherHostIsDrainedUnprotected) {
-  for (const int hosts : {3, 4}) {
-    SCOPED_TRACE(hosts);
-    TestSite site({.hosts = hosts});
-    add_borders_on_earlier_hosts(site, 20 << 20);
-    ASSERT_EQ(site.post("drain", {"host-2"}).status, 200);
-    ASSERT_TRUE(site.drain_becomes("done", {"host-2"}));
-    drain_unprotected(site, "host-2");
-    site.machine("host-2").kill();
-    expect_to_outlive_two_crashes(site);
-  }
-}
-
-TEST(Borders, ThatAreLargeRegainAShadowBesideAnUpgradedHost) {
-  TestSite site({.hosts = 5});
-  add_borders_on_earlier_hosts(site, 20 << 20);
-  const std::set<std::string> used = nodes_of(borders_of(site), {"owner", "shadow"});
-  ASSERT_EQ(used.size(), 4);
-  for (const std::string& host : site.names("host")) {
-    if (!used.contains(Json(host).dump())) upgrade(site, host);
-  }
-  expect_to_outlive_two_crashes(site);
-  EXPECT_EQ(hosts_used(site), 4);
-}
-
-TEST(Borders, ThatAreLargeDoWithoutAShadowThatWasGivenUpUntilItsDrainIsCalledOff) {
-  TestSite site;
-  add_borders_on_earlier_hosts(site, 20 << 20);
-  const std::string host = holder_of_a(site, "shadow");
-  drain_unprotected(site, host);
-  for (const std::string& controller : site.names("controller")) restart(site, controller);
-  EXPECT_FALSE(has_shadow(borders_of(site)[0]));
-  ASSERT_EQ(site.post("undrain", {host}).status, 200);
-  EXPECT_TRUE(site.within(10s, [&] { return has_shadow(borders_of(site)[0]); }));
-}
-
-TEST(Borders, ThatAreLargeStayOffEarlierHostsThatAPatchHasOnlyRestarted) {
-  TestSite site;
-  site.stage.border_bytes = 20 << 20;
-  add_borders(site);
-  const Names earlier{"host-0", "host-1"};
-  for (const std::string& host : earlier) {
-    ASSERT_EQ(site.post("drain", {host}).status, 200);
-    ASSERT_TRUE(site.drain_becomes("done", {host}));
-    site.stage.with_whole_borders.insert(host);
-    restart(site, host);
-    ASSERT_EQ(site.post("undrain", {host}).status, 200);
-  }
-  const Json request{{"nodes", Names{"host-2"}}, {"for_patch", true}, {"toward", earlier}};
-  ASSERT_EQ(site.call("POST", "/v1/drain", request).status, 200);
-  EXPECT_FALSE(site.within(20s, [&] { return has_mixed_border(site); }));
-  EXPECT_TRUE(site.drain_becomes("blocked", {"host-2"}));
-}
-
-TEST(Borders, ThatGrowLargeGetAShadowOfTheirOwnersKind) {
-  TestSite site({.hosts = 3});
-  add_borders_on_earlier_hosts(site, 0);
-  for (const char* host : {"host-0", "host-1"}) upgrade(site, host);
-  ASSERT_EQ(site.post("drain", {"host-1"}).status, 200);
-  ASSERT_TRUE(site.drain_becomes("done", {"host-1"}));
-  for (const char* border : {"border:a", "border:b"}) ASSERT_EQ(site.move(border, "host-0").status, 200);
-  site.run_for(5s);
-  site.stage.border_bytes = 20 << 20;
-  site.run_for(5s);
-  ASSERT_TRUE(has_mixed_border(site));
-  ASSERT_EQ(site.post("undrain", {"host-1"}).status, 200);
-  EXPECT_TRUE(site.within(10s, [&] { return !has_mixed_border(site); }));
+  EXPECT_FALSE(nodes_of(borders_of(site), {"owner", "shadow"}).contains(Json("host-0").dump()));
+  for (const Json& answer : {site.get("/v1/status")["problems"], site.move("border:a", "host-0").body})
+    EXPECT_TRUE(answer.dump().find("host-0 runs release 0.2.0") != std::string::npos) << answer;
 }
 
 Json lone_site() {

@@ -44,6 +44,7 @@ class Thief final : public runtime::Node {
     hello.set_role(proto::ROLE_HOST);  // with no memory, so placement would never choose it
     hello.set_rack(script.rack);
     hello.set_oldest_format(raw(kFormats.oldest));
+    hello.set_has_border_changes(true);
     hello.set_newest_format(raw(kFormats.newest));
     if (script.solo_for != 0) {
       hello.mutable_process()->set_node(fmt::format("{}+{}", machine.name(), script.solo_for));

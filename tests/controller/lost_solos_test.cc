@@ -49,6 +49,7 @@ class LostSolos : public testing::Test, protected TestSite {
       hello.set_solo_for(raw(id));
       hello.set_memory_bytes(uint64_t{4} << 30);
       hello.set_oldest_format(raw(kFormats.oldest));
+      hello.set_has_border_changes(true);
       hello.set_newest_format(raw(kFormats.newest));
       std::vector<Endpoint> controllers;
       for (const std::string& name : names("controller"))

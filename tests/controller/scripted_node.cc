@@ -331,8 +331,7 @@ Replica ScriptedNode::replica_report(CustomerId id, const Holding& holding) cons
   if (!holding.has_copy) return report;
   report.set_revision_in_effect(raw(holding.config.revision));
   report.set_routes(holding.config.customer.expected_routes);
-  const bool is_border = config::is_border_name(holding.config.customer.name);
-  report.set_memory_bytes(size_of(holding.config) + (is_border ? stage_.border_bytes : 0));
+  report.set_memory_bytes(size_of(holding.config));
   report.set_sessions(holding.config.customer.neighbours.size() + 2);
   report.set_established(report.sessions() - stage_.sessions_down[holding.config.customer.name]);
   report.set_recovering(machine_.now() < holding.recovering_until);

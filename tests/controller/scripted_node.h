@@ -56,8 +56,7 @@ struct Stage {
   std::map<std::string, uint32_t> packets_per_s;  // by customer
   std::map<std::string, uint32_t> sessions_down;  // by customer
   std::map<std::string, int> solos_stopped;       // by host
-  std::set<std::string> with_whole_borders;       // hosts as those of 0.2.0, from their next start
-  uint64_t border_bytes = 0;
+  std::set<std::string> of_0_2_0;                 // hosts that have that release, from their next start
   bool holds_answers = false;
   std::vector<uint64_t> cancelled_queries;
   size_t answer_padding = 0;

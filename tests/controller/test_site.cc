@@ -112,7 +112,7 @@ std::unique_ptr<runtime::Node> TestSite::boot_node(sim::Machine& machine, proto:
   to_proto(Process{machine.name(), Incarnation{random_.next()}, {machine.address(), sim::kFabricPort}},
            *hello.mutable_process());
   hello.set_role(role);
-  hello.set_has_border_changes(!stage.with_whole_borders.contains(machine.name()));
+  hello.set_has_border_changes(!stage.of_0_2_0.contains(machine.name()));
   hello.set_rack(shape_.racks == 0 ? machine.name() : fmt::format("rack-{}", index % shape_.racks));
   const int per_machine = role == proto::ROLE_IO ? shape_.io_nodes_per_machine : shape_.hosts_per_machine;
   if (per_machine != 0) hello.set_machine(1 + index / per_machine);

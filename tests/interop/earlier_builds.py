@@ -4,8 +4,8 @@ import subprocess
 from pathlib import Path
 
 RELEASE_0_1 = "a1e777d"
-FIRST_OF_FORMAT_5 = "232c471"
-RELEASE_0_2 = "9a66ff08"
+RELEASE_0_2 = "9a66ff08"  # only for what it has stored
+LAST_RELEASE = "af2ea8cd"  # 0.2.1
 
 
 def programs_of(commit):

@@ -51,25 +51,24 @@ def test_the_customer_stays_protected_and_its_host_can_be_drained(tmp_path, mess
 
 @pytest.mark.long
 @pytest.mark.parametrize("message", ["line_separator", "misread_dash"])
-def test_a_site_that_has_stored_such_a_message_is_upgraded_live_and_its_backup_restored(tmp_path, message):
+def test_a_site_that_has_stored_such_a_message_is_opened_and_its_backup_restored(tmp_path, message):
     site = Site(tmp_path, hosts=3, io_nodes=2, programs=programs_of(RELEASE_0_2))
     for name in site.names("io"):
         site.add_settings(name, "fast_path: udp\nfast_path_mb: 64")
     with site:
         site.apply({"site": site.config(), "customers": [site.customer("acme", 7)]}, "--wait")
         site.await_protected()
-        owner = site.json("get", "customer", "acme")["owner"]
         assert disable_as_operator(site, MESSAGES[message]).returncode == 0
         backup = site.backup()
 
         site.programs = BIN
-        others = ["controller-0", *(host for host in site.names("host") if host != owner)]
-        site.kill(*others)
-        site.start(*others)
+        everyone = ["controller-0", *site.names("host"), *site.names("io")]
+        site.kill(*everyone)
+        site.start(*everyone)
         site.await_leader()
         site.await_protected()
         assert "back at 03:00" in site.perch("get", "config")
-        site.perch("drain", owner, "--timeout", 60)
+        site.perch("drain", site.json("get", "customer", "acme")["owner"], "--timeout", 60)
 
         site.start_on_empty_disks()
         site.perch("restore", backup)

@@ -30,7 +30,6 @@ def there_and_back(world, takes_bfd_off):
         assert near.peer(link)["resets"] == 0
 
 
-@pytest.mark.known_bug("YF3", 'was reset|"resets"')
 def test_going_back_resets_nothing(world):
     there_and_back(world, takes_bfd_off=True)
 

@@ -1,13 +1,13 @@
 """Two builds must protect each other without harm, also when the borders hold many RDs.
 
-The site starts on 232c471, and its hosts are upgraded one by one. The customers have BFD at 3 x 100 ms.
+The site starts on the last release, and its hosts are upgraded one by one. The customers have BFD at 3 x 100 ms.
 The control restarts the hosts in the same way, on the build that they had."""
 
 import time
 
 import lab_run
 import pytest
-from earlier_builds import FIRST_OF_FORMAT_5, programs_of
+from earlier_builds import LAST_RELEASE, programs_of
 from large_tables import harm_beside_a_large_backbone
 from world import eventually
 
@@ -28,10 +28,9 @@ def patch_hosts(site, _reflector):
         time.sleep(4)
 
 
-@pytest.mark.parametrize("is_upgrade", [pytest.param(True, marks=pytest.mark.known_bug("LD6", "harm == ")), False],
-                         ids=["upgrade", "control"])
+@pytest.mark.parametrize("is_upgrade", [True, False], ids=["upgrade", "control"])
 def test_an_upgrade_resets_nobody(world, is_upgrade):
-    first = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd" if is_upgrade else "perchd"
+    first = f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else "perchd"
     harm = harm_beside_a_large_backbone(world, RDS, RDS, True, patch_hosts, perchd=first)
     assert harm == {}
 
@@ -57,13 +56,13 @@ run_s: 50
 
 @pytest.mark.alone
 @pytest.mark.parametrize("is_upgrade, backbone", [
-    pytest.param(True, "borders", marks=pytest.mark.known_bug("LD6", "moves_failed"), id="upgrade"),
+    pytest.param(True, "borders", id="upgrade"),
     pytest.param(False, "borders", id="control_with_one_build"),
     pytest.param(True, "direct", id="control_without_borders"),
 ])
 def test_an_upgrade_resets_nobody_in_a_site_of_2500_customers(tmp_path, is_upgrade, backbone):
     """One host is upgraded, and the next is drained. The backbone has no VPN but those of the site."""
-    first = f"{programs_of(FIRST_OF_FORMAT_5)}/perchd" if is_upgrade else None
+    first = f"{programs_of(LAST_RELEASE)}/perchd" if is_upgrade else None
     report = lab_run.play(tmp_path, FULL_SITE.replace("borders", backbone), first)
     assert report["moves"] > 0
     assert (report["session_resets"], report["packets_lost"], report["moves_failed"]) == (0, 0, 0)

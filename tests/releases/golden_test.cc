@@ -1,4 +1,4 @@
-// What the first build of each format wrote, which today's code must take over. These files pin what
+// What an earlier build wrote in each format, which today's code must take over. These files pin what
 // layout_test.cc cannot see: what the values mean, and the encodings that have no tags.
 
 #include <gmock/gmock.h>

@@ -43,7 +43,7 @@ class Site {
   // From the node's next start on.
   void set_formats(const std::string& node, Formats formats) { shape_.formats[node] = formats; }
   void install(const std::string& node, bool is_other_release) {
-    shape_.builds[node] = is_other_release ? "0.2.1+0" : "";
+    shape_.builds[node] = is_other_release ? "0.3.1+0" : "";
     shape_.runs_other_release[node] = is_other_release;
   }
   void set_build(const std::string& node, std::string build) { shape_.builds[node] = std::move(build); }

@@ -49,6 +49,13 @@ Site survey(const security::SiteContext& context, const Json& nodes, const Patch
   return site;
 }
 
+// Release 0.2.1 has the same name and format, but it says whether a page of events has a gap.
+bool is_led_by_0_2_0(Site& site) {
+  const auto has_that_name = [](const Json& node) { return text_at(node, "build").starts_with("0.2.0+"); };
+  return std::ranges::any_of(site.nodes, has_that_name) &&
+         !site.client.get("/v1/events?limit=1").contains("has_gap");
+}
+
 // Returns the name of the build whose --version is given.
 std::string require_compatible_build(Site& site, const std::string& version) {
   std::smatch parts;
@@ -58,6 +65,10 @@ std::string require_compatible_build(Site& site, const std::string& version) {
     give_up(Cause::failed, "build {} names no formats, so it is too old for site {}; nothing was touched",
             parts.str(1), site.name());
   const Formats spoken{Format(std::stoi(parts[2])), Format(std::stoi(parts[3]))};
+  if (!parts.str(1).starts_with("0.2.") && is_led_by_0_2_0(site))
+    give_up(Cause::failed,
+            "site {} runs release 0.2.0, and must pass through 0.2.1 before {}; nothing was touched",
+            site.name(), parts.str(1));
   if (const uint32_t format = site.client.get("/v1/status").at("format"); !spoken.has(format))
     give_up(Cause::failed, "build {} speaks formats {}, but site {} is at {}; nothing was touched",
             parts.str(1), to_string(spoken), site.name(), format);

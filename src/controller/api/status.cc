@@ -390,7 +390,7 @@ void add_nodes(const LeaderState& leader, Json& status) {
                                          : "it is short of CPU time, and delays packets";
       problems.push_back(node_problem("overloaded", name, fmt::format("{} is overloaded: {}", name, sign)));
     }
-    if (state == "up" && !node.formats().has(leader.cell.fleet.site_format().format))
+    if (state == "up" && !node.speaks(leader.cell.fleet.site_format().format))
       problems.push_back(node_problem("incompatible_build", name, format_mismatch(node, leader.cell.fleet)));
     if (!node.draining()) continue;
     if (const DrainProgress drain = leader.drains.progress(node);

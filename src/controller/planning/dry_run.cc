@@ -123,7 +123,6 @@ class ScratchCustomer {
       return seated != nullptr && *seated == entry.second.to;
     });
     copy_.next_standby.reset();
-    copy_.record.gave_up_shadow = gives_up_shadow(copy_, members, fleet_);
     copy_.record.term = Term{.members = members};
     copy_.active = copy_.record.started = members.epoch;
     obstacles_.clear();

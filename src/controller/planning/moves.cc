@@ -28,7 +28,7 @@ constexpr std::string_view kPrepare = "prepare";  // the `cause` of such a move
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(Reason, uint8_t, none, requested, drain, unprotected, crowded, preferred, racks,
                               idle_gate, refill, load, room, standby, lost_path, lossy_path, lossy_link,
-                              lagging, cut_link, unreached, other_border, prepare, build)
+                              lagging, cut_link, unreached, other_border, prepare)
 
 // As of the host's latest figures, since it may have gone on while we did not hear.
 bool is_stalled(const Customer& customer, const Node* node, Time since) {
@@ -298,7 +298,6 @@ class Review {
       }
       if (!has_room(*shadow_)) return Reason::crowded;
     }
-    if (would_stall(customer_, &owner_, *shadow_, fleet_)) return Reason::build;
     if (has_lossy_shadow(customer_, fleet_)) return Reason::lossy_path;
     if (spoils_standby(Seat::shadow)) return Reason::standby;
     if (customer_.shadow_lag.is_too_long() || customer_.shadow_lag.is_flapping()) return Reason::lagging;

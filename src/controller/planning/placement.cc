@@ -40,9 +40,6 @@ constexpr double kShadowSlack = 4;
 // it needs as much CPU as two of them.
 constexpr int64_t kTablesLikeABorder = 2;
 
-// A whole checkpoint of a smaller border takes less than any BFD allows.
-constexpr int64_t kLargeBorderBytes = 4 << 20;
-
 constexpr double kExcessiveShare = 1.15;
 
 // From the least to the most nearly fitting, so that the highest found explains a failure best.
@@ -61,7 +58,7 @@ enum class Misfit : uint8_t {
   overloaded,
   packets,
   memory,
-  stall,
+  old_owner,
   none
 };
 
@@ -118,32 +115,6 @@ const Node* emptiest_quiet_gate(uint32_t group, const Fleet& fleet) {
   return emptiest;
 }
 
-// One that has restarted is about to be as large as it was.
-bool may_be_large_border(const Customer& customer) {
-  return customer.is_border() &&
-         (customer.footprint() >= kLargeBorderBytes || customer.down_since || customer.recovering());
-}
-
-bool is_upgraded(const Node& host) { return host.up && host.has_border_changes == true; }
-
-// An upgrade from 0.2.0 begins with such a drain, before any host has another build.
-bool is_drained_unprotected(const Node& host) { return host.record.drain == DrainMark::allow_unprotected; }
-
-bool any_host(const Fleet& fleet, bool (*matches)(const Node&)) {
-  return std::ranges::any_of(fleet.nodes(), [&](const auto& entry) {
-    return entry.second.record.role == Role::host && matches(entry.second);
-  });
-}
-
-bool has_host_drained_unprotected(const Members& members, const Fleet& fleet) {
-  bool found = false;
-  members.for_each_host([&](const Process& host) {
-    const Node* node = fleet.find(host.node);
-    found |= node != nullptr && is_drained_unprotected(*node);
-  });
-  return found;
-}
-
 class Search {
  public:
   Search(const Customer& customer, const Vacancy& vacancy, const Fleet& fleet)
@@ -175,7 +146,7 @@ class Search {
     }
     if (!fleet_.up(node.process())) return Misfit::down;
     if (node.draining() && !vacancy_.may_use_drained) return Misfit::drained;
-    if (!node.formats().has(fleet_.site_format().format)) return Misfit::format;
+    if (!node.speaks(fleet_.site_format().format)) return Misfit::format;
     for (const Node* other : others_) {
       if (other->up && other->writes && !node.formats().has(*other->writes)) return Misfit::switching;
       if (must_reach(*other) && fleet_.cut(other->process(), node.process())) return Misfit::unreachable;
@@ -188,28 +159,12 @@ class Search {
     if (!vacancy_.may_be_overloaded && overload(node) && !relieves_holder(node)) return Misfit::packets;
     const bool needs_room = host && !vacancy_.may_overcommit && !customer_.has_copy(node.process());
     if (needs_room && (node.full || node.usage.memory + footprint_ > capacity(node))) return Misfit::memory;
-    const bool stalls = host && (mixes_builds(node) || is_vain_copy(node));
-    return stalls ? Misfit::stall : Misfit::none;
+    return host && has_owner_of_0_2_0() ? Misfit::old_owner : Misfit::none;
   }
 
-  [[nodiscard]] bool mixes_builds(const Node& host) const {
-    const Process* source = vacancy_.must_be_no_worse ? customer_.serving() : vacancy_.company.owner;
-    return would_stall(customer_, source, host.process(), fleet_);
-  }
-
-  // Even a copy between two hosts of 0.2.0 stalls them once, and in an upgrade the border is soon to restart
-  // anyway. A shadow that a fault has taken is worth that stall. But it keeps off the other border's hosts,
-  // or the upgrade could restart both borders together.
-  [[nodiscard]] bool is_vain_copy(const Node& host) const {
-    if (!vacancy_.must_be_no_worse || host.has_border_changes != false || !may_be_large_border(customer_) ||
-        customer_.has_copy(host.process()))
-      return false;
-    if (has_host_drained_unprotected(*customer_.running(), fleet_)) return true;
-    const bool gave_up_shadow = customer_.record.gave_up_shadow;
-    if (!any_host(fleet_, is_upgraded)) return gave_up_shadow && any_host(fleet_, is_drained_unprotected);
-    const Process* shadow = customer_.standing_shadow();
-    const bool replaces_lost_shadow = vacancy_.seat == Seat::shadow && !(shadow && fleet_.up(*shadow));
-    return gave_up_shadow || !replaces_lost_shadow || meets_other_border(customer_, &host);
+  [[nodiscard]] bool has_owner_of_0_2_0() const {
+    const Node* owner = customer_.serving() ? fleet_.running(*customer_.serving()) : nullptr;
+    return owner && owner->up && owner->is_of_0_2_0;
   }
 
   [[nodiscard]] std::optional<Overload> overload(const Node& node) const {
@@ -282,7 +237,6 @@ class Search {
   struct Rank {
     bool has_untested_path = false;
     bool is_overloaded = false;
-    bool would_restart_again = false;  // a border, when that host is upgraded
     std::tuple<bool, bool, bool> flaws;
     int failed_turns = 0;
     int grave_rack_risk = 0;
@@ -322,8 +276,6 @@ class Search {
     const bool is_gate = vacancy_.seat == Seat::gate;
     return {.has_untested_path = !node.paths.has_passed_for(customer_.config()),
             .is_overloaded = node.overloaded,
-            .would_restart_again = vacancy_.seat == Seat::owner && may_be_large_border(customer_) &&
-                                   node.has_border_changes == false,
             .flaws = flaws(node),
             .failed_turns = customer_.failed_targets.turns(node.name()),
             .grave_rack_risk = grave_part_of(risk),
@@ -535,8 +487,8 @@ class Search {
     switch (nearest) {
       case Misfit::memory:
         return fail("no host has {} MB free for its {}", (footprint_ >> 20) + 1, to_string(vacancy_.seat));
-      case Misfit::stall:
-        return fail("it is too large to be copied from or to a host of 0.2.0; see docs/releases.md");
+      case Misfit::old_owner:
+        return Error{format_mismatch(*fleet_.find(customer_.serving()->node), fleet_)};
       case Misfit::unreachable:
         return fail("no other {} can reach the rest of its term", kind);
       case Misfit::paths:
@@ -618,19 +570,6 @@ int rack_risk(const Company& company, const Fleet& fleet) {
          shared(gate, shadow);
 }
 
-bool would_stall(const Customer& customer, const Process* one, const Process& other, const Fleet& fleet) {
-  if (!may_be_large_border(customer) || !one) return false;
-  const Node* first = fleet.running(*one);
-  const Node* second = fleet.running(other);
-  return first && second && first->has_border_changes.has_value() && second->has_border_changes.has_value() &&
-         first->has_border_changes != second->has_border_changes;
-}
-
-bool gives_up_shadow(const Customer& customer, const Members& next, const Fleet& fleet) {
-  return customer.is_border() && !next.shadow && customer.latest() &&
-         (customer.record.gave_up_shadow || has_host_drained_unprotected(*customer.latest(), fleet));
-}
-
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet) {
   static constexpr std::array kReasons{"has the wrong role",
                                        "is on the other side of a quarantine",
@@ -646,7 +585,7 @@ Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node&
                                        "is overloaded",
                                        "cannot carry its packets",
                                        "has too little memory free",
-                                       "cannot take so large a border from or as a host of 0.2.0"};
+                                       "cannot take a copy from a host of 0.2.0"};
   const Search search(customer, vacancy, fleet);
   const Misfit misfit = search.misfit(node);
   if (misfit == Misfit::worse) return Error{*search.why_worse(node)};

@@ -79,13 +79,6 @@ inline bool meets_other_border(const Customer& customer, const Node* node) {
   return node != nullptr && node->usage.borders > 0 && customer.is_border();
 }
 
-// Whether the customer is a large border, and one of these hosts would have to save or load all of it for
-// each checkpoint to the other. That stalls them for longer than their customers' BFD allows.
-bool would_stall(const Customer& customer, const Process* one, const Process& other, const Fleet& fleet);
-
-// What TermRecord::gave_up_shadow is to be once `next` is the customer's latest term.
-bool gives_up_shadow(const Customer& customer, const Members& next, const Fleet& fleet);
-
 // Why `node` cannot take the seat, if it cannot.
 Result<> check_fit(const Customer& customer, const Vacancy& vacancy, const Node& node, const Fleet& fleet);
 

@@ -152,7 +152,6 @@ void propose(Cell& cell, Customer& customer, Members members, bool planned) {
   if (customer.moves.empty()) customer.relieves.clear();
   TermRecord& record = customer.record;
   if (outlives_choice_of_gate(customer, members, cell.fleet)) record.chosen_gate.clear();
-  record.gave_up_shadow = gives_up_shadow(customer, members, cell.fleet);
   members.epoch = next_epoch(cell, customer);
   if (record.term) {
     record.term->earlier.push_back(std::exchange(record.term->members, std::move(members)));

@@ -355,7 +355,8 @@ Node& Fleet::admit(const proto::Hello& hello, runtime::StreamId stream, Time now
   node.machine = hello.machine();
   node.capacity_pps = static_cast<int64_t>(std::min<uint64_t>(hello.capacity_pps(), UINT32_MAX));
   node.build = build_in(hello);
-  node.has_border_changes = hello.has_border_changes();
+  // Release 0.2.1 gives the same name and format, so the two differ only in what they can do.
+  node.is_of_0_2_0 = hello.oldest_format() == raw(kTenantFormat) && !hello.has_border_changes();
   node.fast_path = printable(hello.fast_path());
   node.fast_path_reason = printable(hello.fast_path_reason());
   if (!node.is_solo()) node.memory = hello.memory();

@@ -70,11 +70,11 @@ struct Node {
   uint64_t machine = 0;          // by its latest hello to this leader; zero if it is not known
   std::string fast_path;
   std::string fast_path_reason;
-  std::string build;                       // by its latest hello to this leader
-  std::optional<bool> has_border_changes;  // likewise
-  std::optional<Format> writes;            // by its latest report
-  Time heard_at{};                         // or when we began to listen
-  Time silent_since{};                     // the same, in listening time
+  std::string build;             // by its latest hello to this leader
+  bool is_of_0_2_0 = false;      // likewise
+  std::optional<Format> writes;  // by its latest report
+  Time heard_at{};               // or when we began to listen
+  Time silent_since{};           // the same, in listening time
   Time up_since{};
   Time audible_since{};  // the same, in listening time
   Time taken_for_gone_until = Time::min();
@@ -134,6 +134,7 @@ struct Node {
   [[nodiscard]] Formats formats() const {
     return {record.oldest_format, std::max(record.oldest_format, record.newest_format)};
   }
+  [[nodiscard]] bool speaks(Format format) const { return formats().has(format) && !is_of_0_2_0; }
   // `perch init` gives a node without one its own name for a rack.
   [[nodiscard]] bool has_rack() const;
   [[nodiscard]] const std::string& rack() const { return record.rack.empty() ? name() : record.rack; }

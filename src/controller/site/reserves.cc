@@ -30,7 +30,7 @@ bool has_build_of_both_hosts(const Node& host, const Customer& customer, const F
 bool can_hold_reserve(const Node& host, const Customer& customer, const Fleet& fleet) {
   return has_build_of_both_hosts(host, customer, fleet) && host.record.role == Role::host &&
          host.in_service() && can_spare_time(host) && !fleet.gone(host.process()) &&
-         !host.customers.contains(customer.id) && host.formats().has(fleet.site_format().format) &&
+         !host.customers.contains(customer.id) && host.speaks(fleet.site_format().format) &&
          host.usage.memory + customer.footprint() < static_cast<int64_t>(host.record.memory_bytes / 3);
 }
 

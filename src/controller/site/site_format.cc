@@ -38,6 +38,9 @@ SiteFormat choose_format(const Cell& cell) {
 }
 
 std::string format_mismatch(const Node& node, const Fleet& fleet) {
+  if (node.is_of_0_2_0)
+    return fmt::format("{} runs release 0.2.0 (its build is {}), and the site must pass through 0.2.1 first",
+                       node.name(), node.build);
   const auto [format, possible] = fleet.site_format();
   return fmt::format(
       "{} speaks formats {} (its build is {}), but the site is at {}, and its config and busy nodes allow {}",

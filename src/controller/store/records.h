@@ -65,7 +65,7 @@ struct TermRecord {
   std::set<Incarnation> crashes;  // of hosts that were working for it
   size_t pardoned = 0;            // so many of them no longer count
   bool had_router = false;      // a session with one, which a sandbox that starts from config would not know
-  bool gave_up_shadow = false;  // a border's, for a drain with --unprotected, and it has had none since
+  bool gave_up_shadow = false;  // unused; release 0.2.1 stored it
 
   [[nodiscard]] Format since(const void* field) const {
     return field == &gave_up_shadow ? kTenantFormat : Format{};
