@@ -40,6 +40,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [reclaiming](reclaiming.md) | A gate sends a stand-in the frames that a silent owner has not answered, so that a crash or a stall loses no packet. |
 | [replay-before-new-work](replay-before-new-work.md) | A host replays batches that have no long work as they arrive, and gives the others three times the time of its own routing. A shortage of CPU then makes routes late, and leaves customers protected. |
 | [reserves-without-a-table](reserves-without-a-table.md) | A customer whose gate forwards by a table has no reserve. Reserves were not deleted, because under `forwarding: host` packets are lost without them. |
+| [rules-of-restarts](rules-of-restarts.md) | Promise 4's times come from one header, and the restarting side has numbered rules and a Spin model. Sandboxes and borders share the rules, and not yet the code. |
 | [second-loss](second-loss.md) | A replacement offers 30 s and sends End-of-RIB by 80 s, so that its own loss cannot break the 120 s. Also stale routes under a prefix limit, and FRR's restart. |
 | [standing-shadows](standing-shadows.md) | Every customer has a shadow. Graceful restart alone was built too: it is cheaper, but resets every session. |
 | [testing-paths](testing-paths.md) | Every I/O node probes a few routers behind each switch, and "reached" and "lost" have a gap between them. |
@@ -543,11 +544,11 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | CT20, PB6 | [When IPv6 is taken off a circuit, its hosts keep their addresses for 30 days](bug-last-subnet-is-not-taken-back.md) | fixed |
 | DL1 | [A live route could go missing as borders of two sites returned from one fault](bug-crossed-losses-of-borders.md) | fixed |
 | DL2 | [A PE's fresh routes are filtered 112 s after its restart, if the borders have restarted since](bug-restarted-pes-fresh-routes-are-filtered.md) | fixed |
-| DL3 | [Another site loses an office's routes, if that office is away for 25 s and a border A is lost too](bug-absent-office-and-lost-border-a.md) | open |
+| DL3 | [Another site lost an office's routes, if that office was away for 25 s and a border A was lost too](bug-absent-office-and-lost-border-a.md) | fixed |
 | DR5 | [Turning `multihop` on or off is "in effect", but the neighbour's routes stay as they were](bug-multihop-changed.md) | fixed |
 | EX1 | [With no leader, restarted sandboxes send the reflectors more than `recovery_updates_per_s`](bug-leaderless-hosts-exceed-the-budget.md) | open |
-| EX2 | [Behind borders, a recovery's withdrawals reach the reflectors at any rate](bug-borders-withdrawals-exceed-the-budget.md) | open |
-| EX3 | [When a large customer is lost for good, a reflector on a slow link loses the other customers' routes too](bug-slow-reflector-loses-live-routes.md) | open |
+| EX2 | [Behind borders, a recovery's withdrawals reached the reflectors at any rate](bug-borders-withdrawals-exceed-the-budget.md) | fixed |
+| EX3 | [When a large customer was lost for good, a reflector on a slow link lost the other customers' routes too](bug-slow-reflector-loses-live-routes.md) | fixed |
 | EX4 | [A border's peer that names very many targets is sent routes that it did not ask for](bug-many-memberships-get-every-route.md) | open |
 | F1 | [A flood through one customer's long ACL reset other customers' sessions](bug-flood-through-long-acl.md) | fixed |
 | F2 | [A customer could stall its host with ARP, within the default limits](bug-costly-control-frames.md) | fixed |
@@ -621,7 +622,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN21 | [Behind a border that is a quarter full, a new customer lacks its VPN's routes for up to a minute](bug-new-customer-waits-for-a-refresh.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |
 | KN23, ZA1 | [A PE that clears the bottom-of-stack bit loses its routes if their RD looks like a label](bug-rd-is-read-as-a-label.md) | limit |
-| KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | open |
+| KN27 | [Live routes are withdrawn if the only reflector is down for 80 s while one sandbox is absent](bug-late-reflector-waits-for-an-absent-sandbox.md) | limit |
 | KN28 | [If one packet is lost as a circuit is removed, its router is never told](bug-lost-cease-is-not-repeated.md) | fixed |
 | KN29a, KN29 | [In a gate's move, the packets of one circuit passed those of another](bug-new-gate-teaches-circuits-one-by-one.md) | fixed |
 | KN40 | [A customer that has moved to a host with no RPKI data accepts invalid routes](bug-rpki-fails-open-after-a-move.md) | fixed |
@@ -631,7 +632,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | fixed |
 | KN77b | [A failover to a standby that has missed a change of circuits resets sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
 | KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | open |
-| KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | open |
+| KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | limit |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
 | KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
@@ -647,6 +648,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LK2 | [One narrow link among several lost a share of the long packets for good, while the site was `healthy`](bug-one-narrow-link-of-four.md) | fixed |
 | LK4 | [An owner that woke from a long pause announced dead routes again](bug-pause-brings-back-dead-routes.md) | fixed |
 | LK5 | [Parting two sites withdraws their live routes for a moment, though a shared reflector has them](bug-parting-sites-withdraws-routes.md) | open |
+| LX2 | [A replaced border B sent the reflectors its table a second time, at any rate](bug-renewed-offer-floods-the-reflectors.md) | fixed |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
 | OP2 | [One `perch clear` resets a session with BFD twice, and blames the second reset on the path](bug-clear-with-bfd.md) | fixed |
@@ -692,7 +694,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | R32 | [After a one-way partition from a BIRD reflector, or a pause of it, live routes were withdrawn for a second](bug-notification-costs-routes-at-bird.md) | fixed |
 | R40 | [A router with a minimum hold time refused every replacement for 80 s](bug-minimum-hold-time-refuses-a-replacement.md) | fixed |
 | R41 | [Stale routes stayed after their family was taken off the neighbour, or its AS was changed](bug-stale-routes-outlive-their-config.md) | fixed |
-| R42 | [A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds](bug-minimum-hold-time-loses-old-routes.md) | open |
+| R42 | [A router with a minimum hold time over 15 s lacked Perch's routes while a replacement rebuilt](bug-minimum-hold-time-loses-old-routes.md) | fixed |
 | R43 | [After an earlier crash, a partition of over 30 s from every reflector withdrew live VPN routes for seconds as it healed](bug-short-offer-outlasts-its-recovery.md) | fixed |
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
@@ -720,6 +722,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RV14 | [If border A restarts with a customer, its live routes go after 25 s, not 70](bug-restarted-borders-routes-go-at-once.md) | fixed |
 | RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | fixed |
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
+| RW1 | [A dead route can outlast 120 s, if its sender is lost while it tells a peer that was cut off or is slow](bug-sender-lost-while-it-tells-a-peer.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |

@@ -1,21 +1,24 @@
-# A router with a minimum hold time over 15 s lacks Perch's routes while a replacement rebuilds
+# A router with a minimum hold time over 15 s lacked Perch's routes while a replacement rebuilt
 
-Bug R42. Open. Effect: routing.
+Bug R42. Fixed. Effect: routing.
 
 **Found by** a developer.
 
-**How it showed.** It is what [R40](bug-minimum-hold-time-refuses-a-replacement.md) leaves. Such a router drops Perch's routes when the replacement's session comes up, and has them again when the replacement advertises. That waits for the other peers' tables,
-and for up to 5 s for a peer that is missing. With FRR and a small table the gap was about 1 s.
+**How it showed.** It was what [R40](bug-minimum-hold-time-refuses-a-replacement.md) left. Such a router dropped Perch's routes when the replacement's session came up, and had them again when the replacement advertised. With FRR and a small table the gap was about 1 s.
 
-**Cause.** The replacement's OPEN to that router has its F bits clear.
+**Cause.** After one refusal the replacement offered the whole 110 s. That leaves no time for End-of-RIB, so its F bits had to be clear.
 
-**Tried.** Only R40's fix, which shortened the gap from 60 s. Two other ways were argued. With the F bits set and a hold time of 90 s, the loss of the replacement at 80 s would leave dead routes until 170 s. A hold time of 30 s with no restart time keeps the bound,
-but a router may want more, and that session would drop its routes at the next restart.
+**Fix.** It doubles the hold time at each refusal, offers 15 s more as the restart time, and keeps the F bits. End-of-RIB to that router comes sooner by as much as the offer is longer.
 
-The first of those fails only for a late replacement. One that can send that router's End-of-RIB by 110 s less its hold time could set the F bits. That was not built.
+| the router wants | the offer | End-of-RIB by, from the fault |
+| --- | --- | --- |
+| up to 30 s | 45 s | 65 s |
+| up to 60 s | 75 s | 35 s |
+| up to 90 s | 105 s | 5 s |
 
-**Test.** Expected to fail: `tests/bgp/restart_test.cc`: `Offer.LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes`.
+A replacement that is later than that clears the F bits, as before. Some such time holds for every design. If the replacement falls silent just before End-of-RIB, the router keeps the old routes for its hold time more,
+so with a hold time of H it must be rid of them by 120 s − H. Of that, 15 s go to the restart time, without which the session would lose its routes at the next crash, and 10 s to the usual margin.
 
-**Cost.** None.
+**Test.** `tests/bgp/restart_test.cc`: `Offer.LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes` and `Offer.ThatIsLongerForAMinimumHoldTimeBringsEndOfRibForward`.
 
-**Until it is fixed.** Let the router accept a hold time of 15 s.
+**Cost.** Up to three refused OPENs in place of one. The session then has the shorter offer until it is next reset.

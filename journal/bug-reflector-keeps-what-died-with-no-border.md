@@ -1,15 +1,29 @@
 # Reflectors keep a route that died while a border had no host, for up to 75 s
 
-Bug KN93. Open. Effect: routing.
+Bug KN93. Limit. Effect: routing.
 
 **Found by** a reading of the project's own records, KN93.
 
-**How it shows.** A border loses both hosts, a route is withdrawn meanwhile, and some other customer is slow to return. The reflector keeps the route until the border's End-of-RIB, within the 120 s.
+**How it shows.** A border loses both hosts, a route is withdrawn meanwhile, and some other customer is slow to return. The reflector keeps the route until the border's End-of-RIB.
 
 **Cause.** A reflector knows one End-of-RIB for all VPNs, and a border that has restarted empty cannot name the routes that have died.
 
-**What was tried.** Nothing was built. To load the sibling's table and end at once would withdraw the slow customer's live routes whenever the sibling has restarted too. A fix needs a record of withdrawals that outlives the border.
+**Why it is no wrong answer.**
 
-**Until it is fixed.** Nothing needs doing. Sandboxes and other sites do not wait for another VPN.
+1. It is the stale route that the brief allows after a crash, and the crash here is that of both the border's hosts. The route died after that fault, and End-of-RIB is forced 80 s after it.
+   If the replacement is lost too, the route is gone by 115 s. `spec/restart.pml` checks both, for any number of losses.
+2. It takes no packet to another customer. Its next hop and label are those of its own sandbox, which looks each packet up in the table that it has now. If that customer is deleted meanwhile,
+   its route targets go to no other tenant for 120 s.
+3. Nobody is told otherwise. The OPEN has the R bit, so the reflector knows that the route is stale, and the status says that the border is recovering.
 
-**Test.** `tests/border/restart_test.cc`: `AReflectorSoonLosesARouteThatDiedWhileTheBorderHadNoHost`.
+It does have a cost. A PE that prefers the stale route to another office's live one sends its packets where they are dropped, as it does for any restarting router.
+
+**Why it cannot go altogether.** Let the site lose power, and let two customers' routers each have had one route. The first returns at once without its route. The second returns
+with its route after 60 s. Until then the border has one message that removes the first route without naming it, End-of-RIB, and that removes the second too. So it must name the first,
+and nothing in the site knows it, unless every route is written to disk before it is passed on. A session for each customer would do, and that is direct peering.
+
+**Tried.** Nothing was built. After lesser faults the other border, or the sandbox, could keep a record of withdrawals. That would shorten some cases, and end none of the waiting.
+
+**What to do.** Nothing. Sandboxes and other sites do not wait for another VPN.
+
+**Test.** Expected to fail: `tests/border/restart_test.cc`: `AReflectorSoonLosesARouteThatDiedWhileTheBorderHadNoHost`.

@@ -26,6 +26,8 @@ enum class Notice : uint16_t {
   covered_client,
   client_covered_inside,
   joined_border,  // one of a list, which ends with the address zero
+  heeds_ages,     // these two are between sites; see border/aged_rds.h
+  aged_rd,
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

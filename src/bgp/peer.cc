@@ -289,6 +289,11 @@ void Peer::on_established(PeerContext& context, const Channel& channel) {
   stale_there_until_ =
       end_of_rib_deadline_on_return(context.now, channel, stale_there_until_, kLongestRefresh);
   if (context.now - kPeersMargin - kLongestRefresh >= resumed_after_) resumed_after_ = kNever;
+  if (const Duration haste = haste_for(channel.sent()); haste > 0s) {
+    if (resumed_after_ != kNever) resumed_after_ -= haste;
+    if (context.recovery.active() && !told_)
+      earlier_fault_ = std::min(context.recovery.fault(), earlier_fault_) - haste;
+  }
   if (channel.families().has(AfiSafi::rt_constraint)) send_memberships(context.now);
   start_export_if_allowed(context);
   context.eventful = true;

@@ -25,7 +25,22 @@ static_assert(kShortRetention.total - kShortRetention.longest_hold == Recovery::
 constexpr Duration kWaitForMissingPeers = 5s;
 constexpr Duration kGatesDatesAgreeWithin = 1s;
 
+// A peer does not say which hold time it would accept, so each offer doubles the one that it has refused.
+Retention shortest_retention(const Session& session) {
+  const seconds refused = session.refused_hold_time();
+  if (refused == 0s) return kShortRetention;
+  const seconds hold = std::min({std::max(2 * refused, kShortRetention.longest_hold),
+                                 kWholeRetention.longest_hold, seconds(session.settings().hold_s)});
+  return {std::max(hold + kShortRetention.total - kShortRetention.longest_hold, kShortRetention.total), hold};
+}
+
 }  // namespace
+
+Duration haste_for(const Open& sent) {
+  if (!sent.graceful_restart) return 0s;
+  const seconds total(sent.hold_s + sent.graceful_restart->restart_s);
+  return total < kWholeRetention.total ? total - kShortRetention.total : 0s;
+}
 
 void offer_restart(Open& open, seconds retention, bool restarted, bool forwarding) {
   const AfiSafiSet preserved = forwarding ? open.families : AfiSafiSet{};
@@ -85,12 +100,13 @@ Open Recovery::offer(Time now, const Session& session, bool told, Time resumed_a
   const SessionSettings& settings = session.settings();
   const bool restarted = active() && !told;
   // A recovery's own deadline is the one that resets a session, though a resumption may have a later date.
-  const bool continues_predecessor =
-      restarted ? now < forced_end_of_rib(earlier_fault)
-                : resumed_after != kNever && now < end_of_rib_deadline(resumed_after);
-  // A peer that refuses the short hold time is offered the whole, so it must drop the predecessor's routes.
-  const bool forwarding = continues_predecessor ? !session.was_refused_its_hold_time() : told;
-  const Retention retention = continues_predecessor && forwarding ? kShortRetention : kWholeRetention;
+  const Time end_of_rib_by =
+      restarted ? forced_end_of_rib(earlier_fault) : end_of_rib_deadline(resumed_after);
+  const bool has_old_routes = end_of_rib_by != kNever && now < end_of_rib_by;
+  const Retention shortest = shortest_retention(session);
+  const bool keeps_them = has_old_routes && now + (shortest.total - kShortRetention.total) < end_of_rib_by;
+  const bool forwarding = has_old_routes ? keeps_them : told;
+  const Retention retention = keeps_them ? shortest : kWholeRetention;
   const seconds longest_hold = (settings.graceful_restart ? retention : kWholeRetention).longest_hold;
   Open open{.asn = settings.local_asn,
             .hold_s = static_cast<uint16_t>(std::min(seconds(settings.hold_s), longest_hold).count()),

@@ -17,6 +17,10 @@ namespace perch::bgp {
 // Adds the capabilities of graceful restart. `retention` is the hold time and the restart time together.
 void offer_restart(Open& open, std::chrono::seconds retention, bool restarted, bool forwarding);
 
+// By so much sooner than usual the peer must have End-of-RIB, since we have offered it more than the short
+// offer while it keeps a predecessor's routes.
+Duration haste_for(const Open& sent);
+
 class Recovery {
  public:
   // The least restart time that any sandbox offers its peers.

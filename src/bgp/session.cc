@@ -315,12 +315,6 @@ Duration Session::overdue_silence(Time now) const {
   return silence > channel->hold_time() ? silence : 0s;
 }
 
-bool Session::was_refused_its_hold_time() const {
-  const Ending* error = last_error();
-  return error != nullptr && error->cause == Ending::Cause::received &&
-         error->notification.code == ErrorCode::unacceptable_hold_time;
-}
-
 bool Session::has_said_all() const {
   return std::ranges::all_of(channels_, [](const Channel& channel) {
     return channel.tcp().closed() || channel.tcp().unacknowledged() == 0;

@@ -160,7 +160,8 @@ class Session {
   [[nodiscard]] const Ending* last_ending() const { return last_ending_.get(); }
   // That, or why it has not come up since, whichever tells an operator more.
   [[nodiscard]] const Ending* last_error() const;
-  [[nodiscard]] bool was_refused_its_hold_time() const;
+  // The longest that the peer has refused since the session was last up; zero if none.
+  [[nodiscard]] std::chrono::seconds refused_hold_time() const { return refused_hold_s_ * 1s; }
   [[nodiscard]] Time changed_at() const { return changed_at_; }
   // Of the latest reset that was not the peer's own doing; kNever if there was none.
   [[nodiscard]] Time unexplained_reset_at() const { return unexplained_reset_at_; }
@@ -172,7 +173,7 @@ class Session {
   void fields(Archive& archive) {
     archive(settings_, channels_, last_ending_.pointer(), last_failure_.pointer(), idle_until_, connect_at_,
             changed_at_, unexplained_reset_at_, resets_, failures_, awaits_bfd_);
-    archive.advisory(discontinuity_id_);
+    archive.advisory(discontinuity_id_, refused_hold_s_);
     archive.require(settings_.buffer_kb <= tcp::kMaxBufferBytes >> 10 &&
                     settings_.local.family == settings_.remote.family);
   }
@@ -212,6 +213,7 @@ class Session {
   Time unexplained_reset_at_ = kNever;
   uint32_t resets_ = 0;
   uint32_t discontinuity_id_ = 0;
+  uint16_t refused_hold_s_ = 0;
   uint8_t failures_ = 0;  // in a row
   bool awaits_bfd_ = false;
 };

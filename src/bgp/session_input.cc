@@ -58,7 +58,10 @@ void Session::advance(const SessionContext& context, Channel& channel) {
 void Session::on_message(const SessionContext& context, Channel& channel, const Message& message) {
   const Phase phase = channel.phase();
   if (message.type == MessageType::notification) {
-    end(context, channel, {Ending::Cause::received, decode_notification(message.body)});
+    Notification notification = decode_notification(message.body);
+    if (notification.code == ErrorCode::unacceptable_hold_time)
+      refused_hold_s_ = std::max(refused_hold_s_, channel.sent().hold_s);
+    end(context, channel, {Ending::Cause::received, std::move(notification)});
   } else if (phase == Phase::open_sent && message.type == MessageType::open) {
     on_open(context, channel, decode_open(message.body));
   } else if (phase == Phase::open_confirm && message.type == MessageType::keepalive) {
@@ -125,6 +128,7 @@ void Session::establish(const SessionContext& context, Channel& channel) {
   channel.establish();
   changed_at_ = context.now;
   last_failure_.reset();
+  refused_hold_s_ = 0;
   if (resets_ == 0) failures_ = 0;
   if (context.history != nullptr) context.history->add(context.now, settings_.remote, ChangeKind::bgp_up);
   context.listener.on_established(channel);

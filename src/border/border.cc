@@ -165,7 +165,9 @@ void Border::poll(Time now, bgp::SegmentSink& out) {
     const Ipv4Address address = timers_.begin()->second;
     PeerContext context = context_at(now);
     Peer& peer = peers_.at(address).peer;
+    const bool was_passed_on = peer.stale_outside_since() != kNever;
     peer.poll(context, sink);
+    if (was_passed_on && peer.stale_outside_since() == kNever) tell_ages(now, peer);
     if (peer.take_question(now)) sibling_.ask_about_client(now, address);
     update_status(address);
     forget_if_gone(context, address);

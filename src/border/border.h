@@ -196,6 +196,7 @@ class Border {
   void take_turns(const std::set<Ipv4Address>& ready, Turns& turns, absl::FunctionRef<void(Peer&, Cost)> act);
   void read_backlogged_client(PeerContext& context);
   void write(PeerContext& context, Peer& peer, Cost allowance);
+  void tell_ages(Time now, const Peer& client);
   void advance_restart(Time now);
   void send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allowance);
   void end_pause_if_due(Time now);

@@ -35,7 +35,10 @@ bool Border::may_have_just_returned(Time now) const {
 void Border::consult_sibling(Time now) {
   // Until then our clients may not be back, and so have only the sibling's routes.
   if (sibling_.is_settled(now) && held_.empty() && !may_have_just_returned(now))
-    sibling_.answer(now, [&](Ipv4Address lost, Time since) { return is_covered(lost, since); });
+    sibling_.answer(now, [&](Ipv4Address lost, Time since) {
+      // The same goes for one that was cut off together with the sibling.
+      return (awaited_clients_ == 0 || now >= since + kClientsReturnWithin) && is_covered(lost, since);
+    });
   for (const Ipv4Address address : sibling_.take_covered()) {
     if (!outside_.contains(address)) continue;
     peers_.at(address).peer.flush_stale(rib_);
@@ -144,7 +147,7 @@ void Border::pass_on_deaths(Time now, std::span<const RibNews::Dead> deaths) {
     const Peer* sender = find(IpAddress::from(dead.sender));
     if (sender == nullptr || sender->session().resets() == 0) continue;
     const auto tell = [&, died_at = sender->last_lost_at()](Ipv4Address address) {
-      peers_.at(address).peer.note_dead_routes(now, dead.table, died_at);
+      peers_.at(address).peer.note_dead_routes(context_at(now), dead.table, died_at);
       told.insert(address);
     };
     for (const Ipv4Address address : outside_) {

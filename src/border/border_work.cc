@@ -17,11 +17,14 @@ void Border::work(Time now, bgp::SegmentSink& out) {
   free_scrap();
   rib_.sweep(bgp::kPhaseCost);
   std::set<Ipv4Address> gone;
+  bool is_asked_for_ages = false;
   take_turns(readers_, last_reader_, [&](Peer& peer, Cost allowance) {
     peer.read(context, allowance);
+    is_asked_for_ages |= peer.take_question_about_ages();
     if (peer.is_gone()) gone.insert(peer.address());
   });
   for (const Ipv4Address address : gone) forget_if_gone(context, address);
+  if (is_asked_for_ages) for_each_peer([&](const Peer& peer) { tell_ages(now, peer); });
   read_backlogged_client(context);
   conclude(now);
   tell_clients_of_stale_routes(now);
@@ -90,6 +93,17 @@ void Border::end_pause_if_due(Time now) {
   if (now < paused_until_) return;
   paused_until_ = kNever;
   for (const Ipv4Address address : outside_) update_status(address);
+}
+
+// To the other sites, if the client has been lost for longer than our offer to them allows for.
+void Border::tell_ages(Time now, const Peer& client) {
+  if (!client.is_client() || !client.has_stale_routes() || now < client.last_lost_at() + patience_of(id_))
+    return;
+  for (const Ipv4Address address : outside_) {
+    for (const TableKey key : rib_.tables_sent_by(client.address()))
+      peers_.at(address).peer.tell_age(now, key.rd, client.last_lost_at());
+    update_status(address);
+  }
 }
 
 void Border::advance_restart(Time now) {

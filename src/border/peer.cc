@@ -83,6 +83,7 @@ void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until, std::strin
   Listener listener(*this, context);
   session_.stop(listener.lend(), bgp::with_message(why, message), until);
   helper_.stale.flush_all(routes(context.rib));
+  context.rib.stop_export(address());  // which outlasts the session that a renewal ends
   end_memberships(context.rib);
   context.restart.on_table(address());
   is_apart_ = true;
@@ -184,12 +185,14 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
   refresh_if_due(context);
 
   Listener listener(*this, context);
-  if (renews_offer_) session_.abort(listener.lend(), out, bgp::Ending::Cause::restarted);
-  if (now >= due_withdrawals_.next_deadline()) {
-    due_withdrawals_.poll(now, context.rib, address(), *session_.established());
-    // The next session has its F bits clear, and begins with End-of-RIB.
-    if (now >= due_withdrawals_.due_by()) session_.abort(listener.lend(), out);
-  }
+  if (can_renew()) renew(context, out);
+  if (now >= due_withdrawals_.next_deadline() &&
+      due_withdrawals_.poll(now, context.rib, address(), *session_.established(),
+                            std::min(now, context.oldest_stale) + kEndOfRibAfter) ==
+          DueWithdrawals::Verdict::reset)
+    session_.abort(listener.lend(), out);
+  if (role_ == config::PeerRole::site) aged_rds_.offer(now, session_);
+  aged_rds_.poll(now, session_, context.rib, has_stale_routes());
   if (now >= end_of_rib_deadline()) {
     if (owes_end_of_rib_) {
       write_end_of_routes(now);
@@ -198,9 +201,26 @@ void Peer::poll(PeerContext& context, tcp::SegmentSink& out) {
       session_.abort(listener.lend(), out);
     } else {
       end_of_rib_by_ = kNever;  // those timers have run out
+      context.rib.stop_export(address());
     }
   }
   session_.poll(listener.lend(), out);
+}
+
+// A reset loses what is on its way.
+bool Peer::can_renew() const {
+  return is_about_to_renew() && session_.established()->tcp().unacknowledged() == 0;
+}
+
+// A reflector is sent its routes again within the budget, which takes longer than the whole offer leaves for
+// End-of-RIB. So it goes on being owed each withdrawal, and End-of-RIB has no dead route to remove.
+void Peer::renew(PeerContext& context, tcp::SegmentSink& out) {
+  Listener listener(*this, context);
+  keeps_export_ = is_reflector();
+  session_.abort(listener.lend(), out, bgp::Ending::Cause::restarted);
+  if (!std::exchange(keeps_export_, false)) return;
+  context.rib.resend_held(address(), context.now + kEndOfRibAfter);
+  end_of_rib_by_ = std::min(end_of_rib_by_, context.now + kWholeOffer);
 }
 
 Time Peer::end_of_rib_deadline() const {
@@ -210,14 +230,14 @@ Time Peer::end_of_rib_deadline() const {
 }
 
 Time Peer::next_deadline(const Rib& rib) const {
-  if (renews_offer_) return Time{};
+  if (can_renew()) return Time{};
   Time refresh_at = kNever;
   if (session_.established() != nullptr && rib.lacks_routes_of(address()))
     refresh_at = refresh_at_ == kNever ? Time{} : refresh_at_;
-  return std::min({session_.next_deadline(), helper_.next_deadline(session_),
-                   due_withdrawals_.next_deadline(), targets_awaited_until_, held_until_, ask_at_,
-                   keep_inside_at_, apart_at_, memberships_by_ != kOverdue ? memberships_by_ : kNever,
-                   end_of_rib_deadline(), refresh_at});
+  return std::min(
+      {session_.next_deadline(), helper_.next_deadline(session_), due_withdrawals_.next_deadline(),
+       aged_rds_.next_deadline(), targets_awaited_until_, held_until_, ask_at_, keep_inside_at_, apart_at_,
+       memberships_by_ != kOverdue ? memberships_by_ : kNever, end_of_rib_deadline(), refresh_at});
 }
 
 bool Peer::continues_predecessor(const PeerContext& context) const {
@@ -265,6 +285,7 @@ void Peer::on_established(PeerContext& context, const bgp::Channel& channel) {
   if (channel.families().has(AfiSafi::rt_constraint)) {
     memberships_by_ = context.now + (is_reflector() ? kOfferToClients : kEndOfRibAfter);
     if (is_reflector()) targets_awaited_until_ = context.now + kMembershipsWithin;
+    if (role_ == config::PeerRole::site) aged_rds_.offer(context.now, session_);
     tell_of_dead_routes(context.now);
     send_all_memberships(context);
   } else {
@@ -281,6 +302,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
       has_stale_routes() && (rib.counts(address()).stale != 0 || rib.has_walks(address()));
   helper_.note_loss(channel, has_older_routes);
   helper_.on_down();
+  aged_rds_.on_down();
   unusable_ = {};
   forget_dead_routes(channel.last_heard());
   end_of_rib_by_ = std::min(end_of_rib_by_, std::exchange(due_withdrawals_, {}).due_by());
@@ -290,7 +312,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
   if (is_joined())
     apart_at_ = graceful ? channel.last_heard() + offer_of(context.id) - channel.hold_time() - kDeliveryTime
                          : context.now;
-  rib.stop_export(address());
+  if (!keeps_export_) rib.stop_export(address());
   mark_memberships_stale();
   memberships_by_ = channel.last_heard() + kOfferToClients;
   owes_end_of_rib_ = owes_end_of_memberships_ = has_short_offer_ = renews_offer_ = false;
@@ -309,7 +331,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
       keep_inside_at_ = stale_outside_since() + patience_of(context.id);
     ask_at_ = context.now + kClientsReturnWithin;
   } else {
-    note_fault(std::min(channel.last_heard(), context.oldest_stale));
+    if (!keeps_export_) note_fault(std::min(channel.last_heard(), context.oldest_stale));
     helper_.stale.keep(context.now, routes(rib), channel,
                        channel.last_heard() + bgp::kLongestWithoutReflector);
   }

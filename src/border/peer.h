@@ -6,6 +6,7 @@
 #include "bgp/restart_helper.h"
 #include "bgp/session_report.h"
 #include "bgp/update.h"
+#include "border/aged_rds.h"
 #include "border/due_withdrawals.h"
 #include "border/restart.h"
 #include "border/rib.h"
@@ -61,7 +62,12 @@ class Peer {
   void expect(PeerContext& context, std::span<const Target> imports);
   void flush_stale(Rib& rib) { helper_.stale.flush_stale(routes(rib)); }
   // It is about to be sent the withdrawals of routes that can have died at `died_at`.
-  void note_dead_routes(Time now, TableKey table, Time died_at);
+  void note_dead_routes(const PeerContext& context, TableKey table, Time died_at);
+  // These two, for another site's border; see aged_rds.h.
+  bool take_question_about_ages() { return aged_rds_.take_first_question(); }
+  void tell_age(Time now, config::RouteDistinguisher rd, Time died_at) {
+    aged_rds_.tell(now, session_, rd, died_at);
+  }
   // Another site's border, which had a session with our last owner, if at all, until just now.
   void presume_joined(Time now);
   void stay_idle_until(Time until) { session_.release(until); }
@@ -149,10 +155,12 @@ class Peer {
     archive.advisory(stale_pes_from_, helper_.last_update, helper_.late_clients_until, due_withdrawals_,
                      targets_awaited_until_, held_until_, ask_at_, stale_outside_since_, keep_inside_at_,
                      apart_at_, dead_routes_, is_apart_, is_doubted_, is_told_);
-    archive.advisory(unusable_);
+    archive.advisory(unusable_, aged_rds_);
+    archive(aged_rds_.told());
     archive.require(session_.established() != nullptr ||
-                    (!owes_end_of_rib_ && !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ &&
-                     !is_held() && due_withdrawals_.next_deadline() == kNever));
+                    (aged_rds_.told().empty() && !aged_rds_.is_heeded() && !owes_end_of_rib_ &&
+                     !owes_end_of_memberships_ && !has_short_offer_ && !renews_offer_ && !is_held() &&
+                     due_withdrawals_.next_deadline() == kNever));
   }
 
  private:
@@ -171,6 +179,11 @@ class Peer {
   [[nodiscard]] bgp::Open offer(const PeerContext& context) const;
   void on_established(PeerContext& context, const bgp::Channel& channel);
   void on_down(PeerContext& context, const bgp::Channel& channel, bool graceful);
+  [[nodiscard]] bool is_about_to_renew() const {
+    return renews_offer_ && due_withdrawals_.due_by() == kNever;
+  }
+  [[nodiscard]] bool can_renew() const;
+  void renew(PeerContext& context, tcp::SegmentSink& out);
   [[nodiscard]] Time end_of_rib_deadline() const;
 
   // peer_input.cc
@@ -204,6 +217,7 @@ class Peer {
   bgp::Session session_;
   bgp::RestartHelper helper_;
   DueWithdrawals due_withdrawals_;
+  AgedRds aged_rds_;
   UnusableRoutes unusable_;
   PagedMap<Membership, bool> memberships_;  // and whether each is from an earlier session
   bgp::PeerCounters counters_;
@@ -229,6 +243,7 @@ class Peer {
   bool is_told_ = false;     // it has acknowledged an End-of-RIB since our restart
   bool has_short_offer_ = false;
   bool renews_offer_ = false;
+  bool keeps_export_ = false;  // only within renew()
   bool only_external_ = false;
   bool owes_end_of_rib_ = false;
   bool owes_end_of_memberships_ = false;

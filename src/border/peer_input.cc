@@ -92,8 +92,10 @@ std::optional<bgp::Notification> Peer::on_update(PeerContext& context, bgp::Chan
       }
       for (const Membership& membership : changes->withdrawn) remove_membership(rib, membership);
       for (const Membership& membership : changes->announced) {
-        if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
-            membership.origin == bgp::kEndOfTarget) {
+        if (role_ == config::PeerRole::site && aged_rds_.take(context.now, membership)) {
+          start_export(rib);
+        } else if (role_ == config::PeerRole::site && membership.length == Membership::kWholeLength &&
+                   membership.origin == bgp::kEndOfTarget) {
           rib.flush_stale_with(address(), membership.target);
         } else {
           add_membership(context, membership);

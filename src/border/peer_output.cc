@@ -21,13 +21,13 @@ constexpr Duration kLongestDeferral = kEndOfRibAfter / 2;
 void Peer::start_export(Rib& rib) const {
   if (is_held()) return;
   const bgp::Channel& channel = *session_.established();
-  rib.start_export(address(),
-                   {channel.families(), channel.received().long_lived.has_value(), only_external_});
+  rib.start_export(address(), {channel.families(), channel.received().long_lived.has_value(), only_external_,
+                               aged_rds_.is_heeded()});
 }
 
 bool Peer::can_send_updates(const Rib& rib, Lane lane) const {
   const bgp::Channel* channel = session_.established();
-  return channel != nullptr && channel->tcp().writable() != 0 &&
+  return channel != nullptr && channel->tcp().writable() != 0 && !is_about_to_renew() &&
          (lane == Lane::held ? rib.has_held_updates(address()) : rib.has_updates(address()));
 }
 
@@ -35,19 +35,22 @@ size_t Peer::send_updates(PeerContext& context, Lane lane, Cost allowance, size_
   bgp::Channel& channel = *session_.established();
   Buffer messages;
   const Rib::PullLimit limit{most_prefixes, channel.tcp().writable(), allowance};
-  const size_t prefixes = lane == Lane::held ? context.rib.pull_held(context.now, address(), limit, messages)
-                                             : context.rib.pull(address(), limit, messages);
+  const size_t prefixes = lane == Lane::held
+                              ? context.rib.pull_held(context.now, address(), limit, messages)
+                              : context.rib.pull(address(), limit, messages, due_withdrawals_.paced());
   if (!messages.empty()) channel.write(context.now, messages);
   return prefixes;
 }
 
 // ---- Dead routes
 
-void Peer::note_dead_routes(Time now, TableKey table, Time died_at) {
+void Peer::note_dead_routes(const PeerContext& context, TableKey table, Time died_at) {
+  const Time now = context.now;
   const bgp::Channel* channel = session_.established();
   if (!is_client()) {
+    const Time paced_until = is_reflector() ? died_at + patience_of(context.id) : now;
     if (channel != nullptr)
-      due_withdrawals_.add(now, table, std::max(died_at + kWholeOffer, now + kDeliveryTime));
+      due_withdrawals_.add(now, table, paced_until, std::max(died_at + kWholeOffer, now + kDeliveryTime));
     return;
   }
   if (channel != nullptr) forget_dead_routes(channel->last_heard());

@@ -9,6 +9,7 @@
 // It is deterministic. What concerns many routes or many tables is only noted, and then done by sweep() and
 // pull() a slice at a time. All that is large is paged, so a RIB is copied in constant time.
 
+#include <map>
 #include <set>
 
 #include "base/cost.h"
@@ -24,8 +25,15 @@ struct ExportRules {
   bgp::AfiSafiSet families;
   bool takes_long_lived_stale = false;  // RFC 9494, 4.3
   bool only_external = false;
+  bool heeds_ages = false;  // so it is sent the routes that are kept inside, too; see aged_rds.h
 
   bool operator==(const ExportRules&) const = default;
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(families, takes_long_lived_stale, only_external);
+    archive.advisory(heeds_ages);
+  }
 };
 
 struct RouteCounts {
@@ -77,6 +85,9 @@ class Rib {
   [[nodiscard]] std::vector<Target> interests(Ipv4Address peer) const;
   [[nodiscard]] PagedSet<Ipv4Address> peers_that_want(Target target) const;
   [[nodiscard]] std::vector<Target> targets_sent_by(Ipv4Address peer) const;
+  [[nodiscard]] const PagedSet<TableKey>& tables_sent_by(Ipv4Address peer) const {
+    return peers_.at(peer).sourced;
+  }
 
   // --- Routes in
 
@@ -99,9 +110,11 @@ class Rib {
   void flush_stale_beside(Ipv4Address peer, Ipv4Address other);
 
   void flush_stale_with(Ipv4Address peer, Target target);
+  void flush_stale_in(Ipv4Address peer, config::RouteDistinguisher rd);
   // Each withdraws a client's stale routes from all other peers than those inside, or outside, the site.
   void keep_stale_inside(Ipv4Address client);
   void keep_stale_outside(Ipv4Address client);
+  [[nodiscard]] bool may_keep_routes_inside(TableKey key) const;
   // The next hop and sender of the stale routes of those `senders`, which are in order, that a client is
   // sent. It reads a slice of the client's tables, and leaves `from` at the next, if there is one.
   std::set<std::pair<Ipv4Address, Ipv4Address>> stale_next_hops(Ipv4Address client,
@@ -128,6 +141,9 @@ class Rib {
   void start_export(Ipv4Address peer, ExportRules rules);  // or go on under other rules
   void stop_export(Ipv4Address peer);  // the session is down, so the peer holds nothing of ours
   void refresh(Ipv4Address peer, Family family);
+  // The session is down, but the peer keeps all that it was sent. So it is still owed every withdrawal, and
+  // its routes again, which are held until that time.
+  void resend_held(Ipv4Address peer, Time until);
 
   struct PullLimit {
     size_t prefixes = 0;
@@ -135,8 +151,13 @@ class Rib {
     Cost cost = 0;
   };
 
+  // Those whose withdrawals are held too, each until some time.
+  using PacedTables = std::map<TableKey, Time>;
+
   // Appends UPDATEs until a limit is passed, which the peer is then taken to have. Returns their prefixes.
-  size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out);
+  size_t pull(Ipv4Address peer, PullLimit limit, Buffer& out, const PacedTables& paced = {});
+  void hasten_withdrawals(Ipv4Address peer, TableKey key);  // of a table that is no longer paced
+  [[nodiscard]] size_t queued_withdrawal_bytes(Ipv4Address peer, TableKey key) const;
   size_t pull_held(Time now, Ipv4Address peer, PullLimit limit, Buffer& out);
   [[nodiscard]] bool has_held_updates(Ipv4Address peer) const {
     return !peers_.at(peer).held.empty() && !narrowing_.contains(peer);
@@ -354,6 +375,7 @@ class Rib {
   void review_subscription(Ipv4Address address, TableKey key, Table& table);
   void refresh_subscription(Ipv4Address address, TableKey key);
   void begin_refresh(Ipv4Address address, TableKey key);
+  static void begin_feed(Peer& peer, TableKey key);
   void tell_subscribers(TableKey key, Table& table, RecordNumber old_end, const Targets& announced,
                         std::span<const BestChange> changes);
   void hold(TableKey key, const Table& table, Time until);

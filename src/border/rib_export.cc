@@ -34,6 +34,7 @@ Targets targets_changed(const RdTable& table, Targets targets, std::span<const B
 void Rib::start_export(Ipv4Address address, ExportRules rules) {
   Peer& peer = peers_.at(address);
   if (peer.rules == rules) return;
+  if (peer.rules && peer.rules->families != rules.families) stop_export(address);  // after resend_held()
   peer.rules = rules;
   peer.has_rt_constraint = rules.families.has(bgp::AfiSafi::rt_constraint);
   add_walk(address, {.task = Task::review,
@@ -62,6 +63,14 @@ void Rib::refresh(Ipv4Address peer, Family family) {
   add_walk(peer, {.task = Task::refresh, .tables = peers_.at(peer).subscribed, .family = family});
 }
 
+void Rib::resend_held(Ipv4Address address, Time until) {
+  for (const auto subscribed = peers_.at(address).subscribed; const TableKey key : subscribed) {
+    begin_refresh(address, key);
+    peers_.at(address).held[key] = until;
+    spent_ += kSubscribeCost;
+  }
+}
+
 // A refresh waits for the pass that is under way, or a peer that asks often would never see one end.
 void Rib::refresh_subscription(Ipv4Address address, TableKey key) {
   if (!is_subscribed(address, key)) return;
@@ -77,8 +86,14 @@ void Rib::begin_refresh(Ipv4Address address, TableKey key) {
   Table& table = tables_.at(key);
   table.subscribers.at(address).wake(table.routes.end());
   table.subscribers.at(address).refresh();
+  begin_feed(peer, key);
+}
+
+// It is not held, as End-of-RIB has a deadline.
+void Rib::begin_feed(Peer& peer, TableKey key) {
   peer.to_send.insert(key);
   peer.feeding.insert(key);
+  peer.held.erase(key);
 }
 
 const Filter* Rib::filter_of(Ipv4Address peer, TableKey key) const {
@@ -92,7 +107,8 @@ bool Rib::is_subscribed(Ipv4Address address, TableKey key) const {
 
 // With no targets, so that it passes nothing.
 Filter Rib::empty_filter(Ipv4Address address, const Peer& peer) {
-  return {address, peer.is_client, peer.rules->takes_long_lived_stale, peer.rules->only_external};
+  return {address, peer.is_client,        peer.rules->takes_long_lived_stale, peer.rules->only_external,
+          {},      peer.rules->heeds_ages};
 }
 
 // Null if the peer is not sent that family.
@@ -138,8 +154,7 @@ void Rib::review_subscription(Ipv4Address address, TableKey key, Table& table) {
   subscription->wake(table.routes.end());
   subscription->set_filter(std::move(filter), table.routes);
   if (subscription->holds_unwanted_routes()) table.narrowing.insert(address);
-  peer.to_send.insert(key);
-  peer.feeding.insert(key);
+  begin_feed(peer, key);
 }
 
 // `old_end` is where the table's log ended before the changes.
@@ -199,14 +214,15 @@ void Rib::count_pending_as_feed(Ipv4Address address) {
 }
 
 // Tables take turns, so a small VPN's change does not wait behind a large one's.
-size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
+size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out, const PacedTables& paced) {
   Peer& peer = peers_.at(address);
   const Cost until = spent_ + limit.cost;
   size_t prefixes = 0;
   while (!peer.to_send.empty() && prefixes < limit.prefixes && out.size() < limit.bytes && spent_ < until) {
     const TableKey key = next_in_turn(peer.to_send, peer.last_sent);
-    if (peer.feeding.contains(key)) peer.held.erase(key);
-    if (peer.held.contains(key) && !tables_.at(key).subscribers.at(address).owes_withdrawals()) {
+    if (paced.contains(key) && !peer.held.contains(key) && !peer.feeding.contains(key))
+      peer.held[key] = paced.at(key);
+    if (peer.held.contains(key) && (paced.contains(key) || queued_withdrawal_bytes(address, key) == 0)) {
       peer.to_send.erase(key);
       spent_ += kSubscribeCost;
     } else {
@@ -214,6 +230,14 @@ size_t Rib::pull(Ipv4Address address, PullLimit limit, Buffer& out) {
     }
   }
   return prefixes;
+}
+
+void Rib::hasten_withdrawals(Ipv4Address peer, TableKey key) {
+  if (queued_withdrawal_bytes(peer, key) != 0) peers_.at(peer).to_send.insert(key);
+}
+
+size_t Rib::queued_withdrawal_bytes(Ipv4Address peer, TableKey key) const {
+  return is_subscribed(peer, key) ? tables_.at(key).subscribers.at(peer).withdrawal_bytes() : 0;
 }
 
 size_t Rib::pull_held(Time now, Ipv4Address address, PullLimit limit, Buffer& out) {

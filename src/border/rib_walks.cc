@@ -39,6 +39,21 @@ void Rib::flush_stale_with(Ipv4Address peer, Target target) {
   add_walk(peer, {.task = Task::flush_stale_with, .tables = tables_with(target), .target = target});
 }
 
+void Rib::flush_stale_in(Ipv4Address peer, config::RouteDistinguisher rd) {
+  Walk walk{.task = Task::flush_stale};
+  for (const Family family : kFamilies) walk.tables.insert({rd, family});
+  add_walk(peer, std::move(walk));
+}
+
+bool Rib::may_keep_routes_inside(TableKey key) const {
+  const Table* table = tables_.find(key);
+  return table != nullptr &&
+         (std::ranges::any_of(table->senders, [&](Ipv4Address each) { return has_walks(each); }) ||
+          std::ranges::any_of(table->routes.sources(), [](const Source& each) {
+            return each.routes != 0 && (each.kind.only_inside || each.kind.action == Action::keep_inside);
+          }));
+}
+
 void Rib::keep_stale_inside(Ipv4Address client) {
   add_walk(client, {.task = Task::keep_stale_inside, .tables = peers_.at(client).sourced});
 }

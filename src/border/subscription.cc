@@ -88,7 +88,7 @@ void show_hidden_route(TableKey key, const RdTable& table, Record alternate, Ipv
 // Routes go from a client to all other peers, and from any other peer to clients (RFC 4456, 6).
 bool Filter::passes(const Source::Kind& kind) const {
   if (kind.peer == peer || (!kind.from_client && !is_client) || targets.empty()) return false;
-  if (is_client ? kind.only_outside : kind.only_inside) return false;
+  if (is_client ? kind.only_outside : kind.only_inside && !heeds_ages) return false;
   if ((only_external && !kind.external) || (kind.long_lived_stale && !takes_long_lived_stale)) return false;
   return targets.front() == kEveryTarget || names_a_target_of(kind);
 }
@@ -139,6 +139,7 @@ void Subscription::rewind() {
   if (earlier_) {
     for (const Target target : filter_.targets) earlier_->filter.add(target);
     earlier_->filter.only_external &= filter_.only_external;
+    earlier_->filter.heeds_ages |= filter_.heeds_ages;
     earlier_->cursor = std::max(earlier_->cursor, cursor_);
     earlier_->is_exact = false;
   } else {

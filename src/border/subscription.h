@@ -26,11 +26,18 @@ struct Filter {
   bool takes_long_lived_stale = false;
   bool only_external = false;
   Targets targets;
+  bool heeds_ages = false;
 
   [[nodiscard]] bool passes(const Source::Kind& kind) const;
   [[nodiscard]] bool names_a_target_of(const Source::Kind& kind) const;
   void add(Target target);
   void remove(Target target);
+
+  template <class Archive>
+  void fields(Archive& archive) {
+    archive(peer, is_client, takes_long_lived_stale, only_external, targets);
+    archive.advisory(heeds_ages);
+  }
 };
 
 struct Sent {
@@ -69,6 +76,7 @@ class Subscription {
   // The peer may hold routes that its filter no longer passes.
   [[nodiscard]] bool holds_unwanted_routes() const { return earlier_ && earlier_->cursor != 0; }
   [[nodiscard]] bool owes_withdrawals() const { return withdrawals_.size() != 0; }
+  [[nodiscard]] size_t withdrawal_bytes() const { return withdrawals_.size(); }
   [[nodiscard]] const Filter& filter() const { return filter_; }
   [[nodiscard]] uint64_t memory_bytes() const;  // equal in every copy
   [[nodiscard]] static Cost copy_cost() { return kMicrosecond; }

@@ -254,18 +254,21 @@ TEST(Offer, CapsTheHoldTimeOfACustomersRouterWithOrWithoutGracefulRestart) {
 }
 
 // Customer router 0 accepts no hold time under 60 s.
-void crash_beside_a_minimum_hold_time(Sim& sim, bool with_copy) {
+void crash_beside_a_minimum_hold_time(Sim& sim, bool with_copy, Duration outage) {
   sim.neighbour(0).hold_s = sim.neighbour(1).hold_s = 90;
   sim.ce(0).minimum_hold_s = 60;
   start_with_routes(sim);
-  sim.crash(1s, with_copy);
+  sim.ce(1).announce("20.0.9.0/24");
   sim.run_for(1s);
+  sim.crash(outage, with_copy);
+  sim.run_for(2s);
 }
 
+// So late that End-of-RIB and that router's hold time no longer fit.
 TEST(Offer, IsWholeForARouterThatRefusesTheShortHoldTime) {
   for (const bool with_copy : {false, true}) {
     Sim sim;
-    crash_beside_a_minimum_hold_time(sim, with_copy);
+    crash_beside_a_minimum_hold_time(sim, with_copy, 35s);
     ASSERT_TRUE(sim.ce(0).established);
     const Open& open = sim.ce(0).received_open;
     EXPECT_EQ(open.hold_s, 90);
@@ -282,11 +285,32 @@ TEST(Offer, IsWholeForARouterThatRefusesTheShortHoldTime) {
 }
 
 TEST(Offer, LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes) {
-  const KnownBug bug("R42", "graceful_restart->forwarding");
-  Sim sim;
-  crash_beside_a_minimum_hold_time(sim, true);
-  EXPECT_TRUE(sim.ce(0).established);
-  EXPECT_TRUE(sim.ce(0).received_open.graceful_restart->forwarding.has(AfiSafi::ipv4));
+  for (const bool with_copy : {false, true}) {
+    Sim sim;
+    crash_beside_a_minimum_hold_time(sim, with_copy, 1s);
+    ASSERT_TRUE(sim.ce(0).established);
+    EXPECT_TRUE(sim.ce(0).received_open.graceful_restart->forwarding.has(AfiSafi::ipv4));
+    EXPECT_TRUE(sim.ce(0).has(kRemote));
+    feed_again_but_for(sim, nullptr);
+    sim.run_for(90s);
+    EXPECT_TRUE(sim.ce(0).has(kRemote));
+    EXPECT_EQ(sim.ce(0).sessions, 2);
+  }
+}
+
+TEST(Offer, ThatIsLongerForAMinimumHoldTimeBringsEndOfRibForward) {
+  for (const bool with_copy : {false, true}) {
+    Sim sim;
+    crash_beside_a_minimum_hold_time(sim, with_copy, 1s);
+    feed_again_but_for(sim, &sim.ce(1));
+    const auto is_stale = [](const auto& entry) { return entry.second.stale; };
+    const Duration latest = 110s - total_offered_s(sim.ce(0).received_open) * 1s - 3s;
+    sim.run_for(latest - 2s);
+    EXPECT_TRUE(std::ranges::any_of(sim.ce(0).routes, is_stale)) << "those of the router that is late";
+    sim.run_for(2s);
+    EXPECT_TRUE(std::ranges::none_of(sim.ce(0).routes, is_stale)) << "a second loss would keep them too long";
+    EXPECT_TRUE(sim.ce(0).has(kRemote));
+  }
 }
 
 TEST(Offer, HasLongLivedRestartWithNoTimeInWhichRoutesCouldBeTagged) {

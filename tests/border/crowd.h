@@ -57,10 +57,13 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     bool has_restarted = false;
     bool is_cut_off = false;
     bool reads = true;
+    size_t reads_up_to = SIZE_MAX;  // of `prefixes`
   };
 
-  explicit Crowd(config::BorderId id = config::BorderId::a, uint32_t memory_mb = 1024)
-      : config_(config_of(id, memory_mb)), border_(std::make_unique<Border>(config_, 1)) {
+  explicit Crowd(config::BorderId id = config::BorderId::a, uint32_t memory_mb = 1024,
+                 uint32_t recovery_updates_per_s = config::Site().recovery_updates_per_s)
+      : config_(config_of(id, memory_mb, recovery_updates_per_s)),
+        border_(std::make_unique<Border>(config_, 1)) {
     border_->restart(now_, std::nullopt);
   }
 
@@ -164,9 +167,11 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
     Buffer bytes;
   };
 
-  static std::shared_ptr<const config::Packed> config_of(config::BorderId id, uint32_t memory_mb) {
+  static std::shared_ptr<const config::Packed> config_of(config::BorderId id, uint32_t memory_mb,
+                                                         uint32_t recovery_updates_per_s) {
     config::Site site{.asn = 64500,
                       .core = {.vni = Vni{1}, .subnet = Prefix::parse("100.64.0.0/16").value()}};
+    site.recovery_updates_per_s = recovery_updates_per_s;
     site.borders = {.addresses = {{0x64400001}, {0x64400002}},
                     .peers = {{.address = kReflector, .vpns = config::Vpns::all},
                               {.address = kOtherSite, .role = config::PeerRole::site}},
@@ -179,7 +184,7 @@ class Crowd : bgp::SegmentSink, tcp::SegmentSink {
   bool run_round() {
     for (auto& [address, router] : routers_) {
       const bgp::SessionContext context{now_, router, random_, address.value % 2000 * 1ms};
-      while (router.reads && router.session.read(context)) continue;
+      while (router.reads && router.prefixes < router.reads_up_to && router.session.read(context)) continue;
       if (router.session.next_deadline() <= now_) router.session.poll(context, *this);
     }
     const bool is_busy = !in_flight_.empty();

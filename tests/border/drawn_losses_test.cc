@@ -2,7 +2,6 @@
 // two short outages each strike some borders and offices. No dead route may outlast 120 s, and no live one
 // may go.
 
-#include "../known_bug.h"
 #include "sites.h"
 
 namespace perch::test {
@@ -86,7 +85,6 @@ class DrawnLosses : public Sites, public testing::WithParamInterface<uint64_t> {
 };
 
 TEST_P(DrawnLosses, LeaveNoDeadRouteAndCostNoLiveOne) {
-  const KnownBug bug("DL3", "a live route is missing", std::set<uint64_t>{182, 773}.contains(GetParam()));
   died_at = now;
   west_annex->crash();
   for (int outage = 0; outage < 2; ++outage) {
@@ -97,7 +95,7 @@ TEST_P(DrawnLosses, LeaveNoDeadRouteAndCostNoLiveOne) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnLosses, testing::Range<uint64_t>(1, 101));
-INSTANTIATE_TEST_SUITE_P(RareSeeds, DrawnLosses, testing::Values(182, 773));
+INSTANTIATE_TEST_SUITE_P(RareSeeds, DrawnLosses, testing::Values(182, 675, 773));
 
 }  // namespace
 }  // namespace perch::test

@@ -55,8 +55,9 @@ TEST_F(SecondLosses, ASandboxThatIsLostWithBorderAHas70SecondsAllTheSame) {
   for (Router* lost : {borders[0], west}) lost->crash();
   replace_border(borders[0], 0s);
   EXPECT_EQ(watch(west_annex, 67s), 2 * kRoutes);
-  EXPECT_EQ(seen_outside(1)["received"], kRoutes);
+  EXPECT_EQ(seen_outside(1)["received"], 2 * kRoutes);
   EXPECT_EQ(watch(west_annex, 4s), kRoutes);
+  EXPECT_EQ(seen_outside(1)["received"], kRoutes);
 }
 
 TEST_F(SecondLosses, ALostBordersRoutesStayIfTheOtherLacksTheirPeerAndOutvoteNothing) {

@@ -60,7 +60,6 @@ def test_hosts_keep_to_the_budget_when_a_late_router_returns(world, has_leader):
         assert rate <= 1.15 * BUDGET, f"{rate} prefixes a second are over the budget"
 
 
-@pytest.mark.known_bug("EX2", "over the budget")
 @pytest.mark.parametrize("keeps_its_routes", [False, True], ids=["withdrawals", "control"])
 def test_borders_keep_to_the_budget_when_a_router_returns_without_its_routes(world, keeps_its_routes):
     """Both borders' withdrawals are 20 s of the budget."""

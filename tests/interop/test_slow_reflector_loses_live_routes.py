@@ -14,7 +14,6 @@ pytestmark = pytest.mark.long
 ROUTES, LIVE, FAR = 120_000, "10.7.0.0/24", "100.64.0.9"
 
 
-@pytest.mark.known_bug("EX3", "lost the bystander's route")
 @pytest.mark.parametrize("kbit", [256, 100_000], ids=["slow", "control"])
 def test_dead_routes_go_in_time_and_take_no_live_one_along(world, kbit):
     with closing(Network(world, hosts=6)) as net:

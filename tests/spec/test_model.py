@@ -8,6 +8,9 @@ WITH_STANDBY = "-DSTANDBYS=1 -DHOSTS=2 -DWRITES=0"
 THREE_TERMS = "-DTERMS=3 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0"
 WITH_LATER_STANDBY = "-DTERMS=3 -DBARE=1 -DSTANDBYS=1 -DGATES=2 -DHOSTS=2 -DWRITES=0 -DCRASHES=0"
 WITH_CONFIG = "-DCONFIG=1 -DSTANDBYS=0 -DGATES=2 -DHOSTS=2 -DWRITES=0"
+BORDER_A = "restart -DOFFER=8 -DPATIENCE=14"
+BORDER_B = "restart -DOFFER=17 -DPATIENCE=5"
+BETWEEN_SITES = "restart -DOFFER=17 -DPATIENCE=14 -DAGES=1"
 # Leases disable no step of the model, so a search with them covers the one without.
 LEASES = " -DLEASES=1"
 
@@ -50,3 +53,22 @@ def test_every_rule_of_a_table_is_needed(weakening):
 @pytest.mark.parametrize("weakening", range(1, 4))
 def test_every_rule_of_a_copy_is_needed(weakening):
     assert_caught("last_routes", weakening)
+
+
+@pytest.mark.parametrize("options", ["restart", *(f"restart -DSHORT={ticks}" for ticks in (9, 15, 21)), BORDER_A,
+                                     BORDER_B, BETWEEN_SITES])
+def test_no_restart_leaves_a_dead_route(options):
+    done = check(options)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("weakening", range(1, 10))
+def test_every_rule_of_a_restart_is_needed(weakening):
+    assert_caught({7: BORDER_A, 8: BORDER_B, 9: BETWEEN_SITES}.get(weakening, "restart"), weakening)
+
+
+@pytest.mark.known_bug("RW1", "assertion violated")
+@pytest.mark.parametrize("options", ["restart -DFLAPS=1", BORDER_A + " -DSLOW=1"])
+def test_nor_does_a_sender_that_is_lost_while_it_tells_a_peer(options):
+    done = check(options)
+    assert done.returncode == 0, done.stdout + done.stderr
