@@ -240,11 +240,17 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   std::function<void()> on_control_round;
   settings.take_busy_share = meter_of_busy_share();
   if (tables) {
-    settings.take_busy_share = std::bind_front(&offload::QueueWatch::busy_share, offloaded->queues());
+    settings.take_busy_share = [&offloaded, of_thread = meter_of_busy_share()] {
+      const double thread = of_thread();
+      return std::max(offloaded->queues()->busy_share(), offloaded->fault().empty() ? 0 : thread);
+    };
     settings.is_kernel_overloaded = std::bind_front(&offload::QueueWatch::is_overloaded, offloaded->queues());
     on_control_round = [&loop] { loop.let_control_gather(); };
     settings.linger = std::max(settings.linger, runtime::kControlLinger);
-    settings.fast_path_fault = [&offloaded] { return offloaded->fault(); };
+    settings.fast_path_fault = [&offloaded](bool has_arrivals) {
+      offloaded->keeper()->note_arrivals(has_arrivals);
+      return offloaded->fault();
+    };
     settings.set_source_ports =
         std::bind_front(&offload::NextHopWatch::set_source_ports, offloaded->next_hops());
   }

@@ -72,6 +72,7 @@ void Member::on_datagrams(runtime::Socket socket, std::span<const Datagram> data
     const Time now = network_.now();
     fabric_.note_progress(now);
     if (socket == runtime::Socket::outside) {
+      has_arrivals_ = true;
       // What has waited out a long pause was given up by its sender, and may no longer have the same route.
       if (now - polled_at_ <= ownership::kExpiry) on_outside(now, datagram);
     } else if (const auto bundle = fabric_.receive(now, datagram)) {
@@ -176,7 +177,8 @@ Time Member::send_report(Time now) {
   body.set_overloaded(network_.load().has_lasted);
   body.set_short_of_cpu(network_.load().is_short_of_cpu);
   body.set_leaving(departure_.has_value());
-  if (settings_.fast_path_fault) body.set_fast_path_fault(settings_.fast_path_fault());
+  if (settings_.fast_path_fault)
+    body.set_fast_path_fault(settings_.fast_path_fault(std::exchange(has_arrivals_, false)));
   report(now, body, all);
   for (size_t i = 0; all && i < kRejectionNames.size(); ++i)
     (*body.mutable_counters())[fmt::format("dropped_{}", kRejectionNames[i])] = fabric_.rejections()[i];

@@ -59,7 +59,8 @@ struct Settings {
   // I/O nodes only: where their fast path runs, and why nowhere faster.
   std::string fast_path;
   std::string fast_path_reason;
-  std::function<std::string()> fast_path_fault;  // why it is not in use at present, if it is not
+  // Why it is not in use at present, if it is not. It is told whether the socket has had datagrams meanwhile.
+  std::function<std::string(bool has_arrivals)> fast_path_fault;
   std::function<bool()> is_kernel_overloaded;
   std::function<double()> take_busy_share;  // of the recent time of the busiest thread or core that forwards
   // Tells it which source port to send from in the place of each, by the numbers of Datagram::flow_port.

@@ -131,13 +131,15 @@ constexpr uint8_t kHasVni = 8;
 
 // False unless it is standard VXLAN for this node.
 template <class Hook>
-PERCH_INLINED bool read_outer_headers(const Hook& hook, const Uplink& own, Packet& p) {
+PERCH_INLINED bool read_outer_headers(const Hook& hook, Uplink& own, Packet& p) {
   uint8_t* frame = bytes_at<kFrameAt>(hook.context, 0);
   if (frame == nullptr) return false;
   const UdpHeaders headers(frame);
-  if (swap16(headers.destination_port()) != own.ports[0] || swap32(headers.destination()) != own.address ||
-      headers.destination_mac() != own.mac || frame[UdpHeaders::kBytes] != kHasVni)
+  if (swap16(headers.destination_port()) != own.ports[0] || swap32(headers.destination()) != own.address)
     return false;
+  // A store would take the cache line from every other core.
+  if (shared(own.has_run) == 0) own.has_run = 1;
+  if (headers.destination_mac() != own.mac || frame[UdpHeaders::kBytes] != kHasVni) return false;
   const uint32_t bytes = hook.bytes();
   p.vni = fib::get<uint32_t>(frame + UdpHeaders::kBytes + 4) >> 8;
   p.via = swap32(headers.source());
@@ -197,7 +199,7 @@ PERCH_INLINED bool rewrite(const Hook& hook, const Uplink& own, const Decision& 
 
 template <class Hook>
 PERCH_INLINED Verdict forward(Hook hook) {
-  const Uplink* own = element_of<Uplink>(&uplink);
+  auto* own = element_of<Uplink>(&uplink);
   if (own == nullptr) return Verdict::punt;
   auto* words = element_of<DecisionWords>(&decisions);
   if (words == nullptr) return Verdict::punt;

@@ -4,6 +4,12 @@
 #include <spdlog/spdlog.h>
 
 namespace perch::offload {
+namespace {
+
+// A datagram may pass the hook before one call of note_arrivals(), and be read after it.
+constexpr int kArrivalsUntilBypassed = 3;
+
+}  // namespace
 
 Result<Device> find_uplink(Netlink& netlink, Ipv4Address address) {
   const std::optional<Device> device = netlink.device_with(address);
@@ -25,10 +31,11 @@ Result<> check_suits(Hook hook, const Device& device) {
 }
 
 Result<> HookKeeper::attach(const Device& device) {
+  unseen_arrivals_ = 0;
   if (hook_ == Hook::xdp) {
     auto link = object_.attach_xdp(device.index);
     if (!link) return link.error();
-    xdp_link_ = *std::move(link);
+    link_ = *std::move(link);
   } else {
     auto filter = TcFilter::attach(device.index, node_, object_.program());
     if (!filter) return filter.error();
@@ -38,18 +45,19 @@ Result<> HookKeeper::attach(const Device& device) {
 }
 
 bool HookKeeper::is_attached(Netlink& netlink, int device) const {
-  if (hook_ == Hook::tc) return tc_filter_ && tc_filter_->is_at(netlink, device);
+  if (tc_filter_) return tc_filter_->is_at(netlink, device);
+  // A tcx link has its device in the same place as an XDP link.
   bpf_link_info info;
   std::memset(&info, 0, sizeof info);
   uint32_t size = sizeof info;
-  return xdp_link_ && bpf_obj_get_info_by_fd(xdp_link_.get(), &info, &size) == 0 &&
+  return link_ && bpf_obj_get_info_by_fd(link_.get(), &info, &size) == 0 &&
          std::cmp_equal(info.xdp.ifindex, device);
 }
 
 Result<Device> HookKeeper::keep_attached(Netlink& netlink) {
   Result<Device> device = find_uplink(netlink, node_.address);
   if (!device || is_attached(netlink, device->index)) return device;
-  xdp_link_ = {};
+  link_ = {};
   tc_filter_.reset();
   if (const Result<> suits = check_suits(hook_, *device); !suits && !is_chosen_) return suits.error();
   TcFilter::remove(device->index, node_);
@@ -59,8 +67,31 @@ Result<Device> HookKeeper::keep_attached(Netlink& netlink) {
   return device;
 }
 
+// Linux has tcx from 6.6 on. It is not the first choice, as an operator's filters do not see what it
+// forwards.
+void HookKeeper::go_before_all_filters(const Device& device) {
+  constexpr auto kTcxIngress = static_cast<bpf_attach_type>(46);
+  constexpr uint32_t kBeforeOthers = 1U << 3;
+  bpf_link_create_opts options;
+  ebpf::clear_options(options);
+  options.flags = kBeforeOthers;
+  link_ = runtime::Descriptor(bpf_link_create(object_.program(), device.index, kTcxIngress, &options));
+  if (!link_) return;
+  tc_filter_.reset();
+  spdlog::warn("event=fast_path_restored hook=tcx device={}", device.name);
+}
+
+void HookKeeper::note_arrivals(bool has_any) {
+  if (std::atomic_ref(uplink_.has_run).exchange(0) != 0) {
+    unseen_arrivals_ = 0;
+  } else if (has_any && unseen_arrivals_ < kArrivalsUntilBypassed) {
+    ++unseen_arrivals_;
+  }
+}
+
 Device HookKeeper::check(Netlink& netlink) {
   const Result<Device> device = keep_attached(netlink);
+  if (device && tc_filter_ && unseen_arrivals_ == kArrivalsUntilBypassed) go_before_all_filters(*device);
   const std::string cause = device ? "" : device.error().message;
   if (!device && cause != fault()) spdlog::warn("event=fast_path hook=udp cause={:?}", cause);
   const std::scoped_lock lock(mutex_);
@@ -70,7 +101,8 @@ Device HookKeeper::check(Netlink& netlink) {
 
 std::string HookKeeper::fault() const {
   const std::scoped_lock lock(mutex_);
-  return fault_;
+  if (!fault_.empty() || unseen_arrivals_ < kArrivalsUntilBypassed) return fault_;
+  return "VXLAN does not pass its hook; an earlier filter takes it, or it arrives by another device";
 }
 
 }  // namespace perch::offload

@@ -1,5 +1,7 @@
 #include "offload/netlink.h"
 
+#include <fstream>
+
 #include <libmnl/libmnl.h>
 #include <linux/if_ether.h>
 #include <linux/pkt_cls.h>
@@ -141,6 +143,19 @@ std::optional<Device> Netlink::device_with(Ipv4Address address) {
 
 std::optional<Route> Netlink::route(Endpoint from, Endpoint to) { return route(from, to, 0); }
 
+bool Netlink::is_multipath(Endpoint from, Endpoint to) {
+  return route(from, to, RTM_F_FIB_MATCH).value_or(Route{}).has_several_hops;
+}
+
+// The kernel answers route() by hashing a packet that it makes up. Under the custom policy, a packet's hash
+// is not that of its socket's flow.
+bool Netlink::hashes_as_for_sockets() {
+  constexpr int kCustomPolicy = 3;
+  int policy = 0;
+  std::ifstream("/proc/sys/net/ipv4/fib_multipath_hash_policy") >> policy;
+  return policy < kCustomPolicy;
+}
+
 std::optional<Route> Netlink::route(Endpoint from, Endpoint to, unsigned flags) {
   Request request(RTM_GETROUTE,
                   rtmsg{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags});
@@ -160,6 +175,8 @@ std::optional<Route> Netlink::route(Endpoint from, Endpoint to, unsigned flags) 
               .is_local = type == RTN_LOCAL,
               .next_hop = gateway.empty() ? IpAddress::from(to.address) : as_address(gateway),
               .mtu = is_learned ? 0 : as<uint32_t>(value_of(value_of(attributes, RTA_METRICS), RTAX_MTU))};
+    // Without nexthop_compat_mode, an entry names only the object that has its next hops.
+    found->has_several_hops = !value_of(attributes, RTA_MULTIPATH).empty() || found->device == 0;
   });
   return found;
 }

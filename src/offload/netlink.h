@@ -29,8 +29,9 @@ struct Device {
 struct Route {
   int device = 0;
   bool is_local = false;
-  IpAddress next_hop;  // the destination itself, if that is on the link
-  uint32_t mtu = 0;    // as configured, and not as learned from ICMP; zero is the device's
+  IpAddress next_hop;             // the destination itself, if that is on the link
+  uint32_t mtu = 0;               // as configured, and not as learned from ICMP; zero is the device's
+  bool has_several_hops = false;  // known only of a whole entry
 };
 
 class Netlink {
@@ -45,6 +46,9 @@ class Netlink {
   std::optional<Device> device_with(Ipv4Address address);
   // That of a UDP datagram. Nothing if there is none, or it leads into a tunnel.
   std::optional<Route> route(Endpoint from, Endpoint to);
+  [[nodiscard]] bool is_multipath(Endpoint from, Endpoint to);
+  // Whether route() picks the same of several next hops as the kernel does for a socket.
+  static bool hashes_as_for_sockets();
   std::optional<MacAddress> neighbour(int device, const IpAddress& address);
   // The name of the program in that ingress filter; empty if there is none.
   std::string bpf_filter(int device, uint32_t priority, uint32_t handle);

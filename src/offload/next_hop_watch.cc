@@ -99,16 +99,28 @@ void NextHopWatch::run(const std::stop_token& stop) {
   }
 }
 
-// Returns whether it is another device now.
+std::string NextHopWatch::fault() const {
+  if (unpredictable_ == 0) return "";
+  return "under net.ipv4.fib_multipath_hash_policy=3 the kernel does not say which next hop a flow takes; "
+         "set it to 1";
+}
+
+// Returns whether it is another device now, or hashes otherwise.
 bool NextHopWatch::refresh_device() {
+  const bool hashed_alike = std::exchange(hashes_as_for_sockets_, Netlink::hashes_as_for_sockets());
   const int before = device_.index;
   device_ = keeper_.check(questions_);
   publish(uplink_.mac, ebpf::as_word(device_.mac));
-  return device_.index != before;
+  return device_.index != before || hashes_as_for_sockets_ != hashed_alike;
 }
 
 void NextHopWatch::refresh(Watched& watched) {
   watched.neighbours.clear();
+  const bool is_unpredictable =
+      !hashes_as_for_sockets_ &&
+      questions_.is_multipath({{uplink_.address}, uplink_.ports[0]}, watched.its_switch);
+  if (std::exchange(watched.is_unpredictable, is_unpredictable) != is_unpredictable)
+    unpredictable_ += is_unpredictable ? 1 : -1;
   const auto mac_of = [&](const IpAddress& next_hop) {
     const auto [entry, is_new] = watched.neighbours.try_emplace(next_hop);
     if (is_new) entry->second = questions_.neighbour(device_.index, next_hop);
@@ -118,7 +130,8 @@ void NextHopWatch::refresh(Watched& watched) {
     const Route route =
         questions_.route({{uplink_.address}, uplink_.ports[port]}, watched.its_switch).value_or(Route{});
     std::optional<MacAddress> mac;
-    if (route.device == device_.index) mac = route.is_local ? device_.mac : mac_of(route.next_hop);
+    if (route.device == device_.index && !is_unpredictable)
+      mac = route.is_local ? device_.mac : mac_of(route.next_hop);
     const uint64_t mtu =
         std::min({device_.mtu, route.mtu != 0 ? route.mtu : device_.mtu, uint32_t{UINT16_MAX}});
     publish(watched.slot->mtu_and_mac[port], mac ? mtu << 48 | ebpf::as_word(*mac) : 0);

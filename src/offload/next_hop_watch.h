@@ -6,6 +6,9 @@
 //
 // It resolves nothing itself. A packet for a switch with no next hop goes through the node's socket, and so
 // do all probes and BGP segments, which keeps the kernel's neighbours fresh.
+//
+// The socket's probes decide which ports are used. So the program sends to a switch only if it is sure to
+// take the same next hop as they do.
 
 #include <map>
 #include <mutex>
@@ -29,11 +32,15 @@ class NextHopWatch {
   // From that thread too: the port to send from in the place of each.
   void set_source_ports(Endpoint its_switch, std::span<const uint8_t> ports);
 
+  // From any thread: why some switches are left to the socket for good, if they are.
+  [[nodiscard]] std::string fault() const;
+
  private:
   struct Watched {
     NextHop* slot = nullptr;
     Endpoint its_switch;
     std::map<IpAddress, std::optional<MacAddress>> neighbours;
+    bool is_unpredictable = false;
   };
 
   NextHopWatch(Uplink& uplink, HookKeeper& keeper, Netlink questions, Netlink news);
@@ -49,6 +56,8 @@ class NextHopWatch {
   Netlink news_;
   std::vector<Watched> watched_;
   size_t turn_ = 0;  // among those
+  bool hashes_as_for_sockets_ = Netlink::hashes_as_for_sockets();
+  std::atomic<int> unpredictable_ = 0;  // of those
 
   runtime::Descriptor doorbell_;
   std::mutex mutex_;

@@ -44,7 +44,8 @@ Result<Offload> Offload::attach(Hook hook, bool is_chosen, const Device& device,
   auto program = GateProgram::load(hook, settings);
   if (!program) return program.error();
   offload.program_ = *std::move(program);
-  offload.keeper_ = std::make_unique<HookKeeper>(hook, is_chosen, settings.node, offload.program_->object());
+  offload.keeper_ = std::make_unique<HookKeeper>(hook, is_chosen, settings.node, offload.program_->object(),
+                                                 offload.program_->uplink());
   if (const Result<> attached = offload.keeper_->attach(device); !attached) return attached.error();
   auto next_hops = NextHopWatch::start(offload.program_->uplink(), *offload.keeper_);
   if (!next_hops) return next_hops.error();

@@ -17,10 +17,14 @@ class Offload {
   // Why it is no faster one, for the operator.
   [[nodiscard]] const std::string& reason() const { return reason_; }
   // Why that hook is not in use at present, if it is not.
-  [[nodiscard]] std::string fault() const { return keeper_ ? keeper_->fault() : ""; }
+  [[nodiscard]] std::string fault() const {
+    const std::string of_hook = keeper_ ? keeper_->fault() : "";
+    return of_hook.empty() && next_hops_ ? next_hops_->fault() : of_hook;
+  }
 
   // These are null for Hook::udp.
   [[nodiscard]] const GateProgram* program() const { return program_.get(); }
+  [[nodiscard]] HookKeeper* keeper() const { return keeper_.get(); }
   [[nodiscard]] NextHopWatch* next_hops() const { return next_hops_.get(); }
   [[nodiscard]] const QueueWatch* queues() const { return queues_.get(); }
 

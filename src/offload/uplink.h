@@ -36,6 +36,7 @@ struct Uplink {
 
   int64_t clock_offset_ns;  // how far the clock of the tables is ahead of the kernel's
   uint64_t mac;
+  uint64_t has_run;  // set by each datagram for the node that passes the hook, and cleared by the HookKeeper
   uint32_t address;
   // The VXLAN port, and then the flow ports: the same as in user space, whose probes thus test the same
   // paths.
