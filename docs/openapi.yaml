@@ -718,6 +718,12 @@ components:
         site: {type: [string, "null"]}
         verdict: {enum: [healthy, degraded, down, no_leader]}
         lacks: {type: string, description: "The protection that a site with one I/O node cannot give"}
+        untested: &untested
+          type: array
+          items:
+            type: object
+            required: [kind, message, customers, count]
+            properties: {kind: {enum: [move, flood_list]}, message: *text, customers: {type: array, items: *text}, count: *count}
         leader: *node
         generation: *count
         format: *count
@@ -996,6 +1002,7 @@ components:
         moved_aside: *count
         more_blocked: {type: integer, description: Customers beyond those that `blocked` lists}
         for_patch: *flag
+        untested: *untested
         blocked:
           type: array
           items: {type: object, required: [customer, reason], properties: {customer: *text, reason: *text}}

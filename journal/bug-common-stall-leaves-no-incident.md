@@ -1,6 +1,6 @@
-# An outage in which gate and owner both fall silent and both come back is recorded only as lost protection
+# An outage in which gate and owner both fell silent and both came back was recorded only as lost protection
 
-Bug ZD7. Open. Effect: status.
+Bug ZD7. Fixed. Effect: status.
 
 **Found by** a review of the fix of ZD1.
 
@@ -8,8 +8,9 @@ Bug ZD7. Open. Effect: status.
 
 **Cause.** The leader cannot tell that from [a partition beyond which they served](bug-partition-is-recorded-as-an-outage.md), and records only what is proven.
 
-**Tried.** Recording every such silence called served customers down. A fix needs the gate to report how long it was stalled or without its owner.
+**Tried.** Recording every such silence called served customers down.
 
-**Test.** `tests/interop/test_common_stall_leaves_no_incident.py`.
+**Fix.** The gate measures its own stalls, less the time for which its deputy kept the kernel forwarding, and reports those of 0.4 s or more. A gate that wakes does not know whether its standby served meanwhile,
+so the leader records the stall only once the standby or the owner has reported since, and the gate is still the gate.
 
-**Until it is fixed.** `perch incidents` lists the customer as down while the silence lasts. Afterwards, `perch events` has the silent nodes and any lost sessions.
+**Test.** `tests/interop/test_common_stall_leaves_no_incident.py`; `tests/sim/incidents_test.cc`.

@@ -1,6 +1,6 @@
-# An I/O node is "safe to switch off" while a switch whose stations do not answer still points at it
+# An I/O node was "safe to switch off" while a switch whose stations do not answer still pointed at it
 
-Bug KN16. Open. Effect: drain.
+Bug KN16. Fixed. Effect: drain.
 
 **Found by** a reading of the project's own records, KN16.
 
@@ -13,9 +13,8 @@ So an idle circuit blocks the drain as a busy one does, until its switch follows
 
 **Tried.** At first every reminder of a switch drew an answer. Of two switches with one address, the one that had followed then cleared the other's `switch_not_following`. Now only a relayed frame draws one.
 
-**What remains.** A switch that passes no frame at all looks like a customer's router that is switched off. To wait for it would hold a drain for a whole hold time whenever any of the node's routers has just failed; that was argued, and not built.
-The core's gateways are not asked either, as all of a gate's customers would ask at once. And a drain still [misses a doomed session](lost-sessions-in-a-drain.md#what-it-does-not-see).
+**Fix of the rest.** A switch that passes no frame at all looks like a customer's router that is switched off. To wait for it would hold a drain for as long as any router is off. So a new gate reports the switches through which
+no station has spoken to it, and the status and the drain call those [untested](not-known-to-work.md). The drain ends, and does not say "safe to switch off".
+The core's gateways are not asked, as the sandbox's backbone sessions pass through them and leave stray frames. A drain still [misses a doomed session](lost-sessions-in-a-drain.md#what-it-does-not-see).
 
-**Until it is fixed.** Give switches no static entries for sandboxes, and look at the drain again just before you switch the node off.
-
-**Test.** `tests/sim/quiet_switch_test.cc` has both the part that is fixed and the part that is not.
+**Test.** `tests/sim/quiet_switch_test.cc`. Its case for this demanded that the drain never be `done`, which no design can give without also waiting for dead routers. It now demands that the drain never be `done` without `untested`.

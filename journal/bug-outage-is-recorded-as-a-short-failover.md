@@ -11,7 +11,7 @@ That cut is meant for a customer that is still recovering from an earlier fault,
 The first guess, that the figure begins when the owner wakes, was wrong.
 
 **Fix.** After a gate's failover, an owner that the leader hears says alone whether the customer is recovering (`controller/site/takeovers.cc`).
-The figure of a customer that really is recovering is still cut down. [ZD7](bug-common-stall-leaves-no-incident.md), with no failover, stays open.
+The figure of a customer that really is recovering is still cut down. [ZD7](bug-common-stall-leaves-no-incident.md), with no failover, was fixed later.
 
 **Test.** `OnRecord.AStallOfGateAndOwnerIsAnOutageThoughOnlyTheOwnerWakes`, and `tests/interop/test_common_stall_leaves_no_incident.py`.
 

@@ -58,6 +58,11 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.site }}: a drain cannot go on"}
+      - alert: PerchLeftDrained
+        expr: max by (site) (perch_nodes_left_drained) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: a patch has stopped, and has left {{ $value }} nodes drained"}
 
   - name: perch-crashes
     rules:
@@ -97,6 +102,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: {{ $labels.node }} drops packets for lack of room"}
+      - alert: PerchFastPathLost
+        expr: max by (site) (perch_nodes_without_fast_path) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} I/O nodes forward in user space, though their kernel should"}
 
   - name: perch-partitions
     rules:
@@ -133,6 +143,21 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.site }}: customers or borders lack BGP sessions or a core gateway ({{ $labels.problem }}: {{ $value }})"}
+      - alert: PerchBackboneSessionsFlapping
+        expr: max by (site) (max_over_time(perch_sandboxes_flapping{problem="backbone_flapping"}[2m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers or borders have a backbone session that is reset again and again"}
+      - alert: PerchRouterSessionsFlapping
+        expr: max by (site) (max_over_time(perch_sandboxes_flapping{problem="router_flapping"}[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.site }}: {{ $value }} customers have a session to a router that is reset again and again"}
+      - alert: PerchTunnelsRefused
+        expr: max by (site) (max_over_time(perch_customers_with_refused_tunnels[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.site }}: the packets of {{ $value }} customers to another PE draw ICMP unreachable"}
       - alert: PerchRoutesDropped
         expr: >
           label_replace(max by (site) (perch_customers_refusing_routes) > 0, "problem", "routes_refused", "", "")

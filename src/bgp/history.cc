@@ -14,6 +14,20 @@ constexpr Duration kGroupSpan = 10s;
 
 bool is_of_bfd(ChangeKind kind) { return kind == ChangeKind::bfd_up || kind == ChangeKind::bfd_down; }
 
+bool is_flapping(Time now, std::span<const SessionChange> changes, ChangeKind down) {
+  constexpr int kResets = 3;
+  constexpr Duration kLongestSpan = 10min;  // enough for a session that is reset at each hold time of 240 s
+  int resets = 0;
+  Time last{};
+  for (auto each = changes.rbegin(); each != changes.rend(); ++each) {
+    if (each->kind != down || each->initiator == Initiator::operations) continue;
+    if (++resets == 1) last = each->at;
+    const Duration span = last - each->at;
+    if (resets == kResets) return span <= kLongestSpan && now - last <= std::max(span, kGroupSpan);
+  }
+  return false;
+}
+
 }  // namespace
 
 void SessionHistory::add(Time now, const IpAddress& peer, ChangeKind kind, Initiator initiator,
@@ -53,9 +67,24 @@ uint64_t SessionHistory::add_to_digest(const SessionChange& change, uint64_t las
   return group->first.sequence;
 }
 
-Initiator SessionHistory::blame_for_silence(Time now, Initiator otherwise) const {
-  return interrupted_at_ != Time{} && now - interrupted_at_ < kPeersReactWithin ? Initiator::perch
-                                                                                : otherwise;
+Initiator SessionHistory::blame_for_silence(Time now, const IpAddress& peer, ChangeKind up,
+                                            Initiator otherwise) const {
+  const auto is_up_since = [&](const SessionChange& each) {
+    return each.kind == up && each.at > interrupted_at_;
+  };
+  const bool follows = interrupted_at_ != Time{} && now - interrupted_at_ < kPeersReactWithin;
+  return follows && std::ranges::none_of(of(peer), is_up_since) ? Initiator::perch : otherwise;
+}
+
+std::vector<IpAddress> SessionHistory::flapping_peers(Time now) const {
+  std::vector<IpAddress> peers;
+  for (std::span<const SessionChange> rest = changes_; !rest.empty();) {
+    const std::span<const SessionChange> own = of(rest.front().peer);
+    if (is_flapping(now, own, ChangeKind::bgp_down) || is_flapping(now, own, ChangeKind::bfd_down))
+      peers.push_back(own.front().peer);
+    rest = rest.subspan(own.size());
+  }
+  return peers;
 }
 
 void SessionHistory::forget_peers(absl::FunctionRef<bool(const IpAddress&)> is_gone) {

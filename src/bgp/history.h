@@ -50,8 +50,14 @@ class SessionHistory {
 
   // Perch has just ended a time in which peers may not have heard it, as in a failover or a handover.
   void note_interruption(Time now) { interrupted_at_ = now; }
-  // Whom to blame if a peer has given up on us: Perch if that follows an interruption, or else `otherwise`.
-  [[nodiscard]] Initiator blame_for_silence(Time now, Initiator otherwise) const;
+  // Whom to blame if a peer has given up on us: Perch if that follows an interruption which the session lived
+  // through, or else `otherwise`. `up` says which of the peer's sessions it is.
+  [[nodiscard]] Initiator blame_for_silence(Time now, const IpAddress& peer, ChangeKind up,
+                                            Initiator otherwise) const;
+
+  // The peers whose BGP or BFD session has gone down three times in ten minutes, by no operator's doing. That
+  // ends once it has not gone down for as long as those three took, and for 10 s.
+  [[nodiscard]] std::vector<IpAddress> flapping_peers(Time now) const;
 
   void forget_peers(absl::FunctionRef<bool(const IpAddress&)> is_gone);
 

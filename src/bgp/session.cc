@@ -92,12 +92,12 @@ Initiator initiator_of(Time now, const Ending& ending, const IpAddress& peer, co
       return initiator_of_sent(code, history.of(peer));
     case Ending::Cause::received:
       return code == ErrorCode::hold_timer_expired || code == ErrorCode::bfd_down
-                 ? history.blame_for_silence(now, Initiator::path)
+                 ? history.blame_for_silence(now, peer, ChangeKind::bgp_up, Initiator::path)
                  : Initiator::peer;
     case Ending::Cause::closed:
     case Ending::Cause::reset:
     case Ending::Cause::replaced:
-      return history.blame_for_silence(now, Initiator::peer);
+      return history.blame_for_silence(now, peer, ChangeKind::bgp_up, Initiator::peer);
     case Ending::Cause::timed_out:
       return Initiator::path;
     case Ending::Cause::restarted:

@@ -147,6 +147,7 @@ void Leader::on_report(runtime::StreamId stream, const proto::Hello& hello, cons
   if (node->record.role == Role::io) {
     node->lease.report_read_at = cell.now();
     paths.on_report(*node, report);
+    stall_claims_.on_report(*node, report);
     for (const proto::GateReport& gate : report.gates()) quarantine.on_report(gate);
   }
   if (report.leaving()) drains.note_leaving(*node);
@@ -282,6 +283,7 @@ void Leader::tick(Time now) {
   replan_the_doubted();
   call_next_in_line(cell);
   outage_log_.tick();
+  stall_claims_.tick();
   quarantine.tick();
   drains.tick();
   drains.review_hints(patch.holder().has_value());

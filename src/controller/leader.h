@@ -10,6 +10,7 @@
 #include "controller/site/probes.h"
 #include "controller/site/recovery_budget.h"
 #include "controller/site/roster.h"
+#include "controller/site/stall_claims.h"
 
 namespace perch::controller {
 
@@ -41,6 +42,7 @@ class Leader : public LeaderState {
   Probes probes_;
   EventStore event_store_;
   OutageLog outage_log_;
+  StallClaims stall_claims_{cell};
   Balance balance_{cell};
   Sweep sweep_{cell, options.resync_s};
   RecoveryBudget budget_;

@@ -83,6 +83,16 @@ void measure_sessions(const Cell& cell, const WellCustomers& well, Metrics& metr
       {"customers_refusing_routes", "Customers that are offered a stranger's routes by a target of theirs."},
       customers["routes_refused"].size());
   customers.erase("routes_refused");
+  metrics.add({"customers_with_refused_tunnels", "Customers whose packets to some PE draw ICMP unreachable."},
+              customers["tunnel_refused"].size());
+  customers.erase("tunnel_refused");
+  const auto flaps = [](const SessionFault& fault) { return fault.kind == "backbone_flapping"; };
+  const auto borders = static_cast<size_t>(std::ranges::count_if(find_border_faults(cell), flaps));
+  for (const std::string_view kind : {"backbone_flapping", "router_flapping"}) {
+    metrics.add({"sandboxes_flapping", "Customers and borders with a session that is reset again and again."},
+                customers[kind].size() + (kind == "backbone_flapping" ? borders : 0), "problem", kind);
+    customers.erase(kind);
+  }
   for (const auto& [kind, names] : customers) {
     metrics.add(
         {"customers_without_sessions",
@@ -105,6 +115,12 @@ void measure_nodes(const Leader& leader, Metrics& metrics) {
   states.add_to(metrics, {"nodes", "Nodes of all roles, as the leader sees them."}, "state");
   metrics.add({"nodes_down_in_service", "Hosts and I/O nodes that are neither up nor marked as drained."},
               down_in_service);
+  metrics.add({"nodes_left_drained", "Nodes that were drained by a patch which has since stopped."},
+              leader.patch.left_drained().size());
+  metrics.add({"nodes_without_fast_path", "I/O nodes whose kernel does not forward, though it was set to."},
+              static_cast<size_t>(std::ranges::count_if(leader.cell.fleet.nodes(), [](const auto& entry) {
+                return entry.second.up && !entry.second.paths.fast_path_fault.empty();
+              })));
   if (const auto left_s = leader.certificates_left_s(); !left_s.empty()) {
     metrics.add({"certificate_left_seconds", "Until the first of the nodes' certificates expires."},
                 static_cast<double>(std::ranges::min_element(left_s, {}, [](const auto& each) {
@@ -120,6 +136,7 @@ void measure_paths(const Leader& leader, Metrics& metrics) {
   for (const auto& [name, node] : leader.cell.fleet.nodes()) {
     std::set<Ipv4Address> lost = node.paths.lost.addresses();
     lost.merge(std::set(node.paths.unlisted.addresses()));
+    if (node.record.role == Role::io) lost.merge(leader.paths.flood_lists().stopped());
     for (const Ipv4Address address : lost) ++lost_by[address];
   }
   constexpr Metrics::Family kLost{

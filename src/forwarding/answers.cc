@@ -23,6 +23,8 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
   if (is_from_core && message->kind == wire::kExtendedEchoReply.ipv4 &&
       forwarder_.links_.pes().watches(packet.source.v4()))
     return refer_to_control(packet.source);
+  if (is_from_core)
+    forwarder_.refusals_.note(now_, *message, interfaces_.core_address(), forwarder_.table_.remote_pes());
   Buffer body;
   if (const auto reply =
           is_from_core ? wire::reply_to_probe(*message, interfaces_.core_address()) : std::nullopt) {

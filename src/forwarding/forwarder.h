@@ -12,6 +12,7 @@
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
 #include "forwarding/trace.h"
+#include "forwarding/tunnel_refusals.h"
 #include "forwarding/waiting_packet.h"
 #include "routing/table.h"
 
@@ -103,6 +104,10 @@ class Forwarder {
   Result<Referral> send_echo(Time now, const Echo& echo, wire::FrameSink& out);
   [[nodiscard]] std::optional<EchoAnswer> answer_to(uint32_t token) const;
   void forget_echo(uint32_t token);
+
+  [[nodiscard]] std::vector<Ipv4Address> refusing_pes(Time now) const {
+    return refusals_.pes(now, table_.remote_pes());
+  }
 
   [[nodiscard]] const Meters& meters() const { return meters_; }
   [[nodiscard]] bool set_meters(Meters meters);  // false unless they are for as many circuits
@@ -198,6 +203,7 @@ class Forwarder {
   uint64_t neighbours_version_ = 0;     // when they were last gone through
   NoRoom no_room_;
   std::vector<Awaited> echoes_;
+  TunnelRefusals refusals_;
 };
 
 }  // namespace perch::forwarding

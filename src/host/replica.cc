@@ -1,6 +1,7 @@
 #include "host/replica.h"
 
 #include "base/overloaded.h"
+#include "bgp/history.h"
 #include "config/admission_digest.h"
 #include "config/bfd_timers.h"
 #include "ownership/timing.h"
@@ -29,6 +30,21 @@ void to_proto(const bgp::SessionStates& states, proto::ReplicaReport::Sessions& 
   refused.set_next_hop(to_string(states.refused->next_hop));
   refused.set_tenant(states.refused->tenant);
   refused.set_target(raw(states.refused->target));
+}
+
+void add_faults(Time now, const sandbox::Sandbox& sandbox, proto::ReplicaReport::Sessions& report) {
+  constexpr int kMostNamed = 4;
+  report.set_lacks_gateway(sandbox.lacks_gateway());
+  for (const Ipv4Address pe : sandbox.refusing_pes(now)) report.add_refusing_pes(pe.value);
+  const auto& outline = sandbox.config().outline();
+  for (const IpAddress& peer : sandbox.session_history().flapping_peers(sandbox.clock(now))) {
+    const bool is_on_backbone =
+        outline.border() || std::ranges::count(outline.site.reflectors_and_borders(), peer,
+                                               [](Ipv4Address each) { return IpAddress::from(each); }) != 0;
+    auto& peers =
+        is_on_backbone ? *report.mutable_flapping_backbone_peers() : *report.mutable_flapping_routers();
+    if (peers.size() < kMostNamed) peers.Add(to_string(peer));
+  }
 }
 
 }  // namespace
@@ -380,7 +396,7 @@ void Replica::report(Time now, proto::ReplicaReport& report) {
   if (fsm_.is_owner()) {
     const bgp::SessionStates states = sandbox()->session_states();
     to_proto(states, *report.mutable_session_states());
-    report.mutable_session_states()->set_lacks_gateway(sandbox()->lacks_gateway());
+    add_faults(now, *sandbox(), *report.mutable_session_states());
     if (states.untold)
       report.mutable_untold()->mutable_digests()->Assign(states.untold->begin(), states.untold->end());
   }

@@ -19,6 +19,7 @@
 #include "io/datapath/policer_debts.h"
 #include "io/datapath/station_hints.h"
 #include "io/diagnostics/captures.h"
+#include "io/diagnostics/gate_stalls.h"
 #include "io/handover/evpn_routes.h"
 #include "io/label_log.h"
 #include "io/report.h"
@@ -93,6 +94,7 @@ class IoNode final : public node::Member {
   Customer& find_or_add(CustomerId id);
   void forget(CustomerId id);
   void limit_deputy(Time now);
+  void note_stall(Time now);
   void watch_gateways(Time now);
   void wake_watchers();
   void read_evpn_routes(Time now);
@@ -124,6 +126,8 @@ class IoNode final : public node::Member {
   SiteClock clock_;
   LabelLog labels_;
   Interruptions interruptions_;
+  GateStalls stalls_;
+  Time worked_at_{};
   absl::flat_hash_map<CustomerId, std::unique_ptr<Customer>> customers_;
   std::set<CustomerId> held_;       // those that are not dropped
   node::DroppedCustomers dropped_;  // the others
@@ -478,6 +482,7 @@ void IoNode::on_earlier_counts(const proto::EarlierCounts& order) {
 
 Time IoNode::work(Time now, bool liveness_changed) {
   if (inbound_.take_mostly_control() && on_control_round_) on_control_round_();
+  note_stall(now);
   grantors_.poll(now);
   limit_deputy(now);
   const Time broadcast_at = outbound_.poll(now);
@@ -506,6 +511,22 @@ Time IoNode::work(Time now, bool liveness_changed) {
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
                    probe_at, broadcast_at, routes_at});
+}
+
+// A kernel program forwards on for as long as the deputy keeps its leases.
+void IoNode::note_stall(Time now) {
+  const Time worked_at = std::exchange(worked_at_, now);
+  const Time covered_until = grantors_.deputy()->take_cover(now);
+  const auto gates_since = [this](Time from) {
+    std::vector<CustomerId> ids;
+    for (const CustomerId id : held_) {
+      const Customer& customer = *customers_.at(id);
+      if (customer.is_gate() && customer.opened_at <= from) ids.push_back(id);
+    }
+    return ids;
+  };
+  const bool has_kernel_program = settings().fast_path_fault != nullptr;
+  if (stalls_.note(now, has_kernel_program ? covered_until : worked_at, gates_since)) report_soon();
 }
 
 // If this thread stalls now, the failover that saves a BFD session must find the deputy's leases over.
@@ -713,6 +734,7 @@ void IoNode::measure(Metrics& metrics) {
 
 void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
+  stalls_.report(now, report);
   evpn_routes_.report(now, report, all);
   report.set_table_bytes(fib_.used_bytes());
   report.set_table_capacity_bytes(fib_.capacity_bytes());

@@ -12,6 +12,16 @@ proto::GateReport::State reported_state(const Customer& customer) {
                                                                : proto::GateReport::STATE_WAITING;
 }
 
+std::set<uint32_t> untested_switches(const Customer& customer) {
+  std::set<uint32_t> switches;
+  if (!customer.is_gate()) return switches;
+  for (const wire::Port port : customer.untested_ports) {
+    const Circuit* circuit = customer.attachment.find_circuit(port.vni);
+    if (circuit != nullptr && circuit->find_switch(port.via) != nullptr) switches.insert(port.via.value);
+  }
+  return switches;
+}
+
 }  // namespace
 
 proto::GateReport report_of(const Customer& customer) {
@@ -32,6 +42,7 @@ proto::GateReport report_of(const Customer& customer) {
   report.set_unheeding_switch(customer.unheeding_switch.value);
   if (const auto its_switch = customer.bypass ? customer.bypass->bypassing_switch() : std::nullopt)
     report.set_bypassing_switch(its_switch->value);
+  for (const uint32_t address : untested_switches(customer)) report.add_untested_switches(address);
   report.set_mac_sequence(customer.mac_sequence.value);
   report.set_mac_sequence_floor(customer.mac_sequence.floor);
   report.set_rival_vtep(customer.rival_vtep.value);

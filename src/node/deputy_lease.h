@@ -10,6 +10,7 @@
 #include <functional>
 #include <mutex>
 
+#include "ownership/timing.h"
 #include "wire/fabric.h"
 
 namespace perch::node {
@@ -23,6 +24,8 @@ class DeputyLease {
 
   // For the node's thread. It must hold the lock while it changes what `renew` reads.
   void ask_until(Time until) { asks_until_ = until; }
+  // Until when the deputy has asked without a gap, since the last call.
+  Time take_cover(Time now) { return covered_until_.exchange(now); }
   [[nodiscard]] std::unique_lock<std::mutex> lock() { return std::unique_lock(mutex_); }
   void close() {
     const auto held = lock();
@@ -30,7 +33,13 @@ class DeputyLease {
   }
 
   // For the deputy, which must never wait for the thread that it speaks for.
-  [[nodiscard]] bool asks_at(Time now) const { return now <= asks_until_.load(); }
+  [[nodiscard]] bool asks_at(Time now) {
+    if (now > asks_until_.load()) return false;
+    Time last = covered_until_.load();
+    if (now > last && now - last <= ownership::kLongestLease)
+      covered_until_.compare_exchange_strong(last, now);
+    return true;
+  }
   void renew(Incarnation grantor, const wire::LeaseRenewal& renewal) {
     const std::unique_lock held(mutex_, std::try_to_lock);
     if (held && renew_) renew_(grantor, renewal);
@@ -40,6 +49,7 @@ class DeputyLease {
   std::mutex mutex_;
   Renew renew_;
   std::atomic<Time> asks_until_{};
+  std::atomic<Time> covered_until_{};
 };
 
 }  // namespace perch::node

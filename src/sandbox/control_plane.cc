@@ -261,9 +261,11 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
       case forwarding::BfdEvent::up:
         return history().add(now_, neighbour, bgp::ChangeKind::bfd_up);
       case forwarding::BfdEvent::timed_out:
-        return down(history().blame_for_silence(now_, path), "nothing heard from the peer");
+        return down(history().blame_for_silence(now_, neighbour, bgp::ChangeKind::bfd_up, path),
+                    "nothing heard from the peer");
       case forwarding::BfdEvent::timed_out_at_peer:
-        return down(history().blame_for_silence(now_, path), "the peer heard nothing from us");
+        return down(history().blame_for_silence(now_, neighbour, bgp::ChangeKind::bfd_up, path),
+                    "the peer heard nothing from us");
       case forwarding::BfdEvent::down_at_peer:
         return down(peer, "the peer signalled Down");
       case forwarding::BfdEvent::disabled_at_peer:

@@ -365,6 +365,10 @@ Time Sandbox::clock(Time now) const { return state_->clock(now); }
 
 bool Sandbox::lacks_gateway() const { return state_->control.links().lacks_gateway(); }
 
+std::vector<Ipv4Address> Sandbox::refusing_pes(Time now) const {
+  return state_->forwarder.refusing_pes(clock(now));
+}
+
 Counts Sandbox::counts() const {
   const forwarding::Meters& meters = state_->forwarder.meters();
   Counts counts{meters.forwarded, state_->control.bgp_summary().sessions_lost};

@@ -46,6 +46,48 @@ TEST(History, BlamesPerchOnlyForATimeoutThatFollowsItsOwnSilence) {
   EXPECT_EQ(history_of(sim, sim.ce(2)).at(1), "bgp_down by path: received: hold timer expired");
 }
 
+TEST(History, DoesNotBlameAnInterruptionForASessionThatBeganAfterIt) {
+  SessionHistory history;
+  const IpAddress old_peer = IpAddress::parse("192.0.2.1").value();
+  const IpAddress new_peer = IpAddress::parse("192.0.2.2").value();
+  const Time start{1h};
+  history.add(start, old_peer, ChangeKind::bgp_up);
+  history.note_interruption(start + 10s);
+  history.add(start + 11s, new_peer, ChangeKind::bgp_up);
+  const auto blamed = [&](const IpAddress& peer) {
+    return history.blame_for_silence(start + 11001ms, peer, ChangeKind::bgp_up, Initiator::peer);
+  };
+  EXPECT_EQ(blamed(old_peer), Initiator::perch);
+  EXPECT_EQ(blamed(new_peer), Initiator::peer);
+}
+
+TEST(History, ASessionFlapsFromItsThirdResetUntilItHasOutlastedThem) {
+  for (const Duration period : {9s, 245s}) {
+    for (const ChangeKind down : {ChangeKind::bgp_down, ChangeKind::bfd_down}) {
+      SessionHistory history;
+      const IpAddress peer = IpAddress::parse("192.0.2.1").value();
+      Time now{1h};
+      history.add(now, IpAddress::parse("192.0.2.9").value(), down, Initiator::peer);
+      for (int resets = 0; resets < 3; ++resets) {
+        EXPECT_TRUE(history.flapping_peers(now).empty());
+        history.add(now += period, peer, down, Initiator::path);
+      }
+      EXPECT_EQ(history.flapping_peers(now + 2 * period), std::vector{peer});
+      EXPECT_TRUE(history.flapping_peers(now + 2 * period + 1s).empty());
+    }
+  }
+}
+
+TEST(History, ResetsThatAreRareOrOrderedAreNoFlapping) {
+  for (const auto& [period, by] : {std::pair(301s, Initiator::path), std::pair(1s, Initiator::operations)}) {
+    SessionHistory history;
+    Time now{1h};
+    for (int resets = 0; resets < 5; ++resets)
+      history.add(now += period, IpAddress::parse("192.0.2.1").value(), ChangeKind::bgp_down, by);
+    EXPECT_TRUE(history.flapping_peers(now).empty());
+  }
+}
+
 TEST(History, OwnsUpToARestartWithOrWithoutACopy) {
   Sim sim;
   sim.start();

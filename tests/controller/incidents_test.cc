@@ -24,6 +24,16 @@ void make_events(TestSite& site, int count) {
   }
 }
 
+TEST(Incident, SaysHowMuchLaterASecondFaultCame) {
+  Incidents incidents;
+  const Time start{1h};
+  incidents.note_node_fault(start, "host-0", "host-0 is gone");
+  incidents.note_failover(start, {.customer = "acme"}, 50ms);
+  incidents.note_node_fault(start + 12s, "io-1", "io-1 is gone");
+  EXPECT_EQ(incidents.all().at(0).faults.at("host-0"), "host-0 is gone");
+  EXPECT_EQ(incidents.all().at(0).faults.at("io-1"), "io-1 is gone (12 s later)");
+}
+
 TEST(Incident, NamesEveryCustomerThatLostItsShadowOrItsStandby) {
   for (const char* seat : {"shadow", "standby"}) {
     for (const bool is_silent : {false, true}) {

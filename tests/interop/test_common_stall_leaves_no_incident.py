@@ -9,7 +9,6 @@ from night_shift import effects_on, start_acme, wait_until_protected
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("ZD7", "no outage is on record")
 def test_a_stall_of_both_gate_and_owner_stays_on_record(world):
     _, site, _ = start_acme(world)
     seated = site.customer("acme")
@@ -35,7 +34,6 @@ def test_so_does_one_from_which_only_one_of_them_returns(world, returns):
     assert any(row.get("outage_s", 0) > 5 for row in effects_on(site, "acme")), "no outage is on record"
 
 
-@pytest.mark.known_bug("VF4", "the outage on record is too short")
 @pytest.mark.parametrize("seats", ["shadow owner gate", "owner gate"], ids=["shadow_too", "control_shadow_runs"])
 def test_a_stall_from_which_only_the_owner_returns_is_on_record_in_full(world, seats):
     _, site, _ = start_acme(world, hosts=4, io_nodes=4)

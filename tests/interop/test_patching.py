@@ -1,5 +1,6 @@
 """`perch patch` and SIGTERM, on real processes, while BIRDs with a hold time of 3 s look on."""
 
+import json
 import os
 import signal
 import threading
@@ -116,6 +117,21 @@ def test_it_stops_at_a_failed_command_or_a_node_that_stays_away_and_can_be_resum
     site.start("host-2")
     assert patch(site, "--only host --resume")[0] == 0
     assert machines.names() == site.names("host")
+    backbone.assert_no_reset()
+
+
+@pytest.mark.parametrize("name", ["TERM", "KILL"])
+def test_a_patch_that_gets_a_signal_leaves_no_node_drained_in_silence(backbone, machines, name):
+    site = backbone.site
+    find_patch = "p=$$; until grep -qx perch /proc/$p/comm; do p=$(ps -o ppid= -p $p | tr -d \" \"); done"
+    status, output = patch(site, "--only host", f"{find_patch}; kill -{name} $p; {Machines.COMMAND}")
+    assert status != 0 and ("told to stop" in output and "other session resets" in output) == (name == "TERM"), output
+    problems = eventually(lambda: [each for each in json.loads(site.perch("status --json", check=False))["problems"]
+                                   if each["kind"] == "left_drained"] or False)
+    assert problems[0]["nodes"] == ["host-0"]
+
+    assert patch(site, "--only host --resume")[0] == 0
+    assert site.json("status")["verdict"] == "healthy"
     backbone.assert_no_reset()
 
 

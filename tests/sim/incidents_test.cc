@@ -113,6 +113,38 @@ TEST_F(OnRecord, AStallOfGateAndOwnerIsAnOutageThoughOnlyTheOwnerWakes) {
   EXPECT_NEAR(row.value("outage_s", 0.0), 6.5, 0.7) << row;
 }
 
+TEST_F(OnRecord, AStallOfGateAndOwnerIsAnOutageAsLongAsTheGateMeasuredIt) {
+  const Json seats = get(customer);
+  for (const char* seat : {"gate", "owner"}) machine(seats[seat]).pause();
+  timeline.run_for(3s);
+  for (const char* seat : {"gate", "owner"}) machine(seats[seat]).resume();
+  timeline.run_for(3s);
+  const Json row = row_in(incidents().at(0));
+  EXPECT_EQ(row["effect"], "was_down") << row;
+  EXPECT_NEAR(row.value("outage_s", 0.0), 3, 0.1) << row;
+}
+
+TEST_F(OnRecord, TheStallOfAGateThatWasReplacedIsNoOutageThoughTheLeaderSleptToo) {
+  const std::vector stalled{&leader(), &machine(seat("gate"))};
+  for (Machine* each : stalled) each->pause();
+  timeline.run_for(900ms);
+  for (Machine* each : stalled) each->resume();
+  timeline.run_for(5s);
+  const Json row = row_in(incidents().at(0));
+  EXPECT_EQ(row["effect"], "failed_over") << row;
+  EXPECT_LT(row.value("outage_s", 0.0), 0.4) << row;
+}
+
+TEST_F(OnRecord, AStallOfAllThreeIsOnRecordInFullThoughOnlyTheOwnerWakes) {
+  const Json seats = get(customer);
+  for (const char* seat : {"shadow", "owner", "gate"}) machine(seats[seat]).pause();
+  timeline.run_for(4s);
+  machine(seats["owner"]).resume();
+  timeline.run_for(6s);
+  const Json row = row_in(incidents().at(0));
+  EXPECT_NEAR(row.value("outage_s", 0.0), 4.7, 0.7) << row;
+}
+
 TEST_F(OnRecord, AnOutageEndsWhenAReplacementServesThoughARouterStaysAway) {
   Json config = get(customer)["config"];
   Json& absent = config["neighbours"].emplace_back(Json(config["neighbours"][0]));

@@ -1,6 +1,5 @@
 // A switch has a static entry that names the gate, and sends nothing while that gate is drained.
 
-#include "../known_bug.h"
 #include "lab/model/addresses.h"
 #include "seats_fixture.h"
 #include "wire/ip_frame.h"
@@ -50,14 +49,29 @@ TEST_F(QuietSwitch, WhoseRouterAnswersWhenAskedBlocksTheOldGatesDrainUntilItFoll
   EXPECT_TRUE(becomes("nodes/" + gate.name(), "/drain/state", "done"));
 }
 
-TEST_F(QuietSwitch, ThatHasNotFollowedKeepsTheOldGatesDrainUnfinished) {
-  const KnownBug bug("KN16", "called safe to switch off");
+TEST_F(QuietSwitch, ThatFollowsLeavesNothingUntested) {
+  start_customers();
+  const std::string gate = holder_of("gate").name();
+  call("POST", "drain", {{"nodes", {gate}}});
+  ASSERT_TRUE(becomes("nodes/" + gate, "/drain/state", "done"));
+  EXPECT_FALSE(get("nodes/" + gate)["drain"].contains("untested"));
+  EXPECT_FALSE(get("status").contains("untested"));
+}
+
+TEST_F(QuietSwitch, ThatMayNotHaveFollowedIsNamedByTheOldGatesDrainAndTheStatus) {
   start_customers();
   const Machine& gate = holder_of("gate");
   pin_to(gate);
   call("POST", "drain", {{"nodes", {gate.name()}}});
-  timeline.run_for(15s);
-  EXPECT_NE(get("nodes/" + gate.name())["drain"]["state"], "done") << "it is called safe to switch off";
+  const auto drain = [&] { return get("nodes/" + gate.name())["drain"]; };
+  const auto is_called_safe = [&] {
+    const Json answer = drain();
+    return answer["state"] == "done" && !answer.contains("untested");
+  };
+  EXPECT_FALSE(timeline.run_until(15s, is_called_safe, 100ms));
+  EXPECT_EQ(drain()["state"], "done");
+  for (const Json& answer : {drain(), get("status")})
+    EXPECT_EQ(answer.at("untested").at(0)["customers"], Json::array({plan.customer(0).local_name}));
   is_quiet = false;
   EXPECT_TRUE(becomes("nodes/" + gate.name(), "/drain/state", "blocked"));
 }

@@ -1,5 +1,7 @@
 #include "cli/operating/draining.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/output.h"
 
 namespace perch::cli {
@@ -43,6 +45,17 @@ std::string lost_sessions(const Json& drains) {
     for (const Json& lost : drain.value("lost_sessions", Json::array())) {
       text += fmt::format("\n  {}: {} had {} sessions before the drain, and has {}", text_at(drain, "node"),
                           text_at(lost, "customer"), text_at(lost, "before"), text_at(lost, "now"));
+    }
+  }
+  return text;
+}
+
+std::string untested(const Json& drains) {
+  std::string text;
+  for (const Json& drain : drains) {
+    for (const Json& each : drain.value("untested", Json::array())) {
+      text += fmt::format("\n  {}: {} ({})", text_at(drain, "node"), text_at(each, "message"),
+                          fmt::join(each.at("customers").get<std::vector<std::string>>(), " "));
     }
   }
   return text;

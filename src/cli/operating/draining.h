@@ -25,6 +25,7 @@ std::string blockers(const Json& drains);
 
 // The same, for each customer that has fewer sessions than before the drain.
 std::string lost_sessions(const Json& drains);
+std::string untested(const Json& drains);
 
 void refill_hosts(Client& client, Progress& progress, const std::vector<std::string>& hosts,
                   const std::function<void()>& on_news);

@@ -121,10 +121,13 @@ void drain_site(const Arguments& arguments, Client& client, const Nodes& nodes, 
             nodes.listed(), lost, options);
   }
   if (!lost.empty()) fmt::print(stderr, "customers have lost sessions{}\n", lost);
+  const std::string doubts = untested(drains);
+  if (!doubts.empty()) fmt::print(stderr, "untested{}\n", doubts);
   if (arguments.json) return;
   for (const std::string& node : nodes.names)
     fmt::print("{}{} is drained{} ({:.1f} s)\n", nodes.prefix, node,
-               lost.empty() ? " and safe to switch off" : "", to_seconds(progress.elapsed()));
+               lost.empty() && doubts.empty() ? " and safe to switch off" : "",
+               to_seconds(progress.elapsed()));
 }
 
 }  // namespace

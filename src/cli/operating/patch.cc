@@ -19,6 +19,7 @@
 #include "cli/operating/shell.h"
 #include "cli/operating/site_claim.h"
 #include "cli/output.h"
+#include "cli/seeing/interrupt.h"
 
 namespace perch::cli {
 namespace {
@@ -44,6 +45,7 @@ struct Tally {
   Progress stopwatch{0};
   std::atomic<Duration> spent{};      // on those done in this run
   std::atomic<bool> stopped = false;  // what has stopped one site may be wrong with the patch itself
+  Interrupt interrupt;
 
   [[nodiscard]] std::string time_left() const {
     if (done == done_before) return "";
@@ -85,11 +87,20 @@ class SitePatch {
       patch_site();
     } catch (const Failure&) {
       if (!report_.site.empty()) log_.record(report_);
+      if (!report_.site.empty()) add_moves_so_far();
       throw;
     }
   }
 
  private:
+  void add_moves_so_far() {
+    try {
+      report_.moves = std::max(count_moves(), report_.moves_before) - report_.moves_before;
+    } catch (const Failure& failure) {
+      fmt::print(stderr, "{}: its moves are not counted: {}\n", site_.name(), failure.message);
+    }
+  }
+
   void patch_site() {
     for (const std::string& name : site_.left_out) refuse_if_restart_is_due(name);
     for (const std::string& name : site_.excused) promises_.excuse(name);
@@ -266,6 +277,7 @@ class SitePatch {
   // The leader prepares the drain of `next` meanwhile.
   void patch(const Names& nodes, const Names& next = {}) {
     if (nodes.empty()) return;
+    stop_if_told();
     claim_.renew();
     Names to_run;
     for (const std::string& node : nodes) {
@@ -286,6 +298,7 @@ class SitePatch {
         const Names to_drain = drainable(site_, to_run);
         if (!to_drain.empty()) drain(to_drain, drainable(site_, next));
         if (to_drain != to_run) wait_for_other_controllers(to_run);
+        stop_if_told();
         claim_.announce_commands(to_run);
         before.clear();
         for (const std::string& node : to_run) before.push_back(client_.get(node_path(node)));
@@ -338,6 +351,8 @@ class SitePatch {
     // Whether a lost session stops the patch is for the promises to say, by --allow-resets.
     if (const std::string lost = lost_sessions(drains); again && !lost.empty())
       fmt::print(stderr, "customers have lost sessions{}\n", lost);
+    if (const std::string doubts = untested(drains); again && !doubts.empty())
+      fmt::print(stderr, "untested{}\n", doubts);
   }
 
   void wait_for_other_controllers(const Names& nodes) {
@@ -466,9 +481,15 @@ class SitePatch {
 
   void watch(Progress& progress, const std::string& step) {
     progress.show(tally_.done, tally_.total, fmt::format("{}: {}{}", site_.name(), step, tally_.time_left()));
+    stop_if_told();
     claim_.renew_now_and_then();
     promises_.check_now_and_then();
     log_.record(report_);
+  }
+
+  // As for any other failure, commands that are running are seen out.
+  void stop_if_told() const {
+    if (tally_.interrupt.raised()) give_up(Cause::failed, "told to stop by a signal");
   }
 
   void record(const std::string& node, const PatchLog::Entry& entry) {
@@ -522,6 +543,22 @@ std::string patch_sites(const Arguments& arguments, std::vector<Site>& sites, Pa
   return troubles;
 }
 
+// Of the sites that were begun.
+void print_reports(const Arguments& arguments, const std::vector<PatchReport>& reports, const Tally& tally) {
+  Json list = Json::array();
+  for (const PatchReport& report : reports) {
+    if (report.site.empty()) continue;
+    list.push_back(report_json(report));
+    if (!arguments.json) fmt::print("{}", report_text(report));
+  }
+  std::fflush(stdout);  // before any error
+  if (!arguments.json) return;
+  print_json({{"patched", tally.done.load()},
+              {"finished", !tally.stopped},
+              {"took_s", to_seconds(tally.stopwatch.elapsed())},
+              {"sites", list}});
+}
+
 }  // namespace
 
 void patch(const Arguments& arguments) {
@@ -541,7 +578,7 @@ void patch(const Arguments& arguments) {
   tally.done_before = tally.done;
   std::vector<PatchReport> reports(sites.size());
   if (const std::string troubles = patch_sites(arguments, sites, log, tally, reports); !troubles.empty()) {
-    if (log.empty()) log.remove();
+    log.empty() ? log.remove() : print_reports(arguments, reports, tally);
     give_up(Cause::failed, "{}Stopped with {} of {} nodes patched. {}", troubles, tally.done.load(),
             tally.total,
             log.empty() ? "Nothing was touched."
@@ -553,16 +590,8 @@ void patch(const Arguments& arguments) {
   } else {
     log.remove();
   }
-  Json report_list = Json::array();
-  for (const PatchReport& report : reports) {
-    report_list.push_back(report_json(report));
-    if (!arguments.json) fmt::print("{}", report_text(report));
-  }
-  if (arguments.json) {
-    return print_json({{"patched", tally.done.load()},
-                       {"took_s", to_seconds(tally.stopwatch.elapsed())},
-                       {"sites", report_list}});
-  }
+  print_reports(arguments, reports, tally);
+  if (arguments.json) return;
   fmt::print("all {} nodes are patched ({})\n", tally.done.load(),
              format_duration(to_seconds(tally.stopwatch.elapsed())));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <csignal>
 
 namespace perch::cli {
@@ -19,7 +20,7 @@ class Interrupt {
   [[nodiscard]] bool raised() const { return raised_ != 0; }
 
  private:
-  static inline volatile std::sig_atomic_t raised_ = 0;
+  static inline std::atomic<int> raised_ = 0;
 };
 
 }  // namespace perch::cli

@@ -33,6 +33,11 @@ void print_counts(const Json& status) {
   if (status.contains("revision"))
     fmt::print("  {:<12} revision {}\n", "Config", text_at(status, "revision"));
   if (status.contains("lacks")) fmt::print("  {:<12} {}\n", "Lacks", text_at(status, "lacks"));
+  for (const Json& each : status.value("untested", Json::array())) {
+    const auto names = each.value("customers", std::vector<std::string>());
+    fmt::print("  {:<12} {}{}\n", "Untested", text_at(each, "message"),
+               names.empty() ? "" : fmt::format(" ({})", fmt::join(names, " ")));
+  }
 }
 
 void print_problem(const Json& problem, const std::string& site_option = "") {

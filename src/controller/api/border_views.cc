@@ -36,7 +36,14 @@ std::vector<SessionFault> find_border_faults(const Cell& cell) {
     if (!peers.empty())
       faults.push_back({"border_peer_down", fmt::format("{} has no session to {}", name, list_some(peers))});
     const proto::ReplicaReport* report = cell.customers.at(id).owner_report();
-    if (report == nullptr || !report->session_states().has_refused()) continue;
+    if (report == nullptr) continue;
+    if (const auto& flapping = report->session_states().flapping_backbone_peers(); !flapping.empty()) {
+      faults.push_back(
+          {"backbone_flapping",
+           fmt::format("the sessions of {} to {} are reset again and again; `perch show history` says why",
+                       name, printable(list_some({flapping.begin(), flapping.end()})))});
+    }
+    if (!report->session_states().has_refused()) continue;
     const proto::ReplicaReport::RefusedRoute& route = report->session_states().refused();
     faults.push_back(
         {"border_lacks_routes",

@@ -44,7 +44,7 @@ Json dry_run(const Call& call, const std::vector<Node*>& nodes, DrainMark mark) 
   const DryRun outcome = call.leader.drains.rehearse(nodes, mark);
   Json answer{{"drains", Json::array()}, {"short", Json::array()}, {"unrated", Json::array()}};
   for (size_t i = 0; i < nodes.size(); ++i)
-    answer["drains"].push_back(drain_view(call.cell(), *nodes[i], outcome.drains[i]));
+    answer["drains"].push_back(drain_view(call.leader, *nodes[i], outcome.drains[i]));
   for (const Shortage& shortage : outcome.shortages) {
     answer["short"].push_back({{"resource", shortage.resource},
                                {"lost", shortage.lost},
@@ -144,7 +144,7 @@ Answer drain(const Call& call) {
     if (for_patch == false || node->record.drain == DrainMark::none) drains.mark(*node, mark);
   }
   Json views = Json::array();
-  for (const Node* node : *nodes) views.push_back(drain_view(call.cell(), *node, drains.progress(*node)));
+  for (const Node* node : *nodes) views.push_back(drain_view(call.leader, *node, drains.progress(*node)));
   answer["drains"] = std::move(views);
   return ok(answer);
 }
@@ -190,7 +190,7 @@ Answer refill(const Call& call) {
 Answer list_drains(const Call& call) {
   Json views = Json::array();
   for (const auto& [name, node] : call.cell().fleet.nodes()) {
-    if (node.draining()) views.push_back(drain_view(call.cell(), node, call.leader.drains.progress(node)));
+    if (node.draining()) views.push_back(drain_view(call.leader, node, call.leader.drains.progress(node)));
   }
   return ok({{"drains", std::move(views)}});
 }

@@ -35,6 +35,7 @@ Result<> PatchClaim::take(const PatchRecord& claimant) {
 
 Result<> PatchClaim::renew(const std::string& id) {
   if (!holder_ || holder_->id != id) return fail("this patch's claim on the site has lapsed");
+  heard_at_ = cell_.now();
   lapses_at_ = cell_.now() + kLapse;
   return Ok{};
 }
@@ -67,6 +68,16 @@ Result<> PatchClaim::may_undrain(const std::string& node) const {
 
 void PatchClaim::release(const std::string& node) {
   if (targets_.erase(node) != 0) cell_.ledger.put(keys::kPatchTargets, targets_);
+}
+
+// The claim of a patch that has died may never lapse. One that lives renews it every 3 s.
+std::set<std::string> PatchClaim::left_drained() const {
+  std::set<std::string> nodes;
+  if (holder_ && cell_.now() < heard_at_ + kLapse / 3) return nodes;
+  for (const auto& [name, node] : cell_.fleet.nodes()) {
+    if (node.record.drain == DrainMark::for_patch && !node.is_solo()) nodes.insert(name);
+  }
+  return nodes;
 }
 
 bool PatchClaim::is_awaited(const PatchTargets::value_type& target) const {

@@ -35,6 +35,9 @@ class PatchClaim {
 
   void tick(Tokens& tokens);
 
+  // The nodes that a patch has drained, if none is at work to bring them back.
+  [[nodiscard]] std::set<std::string> left_drained() const;
+
   [[nodiscard]] const std::optional<PatchRecord>& holder() const { return holder_; }
   [[nodiscard]] Duration left() const { return lapses_at_ - cell_.now(); }
 
@@ -49,6 +52,7 @@ class PatchClaim {
   ProcessOf process_of_;
   PatchTargets targets_;
   Time lapses_at_;
+  Time heard_at_ = cell_.now();  // from the holder
 };
 
 }  // namespace perch::controller

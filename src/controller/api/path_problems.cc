@@ -147,6 +147,14 @@ void add_paths(const LeaderState& leader, Json& status) {
     add_lossy_paths(cell, node, problems);
     add_flood_lists(leader, node, problems);
   }
+  if (const std::set<Ipv4Address> stopped = leader.paths.flood_lists().stopped(); !stopped.empty()) {
+    problems.push_back(problem(
+        "not_in_flood_list",
+        fmt::format(
+            "no I/O node gets broadcasts from {} any more; put them all in the flood list of every VNI there",
+            cell.switches.names_of(stopped)),
+        {}));
+  }
   add_evpn(cell, problems);
   add_lossy_links(cell, problems);
   add_silent_switches(leader, problems);

@@ -95,6 +95,51 @@ void add_refused_routes(const Cell& cell, const WellCustomers& well, std::vector
   if (!fault.customers.empty()) faults.push_back(std::move(fault));
 }
 
+// Customers that each name some addresses.
+struct Complaints {
+  std::vector<std::string> customers;
+  std::set<std::string> addresses;
+
+  void add(const Customer& customer, const auto& named) {
+    if (named.empty()) return;
+    customers.push_back(customer.name());
+    addresses.insert(named.begin(), named.end());
+  }
+  [[nodiscard]] std::string count() const {
+    return fmt::format("{} {}", customers.size(), customers.size() == 1 ? "customer" : "customers");
+  }
+  [[nodiscard]] std::string listed() const { return list_some({addresses.begin(), addresses.end()}); }
+};
+
+void add_complaints(const Cell& cell, const WellCustomers& well, std::vector<SessionFault>& faults) {
+  Complaints backbone;
+  Complaints routers;
+  Complaints pes;
+  for (const auto& [name, id] : well.others()) {
+    const Customer& customer = cell.customers.at(id);
+    const Sessions* sessions = sessions_of(customer, cell);
+    if (!sessions) continue;
+    backbone.add(customer, sessions->flapping_backbone_peers());
+    routers.add(customer, sessions->flapping_routers());
+    std::vector<std::string> refusing;
+    for (const uint32_t pe : sessions->refusing_pes()) refusing.push_back(to_string(Ipv4Address{pe}));
+    pes.add(customer, refusing);
+  }
+  const auto add = [&](std::string_view kind, Complaints& complaints, const char* text) {
+    if (complaints.customers.empty()) return;
+    std::string message = fmt::format(fmt::runtime(text), complaints.count(), printable(complaints.listed()));
+    faults.push_back({kind, std::move(message), {}, std::move(complaints.customers)});
+  };
+  add("backbone_flapping", backbone,
+      "the backbone sessions of {} to {} are reset again and again; `perch show history` says why");
+  add("router_flapping", routers,
+      "the sessions of {} to the routers {} are reset again and again; `perch show history` says why");
+  add("tunnel_refused", pes,
+      "the packets of {} to the PE {} are lost, with ICMP \"unreachable\" for an answer; a PE must be "
+      "reachable "
+      "by IP, and take MPLS in UDP at port 6635");
+}
+
 }  // namespace
 
 std::vector<Ipv4Address> backbone_sessions_down(const Customer& customer, const Cell& cell) {
@@ -149,6 +194,7 @@ std::vector<SessionFault> find_session_faults(const Cell& cell, const WellCustom
   }
   if (without_routers > 1) add_router_faults(cell, faults);
   add_refused_routes(cell, well, faults);
+  add_complaints(cell, well, faults);
   return faults;
 }
 

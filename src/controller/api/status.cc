@@ -10,6 +10,7 @@
 #include "controller/api/rpki_problems.h"
 #include "controller/api/session_problems.h"
 #include "controller/api/table_problems.h"
+#include "controller/api/untested.h"
 #include "controller/api/views.h"
 #include "controller/planning/placement.h"
 #include "controller/site/site_format.h"
@@ -390,6 +391,11 @@ void add_nodes(const LeaderState& leader, Json& status) {
                                          : "it is short of CPU time, and delays packets";
       problems.push_back(node_problem("overloaded", name, fmt::format("{} is overloaded: {}", name, sign)));
     }
+    if (state == "up" && !node.paths.fast_path_fault.empty()) {
+      problems.push_back(node_problem("fast_path_lost", name,
+                                      fmt::format("{} forwards in user space, which is far slower: {}", name,
+                                                  node.paths.fast_path_fault)));
+    }
     if (state == "up" && !node.speaks(leader.cell.fleet.site_format().format))
       problems.push_back(node_problem("incompatible_build", name, format_mismatch(node, leader.cell.fleet)));
     if (!node.draining()) continue;
@@ -408,6 +414,18 @@ void add_nodes(const LeaderState& leader, Json& status) {
   if (!leader.cell.fleet.allows_standbys() && !leader.cell.ids.empty()) {
     status["lacks"] = "standby gates, which need a second I/O node that is not drained";
   }
+}
+
+void add_left_drained(const LeaderState& leader, Json& status) {
+  const std::set<std::string> nodes = leader.patch.left_drained();
+  if (nodes.empty()) return;
+  status["problems"].push_back(customers_problem(
+      "left_drained",
+      fmt::format(
+          "a patch has stopped, and has left {} drained; repeat its command with --resume, or undrain",
+          list_some({nodes.begin(), nodes.end()})),
+      nodes, {}));
+  status["problems"].back()["command"] = fmt::format("perch undrain {}", fmt::join(nodes, " "));
 }
 
 // A drain takes headroom on purpose, and its dry run has said how much.
@@ -523,6 +541,7 @@ Json status_view(const LeaderState& leader) {
   add_customers(cell, well, status);
   add_borders(cell, status);
   add_nodes(leader, status);
+  add_left_drained(leader, status);
   add_missing_roles(cell, status);
   add_sessions(cell, well, status);
   add_tables(cell, well, status);
@@ -532,6 +551,7 @@ Json status_view(const LeaderState& leader) {
   add_unnamed_racks(cell, status);
   add_headroom(cell, status);
   add_paths(leader, status);
+  add_untested(leader, well, status);
   add_era(cell, status);
   add_certificates(leader, status);
   for (const auto& [kind, warning] : leader.options.etcd_warnings())

@@ -6,6 +6,7 @@
 #include "config/text.h"
 #include "controller/api/evpn_views.h"
 #include "controller/api/table_problems.h"
+#include "controller/api/untested.h"
 #include "controller/planning/placement.h"
 
 namespace perch::controller {
@@ -280,7 +281,7 @@ Json node_view(const LeaderState& leader, const Node& node) {
   if (Json vtep = vtep_view(cell, node); !vtep.is_null()) view["evpn"] = std::move(vtep);
   if (node.record.refill) view["refilling"] = true;
   if (node.leaving) view["stopping"] = true;
-  if (node.draining()) view["drain"] = drain_view(cell, node, leader.drains.progress(node));
+  if (node.draining()) view["drain"] = drain_view(leader, node, leader.drains.progress(node));
   return view;
 }
 
@@ -297,20 +298,27 @@ Json controller_view(const LeaderState& leader, const Peer& controller) {
           {"leader", controller.name == leader.options.name}};
 }
 
-Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress) {
+Json drain_view(const LeaderState& leader, const Node& node, const DrainProgress& progress) {
   Json blocked = Json::array();
   for (const DrainProgress::Blocker& blocker : progress.blocked) {
     if (blocked.size() < kMaxBlockersShown)
       blocked.push_back({{"customer", blocker.customer}, {"reason", blocker.reason}});
   }
-  Json view{{"node", node.name()},        {"state", to_string(progress.state)},
-            {"total", progress.total},    {"remaining", progress.remaining},
-            {"holds", holds(cell, node)}, {"blocked", std::move(blocked)}};
+  Json view{{"node", node.name()},
+            {"state", to_string(progress.state)},
+            {"total", progress.total},
+            {"remaining", progress.remaining},
+            {"holds", holds(leader.cell, node)},
+            {"blocked", std::move(blocked)}};
   if (progress.blocked.size() > kMaxBlockersShown)
     view["more_blocked"] = progress.blocked.size() - kMaxBlockersShown;
   for (const LostSessions& lost : progress.lost_sessions)
     view["lost_sessions"].push_back(
         {{"customer", lost.customer}, {"before", lost.before}, {"now", lost.now}});
+  if (progress.state == DrainProgress::State::done) {
+    if (Json untested = untested_switches_view(leader, node); !untested.empty())
+      view["untested"] = std::move(untested);
+  }
   if (node.record.drain == DrainMark::for_patch) view["for_patch"] = true;
   if (progress.moved_aside != 0) view["moved_aside"] = progress.moved_aside;
   return view;

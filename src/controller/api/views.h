@@ -26,7 +26,7 @@ Json identity_view(const config::Customer& customer);
 Json targets_view(const std::vector<config::SharedTarget>& uses);
 Json node_view(const LeaderState& leader, const Node& node);
 Json controller_view(const LeaderState& leader, const Peer& controller);
-Json drain_view(const Cell& cell, const Node& node, const DrainProgress& progress);
+Json drain_view(const LeaderState& leader, const Node& node, const DrainProgress& progress);
 Json moves_view(const LeaderState& leader);
 Json status_view(const LeaderState& leader);
 

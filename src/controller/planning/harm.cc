@@ -24,6 +24,18 @@ bool is_presumed_down(const Customer& customer, const Fleet& fleet) {
   return !fleet.up(gate) && !fleet.up(owner) && !(fleet.is_heard(gate) && fleet.is_heard(owner));
 }
 
+// An owner that wakes from a stall reports as if all were well, until it has missed its gate afresh. Only
+// then does it say when it really last heard that.
+std::optional<Time> start_of_outage(const Cell& cell, const Customer& customer) {
+  const std::optional<Time> served_at = last_served_at(cell, customer);
+  const Node* gate = cell.fleet.running(customer.running()->gate);
+  const Node* owner = cell.fleet.running(*customer.serving());
+  if (!served_at || gate == nullptr || owner == nullptr) return served_at;
+  const auto heard = owner->last_heard.find(gate->process().incarnation);
+  if (heard == owner->last_heard.end()) return served_at;
+  return std::min(*served_at, std::max(heard->second, gate->reported_after));
+}
+
 const Incident* incident_of_silence(const Cell& cell, const Customer& customer) {
   const Time since = last_served_at(cell, customer).value_or(Time::min());
   const std::vector<Incident>& all = cell.incidents.all();
@@ -61,7 +73,7 @@ void note_harm(Cell& cell, Customer& customer, bool is_served) {
   if (const auto cause = is_served ? std::nullopt : cause_of_outage(customer, cell.fleet)) {
     if (!customer.down_since) customer.down_cause = *cause;
     customer.down_since = now - longest_outage(customer, now);
-    cell.incidents.note_outage(now, customer.name(), last_served_at(cell, customer), *cause);
+    cell.incidents.note_outage(now, customer.name(), start_of_outage(cell, customer), *cause);
   } else {
     note_silence(cell, customer);
   }

@@ -65,10 +65,12 @@ bool has_fault_to_show(const Customer& customer) {
   const bool lacks_routers =
       sessions.neighbours_up() == 0 && (customer.record.had_router || sessions.neighbours_fallen() > 0);
   return lacks_routers || !sessions.reflectors_down().empty() || sessions.lacks_gateway() ||
-         sessions.has_fallen_to_full_host() || sessions.has_refused() ||
+         sessions.has_fallen_to_full_host() || sessions.has_refused() || !sessions.refusing_pes().empty() ||
+         !sessions.flapping_backbone_peers().empty() || !sessions.flapping_routers().empty() ||
          std::ranges::any_of(customer.links, [](const auto& entry) {
            const auto& gate = entry.second.gate;
-           return gate && (gate->table() == proto::GateReport::TABLE_NO_ROOM || gate->rival_vtep() != 0);
+           return gate && (gate->table() == proto::GateReport::TABLE_NO_ROOM || gate->rival_vtep() != 0 ||
+                           !gate->untested_switches().empty());
          });
 }
 

@@ -17,6 +17,9 @@ constexpr size_t kVnisOfWholeSwitch = 2;
 // After which a switch is taken to flood no unknown unicast.
 constexpr int kRoundsUntilBroadcast = 2;
 
+// Longer than it takes the probes of a path to show that its routers have died.
+constexpr int kSilentRounds = 40;
+
 bool has_sound_path(const Node& node, Ipv4Address its_switch) {
   const auto path = node.paths.reported.find(its_switch);
   return node.up && path != node.paths.reported.end() &&
@@ -37,6 +40,12 @@ void FloodLists::on_report(Node& node, const proto::Report& report) {
     const auto tested = hearers_.find({its_switch, Vni{reply.vni()}});
     if (tested != hearers_.end()) tested->second.insert(node.name());
     if (!reply.is_broadcast()) rounds_without_unicast_.erase(its_switch);
+    if (const auto flooding = flooding_.find(its_switch); flooding != flooding_.end()) {
+      if (!reply.is_broadcast() && tested != hearers_.end())
+        flooding->second.of_unicast.insert(Vni{reply.vni()});
+      flooding->second.misses.erase(Vni{reply.vni()});
+      flooding->second.silent_rounds = 0;
+    }
     // Even a reply that is too late for its round clears the node.
     auto& by_switch = suspects_[node.name()];
     if (const auto found = by_switch.find(its_switch); found != by_switch.end())
@@ -52,6 +61,10 @@ void FloodLists::tick() {
   std::erase_if(suspects_, [this](const auto& entry) { return cell_.fleet.find(entry.first) == nullptr; });
   std::erase_if(rounds_without_unicast_,
                 [this](const auto& entry) { return !cell_.switches.contains(entry.first); });
+  std::erase_if(flooding_, [this](const auto& entry) {
+    return !cell_.switches.contains(entry.first) || cell_.switches.is_evpn_leaf(entry.first);
+  });
+  for (const Test& test : tests_) judge_flooding(test);
   for (auto& [name, node] : cell_.fleet.nodes()) {
     if (node.record.role != Role::io) continue;
     for (const Test& test : tests_) judge(test, node);
@@ -101,6 +114,45 @@ void FloodLists::judge(const Test& test, const Node& node) {
       if (known->second.missed < kRoundsToConfirm || (is_silent && has_heard_any)) suspects.erase(known);
     }
   }
+}
+
+void FloodLists::judge_flooding(const Test& test) {
+  Flooding& flooding = flooding_[test.its_switch];
+  std::erase_if(flooding.misses, [&](const auto& each) { return !test.answering.contains(each.first); });
+  bool has_flooded = false;
+  bool has_failed = false;
+  for (const Switches::Router& router : test.routers) {
+    if (!hearers_.at({test.its_switch, router.vni}).empty()) {
+      has_flooded = true;
+    } else if (test.answering.contains(router.vni)) {
+      int& misses = flooding.misses[router.vni];
+      misses = std::min(misses + 1, kSilentRounds);
+      has_failed |= flooding.of_unicast.contains(router.vni);
+    }
+  }
+  flooding.was_silent = !has_flooded;
+  if (has_flooded) flooding.silent_rounds = 0;
+  if (has_failed && !has_flooded)
+    flooding.silent_rounds = std::min(flooding.silent_rounds + 1, kSilentRounds);
+}
+
+std::map<Ipv4Address, std::set<uint32_t>> FloodLists::untested() const {
+  std::map<Ipv4Address, std::set<uint32_t>> lists;
+  for (const auto& [address, flooding] : flooding_) {
+    for (const auto& [vni, misses] : flooding.misses) {
+      if (misses == kSilentRounds)
+        lists[address].insert(static_cast<uint32_t>(raw(circuit_key(vni_of(vni)))));
+    }
+  }
+  return lists;
+}
+
+std::set<Ipv4Address> FloodLists::stopped() const {
+  std::set<Ipv4Address> switches;
+  for (const auto& [address, flooding] : flooding_) {
+    if (flooding.silent_rounds == kSilentRounds && !flooding.misses.empty()) switches.insert(address);
+  }
+  return switches;
 }
 
 std::set<Vni> FloodLists::vnis_lacking(const Node& node, Ipv4Address its_switch) const {
@@ -156,17 +208,30 @@ void FloodLists::begin_round() {
   for (size_t n = 0; n < switches; ++n) {
     last_tested_ = cell_.switches.next_after(last_tested_);
     if (cell_.switches.is_evpn_leaf(last_tested_)) continue;
-    for (const auto& [name, node] : cell_.fleet.nodes()) {
-      if (!has_sound_path(node, last_tested_)) continue;
-      plan_test(last_tested_, kRoutersPerRound / switches, *orders[node.stream].mutable_flood_probes());
-      break;
+    const Fleet::Nodes& nodes = std::as_const(cell_.fleet).nodes();
+    const auto asker = std::ranges::find_if(
+        nodes, [&](const auto& entry) { return has_sound_path(entry.second, last_tested_); });
+    if (asker != nodes.end()) {
+      const Node& node = asker->second;
+      plan_test(node, last_tested_, kRoutersPerRound / switches, *orders[node.stream].mutable_flood_probes());
+    } else if (const auto flooding = flooding_.find(last_tested_); flooding != flooding_.end()) {
+      flooding->second = {.of_unicast = std::move(flooding->second.of_unicast)};
     }
   }
   for (const auto& [stream, order] : orders) send(cell_, stream, order);
 }
 
-void FloodLists::plan_test(Ipv4Address its_switch, size_t routers, proto::FloodProbes& order) {
+void FloodLists::plan_test(const Node& asker, Ipv4Address its_switch, size_t routers,
+                           proto::FloodProbes& order) {
   Test& test = tests_.emplace_back(Test{its_switch, cell_.switches.next_routers(its_switch, routers)});
+  if (cell_.switches.is_core(its_switch)) test.answering.insert(cell_.site->core.vni);
+  const bool is_silent = flooding_[its_switch].was_silent;
+  for (const proto::Switch::Router& heard : asker.paths.reported.at(its_switch).heard()) {
+    test.answering.insert(Vni{heard.vni()});
+    // Among thousands, its turn would seldom come.
+    const auto router = is_silent ? cell_.switches.find_probed(its_switch, heard) : std::nullopt;
+    if (router && std::ranges::count(test.routers, *router) == 0) test.routers.push_back(*router);
+  }
   std::set<Vni> in_doubt;
   for (const auto& [name, by_switch] : suspects_) {
     if (!by_switch.contains(its_switch)) continue;

@@ -70,7 +70,12 @@ void Incidents::note_fault(Fault fault) {
 }
 
 void Incidents::add_fault(Incident& incident, const Fault& fault) {
-  incident.faults[fault.subject] = fault.text;
+  // The incident's date is that of its first fault.
+  const Duration after = fault.at - incident.began_at;
+  const bool follows_another = incident.faults.size() > incident.faults.count(fault.subject);
+  incident.faults[fault.subject] = follows_another && after >= kLongestFailover
+                                       ? fmt::format("{} ({} s later)", fault.text, after / 1s)
+                                       : fault.text;
   incident.has_path_failed |= fault.is_of_path;
   incident.ended_at = std::max(incident.ended_at, fault.at);
   changed_.insert(incident.id);
@@ -132,6 +137,12 @@ void Incidents::note_failover(Time now, const Loss& loss, Duration took) {
   Victim& victim =
       add_victim(find_or_open(now, now - took, loss.customer), now, loss, effect_of_failover(took));
   victim.outage = std::max(victim.outage, took);
+  retry_unclaimed(loss.customer);
+}
+
+void Incidents::note_stall(Time from, Time to, const Loss& loss) {
+  Victim& victim = add_victim(find_or_open(to, from, loss.customer), to, loss, Effect::was_down);
+  victim.outage = std::max(victim.outage, to - from);
   retry_unclaimed(loss.customer);
 }
 

@@ -48,6 +48,7 @@ class Incidents {
 
   void note_lost_protection(Time now, const Loss& loss);
   void note_failover(Time now, const Loss& loss, Duration took);
+  void note_stall(Time from, Time to, const Loss& loss);  // as its gate has measured it
   void note_if_lost_sessions(const SessionEvent& change);
 
   // To be repeated while it lasts, as better evidence may give a later `since`.

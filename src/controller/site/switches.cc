@@ -264,6 +264,14 @@ bool Switches::is_named(const Switch& its_switch, const Router& router) {
   }
 }
 
+std::optional<Switches::Router> Switches::find_probed(Ipv4Address address,
+                                                      const proto::Switch::Router& heard) const {
+  for (const Router& router : switches_.at(address).probed) {
+    if (raw(router.vni) == heard.vni() && router.to_proto().address() == heard.address()) return router;
+  }
+  return std::nullopt;
+}
+
 bool Switches::has_router(Ipv4Address address, const Router& router) const {
   const auto found = switches_.find(address);
   return found != switches_.end() &&

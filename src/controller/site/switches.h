@@ -55,6 +55,8 @@ class Switches {
   // have been heard. Repeated calls go round all of them.
   std::vector<Router> next_routers(Ipv4Address address, size_t count);
   [[nodiscard]] bool has_router(Ipv4Address address, const Router& router) const;
+  [[nodiscard]] std::optional<Router> find_probed(Ipv4Address address,
+                                                  const proto::Switch::Router& heard) const;
 
   // The switch after that address, or else the first. There must be one.
   [[nodiscard]] Ipv4Address next_after(Ipv4Address address) const;

@@ -228,7 +228,11 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
   if (*plane == Plane::control) {
     if (!admits_control(now, customer, circuit, frame)) return drop(Drop::control_limit);
     if (!circuit.is_core) reachability_.note_neighbour(now, customer.id, frame, circuit.mtu);
-    if (!is_multicast(frame)) reachability_.note_unicast(now, frame);
+    if (!is_multicast(frame)) {
+      reachability_.note_unicast(now, frame);
+      if (customer.untested_ports.erase(frame.port) != 0 && customer.untested_ports.empty())
+        unheeded_.push_back(customer.id);
+    }
     dispatcher_.answer_for_absent_owner(now, customer, circuit, frame);
   } else if (!customer.data_policer.admit(now, customer.attachment, circuit)) {
     return drop(Drop::data_limit);
@@ -347,8 +351,13 @@ std::optional<Time> Inbound::postpones_opening(Time now, const Customer& custome
 void Inbound::on_opened(Time now, Customer& customer) {
   customer.opened_at = now;
   customer.straggling.clear();
+  customer.untested_ports.clear();
   // A customer's first gate has no forerunner.
   if (ownership::term_of(customer.gate.epoch()) == ownership::kFirstEpoch) return;
+  // The sandbox is about to ask a station at each of these for its address.
+  for (const Circuit& circuit : customer.attachment.circuits()) {
+    for (const Endpoint& each : circuit.switches) customer.untested_ports.insert({circuit.vni, each.address});
+  }
   // An old gate that cannot reach this one holds its copies, and may send them at any time until it stops.
   const bool has_copies = !flooded_ports(now, customer).empty();
   customer.relayed_until = now + kRelayMayResume + (has_copies ? ownership::kLongestRelay : Duration{});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include <absl/container/flat_hash_map.h>
 
 #include "io/handover/bfd_grace.h"
@@ -34,6 +36,7 @@ struct HandoverState {
   absl::flat_hash_map<uint64_t, Straggling> straggling;  // by its port's digest
   Ipv4Address unheeding_switch;                          // still sends here, long after this gate has left
   Time unheeded_until{};
+  std::set<wire::Port> untested_ports;  // no station there has spoken to this node since it took over as gate
 
   // See evpn_routes.h.
   Time announces_from{};
