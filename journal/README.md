@@ -134,6 +134,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [late-retries](late-retries.md) | Each change carries a number from the leader, so that a late repeat cannot undo a later change. A site takes one patch at a time. |
 | [lost-sessions-in-a-drain](lost-sessions-in-a-drain.md) | A drain waits 10 s for lost sessions, and then ends and names the customers. |
 | [metrics-off-the-packet-thread](metrics-off-the-packet-thread.md) | The loop copies its figures out, and never waits for a scrape. |
+| [not-known-to-work](not-known-to-work.md) | Evidence of a fault is a problem, even if every session is up at each look. A mere lack of evidence is listed as untested, and changes no verdict. |
 | [one-fleet](one-fleet.md) | `perch` races each site's controllers, gives a site 1.2 s, and is the one that compares sites' numbers. |
 | [one-page-for-all-sites](one-page-for-all-sites.md) | The browser asks each site itself; no controller relays. |
 | [one-release-back](one-release-back.md) | Commit af2ea8cd is release 0.2.1, and the code that took sessions over from 0.2.0 is gone. What 0.2.0 stored still opens. |
@@ -673,6 +674,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
 | PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
+| PX5 | [Under Linux's custom multipath hash, flows stayed on a dead next hop](bug-custom-multipath-hash.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -837,7 +839,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K18 | [An election turned a drain's lost sessions into "safe to switch off"](bug-election-forgets-lost-sessions.md) | fixed |
 | KN5 | [A gate's crash loses the bytes that were counted since the last scrape](bug-gates-crash-loses-billed-bytes.md) | fixed |
 | KN7 | [After a leader's crash, events that a client has read are gone, and their numbers are used again](bug-event-numbers-are-given-out-again.md) | fixed |
-| KN26 | [A site is `healthy` while a switch floods to no I/O node at all](bug-empty-flood-list-is-healthy.md) | open |
+| KN26 | [A site was `healthy` while a switch flooded to no I/O node at all](bug-empty-flood-list-is-healthy.md) | fixed |
 | KN31 | [The audit log records a clear as done, though it never happened](bug-audit-log-has-a-clear-that-never-was.md) | fixed |
 | L3 | [The bound on a config's cost refused a hub with 500 sessions, and other config that the documents allow](bug-large-config-refused.md) | fixed |
 | N5 | [A shadow that has been dead for minutes is called in step, and is never replaced](bug-dead-shadow-called-in-step.md) | fixed |
@@ -871,6 +873,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF2 | [Just after a recovery's restore, running customers were listed as `starting` at epoch 0](bug-restore-shows-customers-as-starting.md) | fixed |
 | PF3 | [`perch apply --wait` said "in effect" while the UPDATE still waited at the owner](bug-in-effect-before-it-is-sent.md) | fixed |
 | PT3 | [If gate and owner stall and only the owner returns, the outage is recorded as a short failover](bug-outage-is-recorded-as-a-short-failover.md) | fixed |
+| PX2b | [A site was `healthy` while its sessions were reset every 9 s](bug-flapping-session-is-healthy.md) | fixed |
+| PX8 | [`perch nodes` said `tc` while an earlier filter sent every packet to the socket](bug-earlier-tc-filter.md) | fixed |
 | Q12, N16b | [A deleted customer goes on forwarding, and neither `--wait` nor the status says so](bug-deletion-not-in-effect.md) | fixed |
 | R9 | [A revision was reported in effect before its withdrawals had been sent](bug-in-effect-before-withdrawals.md) | fixed |
 | R23 | [In a recovery a change was called in effect while the peers kept the old routes for 72 s more](bug-in-effect-in-a-recovery.md) | fixed |
@@ -886,6 +890,9 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
+| UX1 | [A site was `healthy` while another PE refused every packet](bug-refused-tunnels-are-healthy.md) | fixed |
+| UX3 | [A patch that got SIGTERM left nodes drained, with `healthy` and no report](bug-stopped-patch-is-healthy.md) | fixed |
+| UX10 | [A session that its router closed at once was blamed on Perch, and made an incident](bug-new-session-blamed-on-perch.md) | fixed |
 | V1 | [Patching turned a dead switch into "healthy"](bug-patch-forgets-dead-switch.md) | fixed |
 | V4 | [A router could hide any route from BMP](bug-route-hidden-from-bmp.md) | fixed |
 | V5 | [BMP stalled for good on a narrow core, and a dead collector was "in step"](bug-bmp-stalls.md) | fixed |
@@ -898,7 +905,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | V22 | [The docs said that taking BFD off a neighbour resets nothing](bug-bfd-removal-resets.md) | fixed |
 | VA3 | [A public prefix that is given up after a way back to 0.2.0 stays claimed](bug-claim-outlives-the-way-back.md) | fixed |
 | VC2 | [A host that goes back to a slow RPKI cache raises no alert](bug-slow-cache-raises-no-alert.md) | fixed |
-| VF4 | [If gate, owner and shadow stall and only the owner returns, the outage on record is too short](bug-stall-of-three-is-recorded-as-short.md) | open |
+| VF4 | [If gate, owner and shadow stalled and only the owner returned, the outage on record was too short](bug-stall-of-three-is-recorded-as-short.md) | fixed |
 | WB1 | [The page says that a host which runs only a border "holds nothing"](bug-borders-host-holds-nothing.md) | fixed |
 | WB2 | [On the page, a drain that lost sessions is as green as one that is safe](bug-drain-that-lost-sessions-is-green.md) | fixed |
 | WB3 | [The page says "Refused" of an undrain that was done](bug-undrain-is-called-refused.md) | fixed |
@@ -908,6 +915,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | WB7 | [A malformed address freezes the page as "healthy, live"](bug-malformed-address-freezes-the-page.md) | fixed |
 | WB8 | [The page says "no controller answers" while some do, and "Outcome unknown" of a dry run](bug-page-blames-the-controllers.md) | fixed |
 | WB9 | [The page's searches miss what is there, and its routes' selector can name the wrong view](bug-page-searches-mislead.md) | fixed |
+| WX1, WX2 | [The page drew a false spike, and misdated faults](bug-page-draws-false-figures.md) | fixed |
 | Z27 | [A customer was shown as protected for up to 0.9 s after its owner had gone on alone](bug-protection-is-lost-before-the-leader-hears.md) | fixed |
 | Z32 | [A state that took over 3 s to read could not be read at all](bug-read-that-outlasts-its-call.md) | fixed |
 | Z34 | [An I/O node that is missing from a switch's flood list passed the test of paths](bug-node-missing-from-a-flood-list.md) | fixed |
@@ -931,7 +939,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ZD4 | [The incident of a power cut is dated by its end if a shadow's host boots first](bug-power-cut-is-dated-by-its-end.md) | fixed |
 | ZD5 | [An outage that ends while no controller leads is recorded as lasting until one does](bug-time-without-a-leader-counts-as-outage.md) | fixed |
 | ZD6 | [A billing counter falls unmarked when a stalled gate takes over from a successor that died with the owner](bug-counter-falls-with-no-mark.md) | fixed |
-| ZD7 | [An outage in which gate and owner both fall silent and both come back is recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | open |
+| ZD7 | [An outage in which gate and owner both fell silent and both came back was recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | fixed |
 | ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | fixed |
 
 ### A drain or patch does not finish, or disturbs a customer
@@ -958,7 +966,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
 | K13 | [One flooded frame makes a later move of the gate reset BFD](bug-flooded-frame-resets-bfd.md) | fixed |
-| KN16 | [An I/O node is "safe to switch off" while a switch whose stations do not answer still points at it](bug-drained-while-a-quiet-switch-points-there.md) | open |
+| KN16 | [An I/O node was "safe to switch off" while a switch whose stations do not answer still pointed at it](bug-drained-while-a-quiet-switch-points-there.md) | fixed |
 | KN33 | [After an election, a drain's dry run misses a shortage at the day's peak](bug-new-leader-forgets-the-peak.md) | fixed |
 | L5, M20 | [A drain was blocked for room that did not exist, and only drains made room](bug-drain-blocked-for-room.md) | fixed |
 | LD6 | [A live upgrade resets sessions, and its drains do not finish, in a site of the brief's size](bug-upgrade-stalls-a-borders-hosts.md) | fixed |

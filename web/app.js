@@ -41,8 +41,8 @@ function content(view) {
   if (site && !kind) return siteView(site);
   if (site && kind === "events") return eventsView(view, site);
   if (site && kind === "incidents") return incidentsView(view, site);
-  if (site && kind === "node") return nodeView(view, site, name);
-  if (site && kind === "customer") return customerView(view, site, name);
+  if (site && kind === "node" && name) return nodeView(view, site, name);
+  if (site && kind === "customer" && name) return customerView(view, site, name);
   return note("There is no such page among the sites that you have signed in to.");
 }
 
@@ -113,6 +113,14 @@ root.addEventListener("submit", (event) => {
   else location.hash = target + query(values);
 });
 
+// A row's detail opens above its table, which may be far above the window.
+let revealedFor;
+function revealDetail() {
+  const detail = root.querySelector(".detail");
+  if (detail && revealedFor !== location.hash) detail.scrollIntoView({ block: "center" });
+  revealedFor = detail && location.hash;
+}
+
 if (sites.length === 0) {
   show(root, signInPage());
 } else {
@@ -121,6 +129,7 @@ if (sites.length === 0) {
     document.title = [view.path[3] ?? view.path[1], "Perch"].filter(Boolean).join(" · ");
     try {
       show(root, page(view));
+      revealDetail();
     } catch (error) {
       // The last drawing would go on calling itself live.
       show(root, html`<header class="top">${brand}${account()}</header><main>${note(`This view cannot be drawn: ${error.message}`)}</main>`);

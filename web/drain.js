@@ -3,7 +3,7 @@
 import { ask } from "./dialog.js";
 import { number } from "./format.js";
 import { html } from "./html.js";
-import { badge, customerLink, mayOperate, nodeLink } from "./parts.js";
+import { badge, customerLink, mayOperate, nodeLink, untestedList } from "./parts.js";
 
 // One that has lost sessions is over, but its node is not safe to switch off.
 export const drainState = (drain) => (drain.state === "done" && drain.lost_sessions ? "lost_sessions" : drain.state);
@@ -16,7 +16,8 @@ const lostSessions = (site, drain) => html`<ul>${drain.lost_sessions.map((lost) 
   <li>${customerLink(site, lost.customer)} had ${lost.before} sessions before the drain, and has ${lost.now}</li>`)}</ul>`;
 
 function verdict(drain) {
-  if (drain.state === "done") return drain.lost_sessions ? "Drained, but customers have lost sessions" : "Safe to switch off";
+  if (drain.state === "done" && drain.lost_sessions) return "Drained, but customers have lost sessions";
+  if (drain.state === "done") return drain.untested ? "Drained, but not every switch is known to have followed" : "Safe to switch off";
   if (drain.remaining === 0 && drain.lost_sessions) return "Waiting for sessions to return";
   return `${number(drain.remaining)} of ${number(drain.total)} left`;
 }
@@ -26,7 +27,7 @@ export const drainProgress = (site, drain) => html`<div class="drain">
   <progress max="${drain.total || 1}" value="${drain.state === "done" ? drain.total || 1 : drain.total - drain.remaining}"></progress>
   <span>${verdict(drain)}</span>
   ${drain.blocked.length > 0 && blockers(site, drain)}
-  ${drain.lost_sessions && lostSessions(site, drain)}</div>`;
+  ${drain.lost_sessions && lostSessions(site, drain)}${untestedList(site, drain)}</div>`;
 
 export function drainButton(site, node) {
   if (node.role === "controller" || !mayOperate(site)) return "";

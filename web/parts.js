@@ -13,7 +13,7 @@ const TONES = {
             "evpn_session_down", "evpn_mac_conflict",
             "path_mtu", "reflector_down", "gateways_down", "host_full", "tables_full", "sessions_down", "routes_refused", "shared_rack",
             "no_headroom", "not_voting", "drain_blocked", "unconfirmed", "crashed_host", "move_failed", "border_peer_down", "border_lacks_routes",
-            "bgp_failed", "disabled"],
+            "bgp_failed", "disabled", "backbone_flapping", "router_flapping", "tunnel_refused", "left_drained", "fast_path_lost", "untested"],
   bad: ["down", "no_leader", "unreachable", "gone", "fenced", "waiting", "unplaced", "not_serving", "waiting_for_fence", "out_of_reach",
         "no_host", "no_io_node", "quarantined", "collision", "unauthenticated", "forbidden", "refused", "Idle", "Connect", "Active", "OpenSent", "OpenConfirm",
         "bgp_down", "bfd_down", "state_lost", "lost_sessions", "was_down", "is_down"],
@@ -56,6 +56,9 @@ export function age(source) {
 }
 
 export const note = (text) => html`<p class="note">${text}</p>`;
+
+export const untestedList = (site, { untested }) => untested && html`<ul class="problems">${untested.map((each) => html`
+  <li>${badge("untested")} ${each.message}${each.customers.slice(0, 5).map((name) => html` ${customerLink(site, name)}`)}</li>`)}</ul>`;
 
 export function absence(source) {
   if (!source.overdue) return note("Asking…");

@@ -1,5 +1,8 @@
 """Searches, tables and users' text on the page of a healthy site with borders."""
 
+import re
+import time
+
 import pytest
 from browser import open_page
 from running_site import eventually, running_fleet
@@ -135,6 +138,73 @@ def test_a_borders_peer_is_not_said_to_be_told_why(page):
     page.go("/site/site-0/customer/border:a")
     page.find("[data-action=disable]").click()
     assert page.find("dialog[open] label").text == "Why"
+
+
+def test_enabling_a_circuit_draws_no_spike(page, site):
+    circuit = site("GET", "/v1/customers/branch-2")["config"]["circuits"][0]["name"]
+
+    def received():
+        return next(each for each in site("GET", "/v1/customers/branch-2/show/circuits")["circuits"] if each["name"] == circuit)["received_bytes"]
+
+    before, began = received(), time.monotonic()
+    eventually(lambda: time.monotonic() > began + 20)  # so that its count is far more than a second's worth
+    site("POST", "/v1/customers/branch-2/disable", {"circuit": circuit})
+    page.go("/site/site-0/customer/branch-2/circuits")
+    page.sees("disabled", "td .badge")
+    eventually(lambda: points(page) >= 2)
+    site("POST", "/v1/customers/branch-2/enable", {"circuit": circuit})
+    eventually(lambda: not page.texts("td .badge") and received() > before)
+    drawn = points(page)
+    eventually(lambda: points(page) >= drawn + 3)
+    top, unit = [*page.texts(".plot .y span")[0].split(), ""][:2]
+    assert float(top) * {"": 1, "k": 1e3, "M": 1e6}[unit] < 8 * received() / 4
+
+
+def points(page):
+    """Of the first series of the first plot."""
+    return page.driver.execute_script("""return [...document.querySelector('.plot')?.querySelectorAll('.series-0 polyline') ?? []]
+        .reduce((count, line) => count + line.points.length, 0)""")
+
+
+def test_a_borders_page_shows_the_packets_that_its_row_counts(page):
+    page.go("/site/site-0/customer/border:a")
+    page.sees("Packets", "h2")
+    eventually(lambda: re.search(r"[1-9]", " ".join(page.texts(".columns .panel:nth-child(2) figcaption .series-0 b"))), 15)
+
+
+def test_a_search_finds_a_node_in_any_case(page):
+    page.type("search", "HOST-1")
+    page.sees("Nodes: 1")
+
+
+@pytest.mark.parametrize("kind", ["customer", "node"])
+def test_an_address_without_a_name_is_no_page(page, kind):
+    page.go(f"/site/site-0/{kind}")
+    page.sees("no such page")
+
+
+def is_in_window(page, element):
+    return page.driver.execute_script("""const box = arguments[0].getBoundingClientRect();
+        return box.bottom > 0 && box.top < innerHeight && box.right <= innerWidth""", element)
+
+
+def test_a_disabled_peers_row_has_the_reason_and_keeps_its_button_in_view(page, site):
+    peer = open_peer(page, site, "branch-1")
+    site("POST", "/v1/customers/branch-1/disable", {"peer": peer, "message": "x" * 230})
+    page.driver.refresh()
+    page.sees("it is disabled: " + "x" * 230, "td")
+    button = page.find(f"[data-action=enable][data-name='{peer}']")
+    page.driver.execute_script("scrollBy(0, arguments[0].getBoundingClientRect().top - 200)", button)
+    assert is_in_window(page, button)
+    site("POST", "/v1/customers/branch-1/enable", {"peer": peer})
+
+
+def test_a_peers_history_opens_in_view(page):
+    page.go("/site/site-0/customer/branch-0")
+    page.sees("Established", "td")
+    page.driver.execute_script("document.body.style.paddingBottom = '3000px'; scrollTo(0, 2000); document.querySelector('td a').click()")
+    page.sees("Changes of", "h2")
+    assert is_in_window(page, page.driver.find_element("xpath", "//h2[starts-with(., 'Changes of')]"))
 
 
 def test_descriptions_are_shown(page, site):

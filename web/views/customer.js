@@ -20,8 +20,11 @@ const code = (text) => html`<code>${text}</code>`;
 const configOf = ({ site, api }) => feed(site, api, { interval: 10000 }).data?.config;
 const described = (part) => part?.description && html`<br><small>${part.description}</small>`;
 
+const neighbourOf = (subject, { peer, options }) =>
+  configOf(subject)?.neighbours?.find((each) => each.address === peer && (!options?.circuit || each.circuit === options.circuit));
+
 function peerCell(subject, { peer, options }) {
-  const neighbour = configOf(subject)?.neighbours?.find((each) => each.address === peer && (!options?.circuit || each.circuit === options.circuit));
+  const neighbour = neighbourOf(subject, { peer, options });
   return html`<a href="${withArguments(subject.view, { peer })}">${code(peer)}</a> <small>${options?.circuit}</small>${described(neighbour)}`;
 }
 
@@ -37,7 +40,9 @@ function peerButtons({ site, name }, peer) {
   return [button("clear"), mayDisable && button("disable")];
 }
 
-function lastError(peer) {
+function lastError(subject, peer) {
+  const reason = peer.options?.shutdown && !peer.disabled_circuit && neighbourOf(subject, peer)?.shutdown_message;
+  if (reason) return `it is disabled: ${reason}`;
   if (peer.why_down && peer.why_down !== peer.last_error) return peer.why_down;
   return peer.last_error && `${peer.last_error} (${duration(peer.last_error_age_s)} ago)`;
 }
@@ -54,7 +59,7 @@ const peerTable = (subject, peers) => table(peers, {
   "#Advertised": (peer) => number(peer.advertised),
   BFD: (peer) => (peer.bfd ? badge(peer.bfd.state) : "–"),
   "Reset by": (peer) => peer.last_reset?.by,
-  "Last error": lastError,
+  "Last error": (peer) => html`<span class="words">${lastError(subject, peer)}</span>`,
   "": (peer) => peerButtons(subject, peer),
 });
 
@@ -73,7 +78,7 @@ function peerDetail(subject, peer) {
   const sample = ({ peers: [row] }) => ({ ...row, updates: row?.counters?.updates_received, discontinuity: row?.discontinuity_id });
   const source = feed(subject.site, `${subject.api}/show/peers` + query({ peer }), { sample, list: "peers" });
   const level = (key) => source.samples.map(({ at, value }) => ({ at, value: value[key] ?? 0 }));
-  return html`${sessionChanges(`Changes of ${peer}`, subject, { peer })}<div class="columns">
+  return html`<div class="detail">${sessionChanges(`Changes of ${peer}`, subject, { peer })}</div><div class="columns">
     ${panel(`Routes of ${peer}`, source, () => plot("", { Accepted: level("accepted"), Advertised: level("advertised") }))}
     ${panel(`UPDATEs from ${peer}`, source, () => plot("/s", { Received: rates(source.samples, (value) => value.updates) }))}</div>`;
 }
@@ -87,8 +92,9 @@ function sessions(subject) {
 
 const dropped = (counted) => sum(Object.values(counted.drops ?? {}), (count) => count);
 
-function counters(data) {
-  const own = data.circuits.filter((circuit) => circuit.name !== "core");
+// A border has only the core, and what comes by that ends there.
+function counters(data, ofBorder) {
+  const own = data.circuits.filter((circuit) => ofBorder || circuit.name !== "core");
   const each = data.circuits.map((circuit) => [circuit.name, {
     received: 8 * circuit.received_bytes,
     sent: 8 * circuit.sent_bytes,
@@ -100,27 +106,31 @@ function counters(data) {
     circuits: new Map(each),
     received: 8 * sum(own, (circuit) => circuit.received_bytes),
     sent: 8 * sum(own, (circuit) => circuit.sent_bytes),
-    discontinuity: Math.max(...data.circuits.map((circuit) => circuit.discontinuity_time_ms ?? 0)),
+    // A disabled circuit's counts leave the sums, and come back when it is enabled.
+    discontinuity: data.circuits.map((circuit) => `${circuit.name} ${circuit.disabled ?? circuit.discontinuity_time_ms}`).join(),
+    packets: sum(data.circuits, (circuit) => circuit.received_packets),
     forwarded: data.forwarded_packets,
     dropped: dropped(data),
   };
 }
 
-const circuitsOf = ({ site, api }) => feed(site, `${api}/show/circuits?limit=${CIRCUITS_ON_PAGE}`, { sample: counters, list: "circuits", atLeast: Infinity });
+const circuitsOf = ({ site, api, name }) => feed(site, `${api}/show/circuits?limit=${CIRCUITS_ON_PAGE}`,
+  { sample: (data) => counters(data, isBorder(name)), list: "circuits", atLeast: Infinity });
 
 function traffic(subject) {
   const source = circuitsOf(subject);
   const rate = (key) => rates(source.samples, (value) => value[key]);
+  const passed = isBorder(subject.name) ? { Received: rate("packets") } : { Forwarded: rate("forwarded") };
   return html`<div class="columns">
     ${panel("Traffic on its circuits", source, () => plot("bit/s", { In: rate("received"), Out: rate("sent") }))}
-    ${panel("Packets", source, () => plot("pps", { Forwarded: rate("forwarded"), Dropped: rate("dropped") }))}</div>`;
+    ${panel("Packets", source, () => plot("pps", { ...passed, Dropped: rate("dropped") }))}</div>`;
 }
 
 function circuitTraffic(subject, name) {
   const source = circuitsOf(subject);
   const samples = source.samples.map(({ at, value }) => ({ at, value: value.circuits.get(name) ?? {} }));
   const rate = (key) => rates(samples, (value) => value[key]);
-  return html`<div id="circuit-traffic" class="columns">
+  return html`<div id="circuit-traffic" class="columns detail">
     ${panel(`Traffic on ${name}`, source, () => plot("bit/s", { In: rate("received"), Out: rate("sent") }))}
     ${panel(`Packets from ${name}`, source, () => plot("pps", { Received: rate("packets"), Dropped: rate("dropped") }))}</div>`;
 }

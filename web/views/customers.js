@@ -42,7 +42,7 @@ function merge(answers) {
 
 function matchingNodes(chosen, text) {
   const found = chosen.flatMap((site) => (nodesOf(site).fresh ? nodesOf(site).data.nodes : [])
-    .filter((node) => node.name.includes(text) || node.address === text).map((node) => ({ ...node, site })));
+    .filter((node) => node.name.toLowerCase().includes(text.toLowerCase()) || node.address === text).map((node) => ({ ...node, site })));
   return found.length > 0 && html`<section class="panel"><header><h2>Nodes: ${number(found.length)}</h2></header><div class="body">${
     table(found.slice(0, PAGE), {
       Node: (node) => nodeLink(node.site, node.name),

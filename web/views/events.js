@@ -3,7 +3,7 @@
 import { feed, query } from "../feeds.js";
 import { ago, duration, number, time, words } from "../format.js";
 import { html } from "../html.js";
-import { badge, crumbs, eventTable, note, panel, table, url, withArguments } from "../parts.js";
+import { badge, crumbs, eventTable, isBorder, note, panel, table, url, withArguments } from "../parts.js";
 
 const EVENTS_ON_PAGE = 50;
 const CUSTOMERS_ON_PAGE = 50;
@@ -12,17 +12,20 @@ const RECENT_S = 3600;
 const EFFECTS = {
   is_down: "yet to recover",
   lost_sessions: "lost sessions",
-  was_down: "had no sandbox for a time",
+  was_down: "had no sandbox or gate for a time",
   failed_over: "failed over with no session lost",
   lost_protection: "only lost a spare",
 };
 
 const incidentsOf = (site) => feed(site, "/v1/incidents", { interval: 2000 });
 
-function toll({ customers }) {
+function toll(incident) {
+  const customers = incident.customers.filter((each) => !isBorder(each.customer));
+  const borders = incident.customers.map((each) => each.customer).filter(isBorder).sort();
   const counts = Object.entries(EFFECTS).map(([effect, text]) => [customers.filter((each) => each.effect === effect).length, text]);
-  return `Customers affected: ${number(customers.length)} (${
-    counts.filter(([count]) => count > 0).map(([count, text]) => `${number(count)} ${text}`).join("; ")}).`;
+  const effects = counts.filter(([count]) => count > 0).map(([count, text]) => `${number(count)} ${text}`).join("; ");
+  return `Customers affected: ${number(customers.length)}${effects && ` (${effects})`}.${
+    borders.length > 0 ? ` Borders affected: ${borders.join(" and ")}.` : ""}`;
 }
 
 const headline = (incident) => html`<p><b>${incident.causes.join("; ")}</b>, at ${time(incident.unix_ms)} (${ago(incident.age_s)}). ${toll(incident)}</p>`;
@@ -50,7 +53,7 @@ export function incidentsView(view, site) {
   const { customer = "" } = view.arguments;
   const shown = Number(view.arguments.shown) || CUSTOMERS_ON_PAGE;
   const listed = (incident) => {
-    const matching = incident.customers.filter((each) => each.customer.includes(customer));
+    const matching = incident.customers.filter((each) => each.customer.toLowerCase().includes(customer.toLowerCase()));
     return [headline(incident), victimTable(site, matching.slice(0, shown)), matching.length > shown && html`
       <nav class="pager"><a href="${withArguments(view, { shown: matching.length })}">Show all ${number(matching.length)}</a></nav>`];
   };

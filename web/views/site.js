@@ -3,7 +3,7 @@ import { feed, query } from "../feeds.js";
 import { byName, number, scaled, sum } from "../format.js";
 import { html } from "../html.js";
 import { absence, age, badge, customerLink, eventTable, figures, moveTable, nodeLink, note, panel, share, statusOf,
-         toneOf, url, verdictOf } from "../parts.js";
+         toneOf, untestedList, url, verdictOf } from "../parts.js";
 import { plot } from "../plot.js";
 import { latestIncident } from "./events.js";
 
@@ -40,7 +40,8 @@ function health(site) {
   return html`<section id="health" class="panel edge ${toneOf(verdictOf(site))} ${status.data && !status.fresh && "stale"}">
     <header><h1>${site.name}</h1>${badge(verdictOf(site))}
       ${status.data?.leader && html`<small>led by ${status.data.leader}, at revision ${status.data.revision}</small>`}${age(status)}</header>
-    <div class="body">${status.data ? [counts(status.data), patchNote(status.data), status.data.lacks && note(`The site lacks ${status.data.lacks}.`), problemList(site, status.data.problems)] : absence(status)}</div>
+    <div class="body">${status.data ? [counts(status.data), patchNote(status.data), status.data.lacks && note(`The site lacks ${status.data.lacks}.`), problemList(site, status.data.problems),
+      untestedList(site, status.data)] : absence(status)}</div>
   </section>`;
 }
 
