@@ -30,6 +30,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [borders-and-the-120-seconds](borders-and-the-120-seconds.md) | Border A waits 70 s for a lost sandbox and offers 40 s, and B waits 25 and offers 85. A replacement is told whom to wait for, and since when. |
 | [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
 | [echoes-through-the-gateway](echoes-through-the-gateway.md) | A gate tests its path to the core with packets that the gateway merely forwards back. They take nothing from the router's budget for ARP, so a fault is found as fast among 27 I/O nodes as among two. |
+| [every-customer-has-a-table](every-customer-has-a-table.md) | A table that outgrows the kernel's block goes on in user space, and under `forwarding: host` the gate keeps a table for the time when no owner is heard. |
 | [graceful-restart](graceful-restart.md) | We keep the deadline for stale routes ourselves, as peers will not. |
 | [one-verdict-for-a-link](one-verdict-for-a-link.md) | A node tells the leader one verdict for each link, in the words that are used for switches, and tells it at once only when that changes. Heartbeats keep their rate, as groups have already bounded their number. |
 | [overload-that-feeds-on-itself](overload-that-feeds-on-itself.md) | A node that makes progress says that it is busy, signals are repeated at the pace of the peer's reading, a backlog is no dead gateway, and an overloaded gate queues only its heavy customers' frames. Each of these had turned a brief overload into a lasting one. |
@@ -472,7 +473,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | Z59 | [Keeping copies off one machine moved customers for ever, and left others with no shadow](bug-machine-as-a-hard-rule.md) | fixed |
 | Z63 | [A customer that hangs hosts which are very short of CPU could end more than two](bug-hang-on-starved-hosts.md) | fixed |
 | ZC2 | [A gate's stall of 0.2 s darkened a circuit that its standby had missed](bug-short-stall-with-a-stale-standby.md) | fixed |
-| ZC3 | [With `forwarding: host`, the loss of owner, standby and leader resets sessions with BFD](bug-no-table-no-bfd-grace.md) | open |
+| ZC3 | [With `forwarding: host`, the loss of owner, standby and leader resets sessions with BFD](bug-no-table-no-bfd-grace.md) | fixed |
 
 ### Sessions reset, routes are wrong, or packets are lost
 
@@ -581,7 +582,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G301 | [Packets that wait for a neighbour's answer are lost if the gate changes and then the owner fails](bug-new-gate-lacks-waiting-packets.md) | fixed |
 | G302 | [Sessions that had just opened were reset when both hosts stalled for two seconds](bug-stalled-hosts-of-new-sessions.md) | fixed |
 | G304 | [After the loss of both hosts, a few packets took a route that the peers had seen withdrawn](bug-gate-sweeps-after-the-peers.md) | fixed |
-| G310 | [Where hosts forward, packets are lost when owner and shadow fail together](bug-hosts-lost-without-a-table.md) | open |
+| G310 | [Where hosts forward, packets are lost when owner and shadow fail together](bug-hosts-lost-without-a-table.md) | fixed |
 | G349 | [A blackhole route with NO_EXPORT never reached the upstream router](bug-blackhole-stops-at-the-gateway.md) | fixed |
 | G351 | [A hand-written RD that a stranger has too hides routes at FRR and GoBGP](bug-shared-rd-hides-routes-at-frr-and-gobgp.md) | fixed |
 | G361 | [Routes were withdrawn because Perch's own limit dropped their next hops' ARP replies](bug-policed-replies-kill-next-hops.md) | fixed |
@@ -632,7 +633,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN69 | [Taking `bfd` off a neighbour reset its session with BIRD and FRR](bug-taking-bfd-off-resets-the-session.md) | fixed |
 | KN77 | [A gate's crash resets sessions with BFD, if the standby has missed any change](bug-stale-standby-resets-bfd.md) | fixed |
 | KN77b | [A failover to a standby that has missed a change of circuits resets sessions with BFD](bug-standby-lacks-a-new-circuit.md) | open |
-| KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | open |
+| KN78 | [With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up](bug-static-route-waits-for-bfd.md) | fixed |
 | KN93 | [Reflectors keep a route that died while a border had no host, for up to 75 s](bug-reflector-keeps-what-died-with-no-border.md) | limit |
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |

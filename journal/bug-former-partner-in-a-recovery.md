@@ -12,7 +12,7 @@ In another recovery `perch disable` named one router, and the traffic to another
 **Fix.** `io/tables/key_effects.cc` classifies every key, and a key that it lacks counts as taking all routes away. A test walks the config's schema, and fails for such a key.
 Each source of routes has a scope, by prefix and next hop, and a lost source takes only the last routes within it. If it is the backbone's, the PEs from before the restart go too.
 
-**Test.** `tests/io/route_sources_test.cc`, and `LostHostsAndRouter` in `tests/sim/reserve_test.cc`. With real processes, `test_former_partner_in_a_recovery.py` and `test_unrelated_change_ends_last_routes.py` in `tests/interop`.
+**Test.** `tests/io/route_sources_test.cc`, and `LostHostsAndRouter` in `tests/sim/lost_hosts_test.cc`. With real processes, `test_former_partner_in_a_recovery.py` and `test_unrelated_change_ends_last_routes.py` in `tests/interop`.
 
 **Cost.** The gate keeps no route's targets or attributes. So one lost partner takes all the VPN's last routes that the replacement has not confirmed, and a changed import policy all of that neighbour's.
 A route whose next hop is another, unchanged neighbour counts as that one's. The routes go at 1,024 a round, where the table went in one step. An I/O node keeps about 64 bytes for each source, in place of 8.

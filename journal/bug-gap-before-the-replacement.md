@@ -17,6 +17,6 @@ only as a third host of the term, which every rule of ownership would have to al
 **Fix.** Data packets need no host any more. The gate forwards by [its own table](table-stream.md), under a lease from its standby and the leader, while the leader waits.
 With no leader or no standby that lease lapses, since the gate could be cut off. [A limit](bug-hosts-lost-without-a-table.md) also remains where hosts forward.
 
-**Test.** `tests/sim/reserve_test.cc`: `LostHostsOfAGatesTable.LeaveTheLastRoutesForwardingUntilTheReplacementStarts`.
+**Test.** `tests/sim/lost_hosts_test.cc`: `LostHostsOfAGatesTable.LeaveTheLastRoutesForwardingUntilTheReplacementStarts`.
 
 **Cost.** That of the table.

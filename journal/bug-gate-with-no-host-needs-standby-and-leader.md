@@ -13,4 +13,4 @@ The other half of this bug, that [a third I/O node could not get the last routes
 
 **Until it is fixed.** Restart or fence the lost nodes, and bring a host back.
 
-**Test.** Expected to fail: `LeaveTheLastRoutesForwardingThoughTheStandbyIsLostToo` in `tests/sim/reserve_test.cc`.
+**Test.** Expected to fail: `LeaveTheLastRoutesForwardingThoughTheStandbyIsLostToo` in `tests/sim/lost_hosts_test.cc`.

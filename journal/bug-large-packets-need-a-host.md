@@ -11,6 +11,6 @@ Bug KN20. Fixed. Effect: routing.
 **Fix.** While it hears no host, the gate does both by its table (`src/io/datapath/table_forwarder_oversize.cc`), with the sandbox's own code for fragments and errors.
 An error for the backbone comes in the name of the packet's destination, and never leads from the Internet into the VPN.
 
-**Test.** `tests/sim/reserve_test.cc`: `CarryLargePacketsWithNoHostToo`, `LeaveItToTheGateToRefuseALargePacketFromTheBackbone`.
+**Test.** `tests/sim/lost_hosts_test.cc`: `CarryLargePacketsWithNoHostToo`, `LeaveItToTheGateToRefuseALargePacketFromTheBackbone`.
 
 **Cost.** None for other packets. The other ICMP errors still need a host.

@@ -14,7 +14,7 @@ In the first runs the dead router's route also forwarded until 108 s, and the ga
 **Fix.** The deadline ends once the gate's table is wholly that of an owner which has its peers' tables. If that owner is lost too, the next deadline runs from when it was last heard, and not from the first fault.
 The gate goes by what it has applied itself. The owner's word alone could lift the deadline from a table that had not been told to sweep.
 
-**Test.** `tests/sim/reserve_test.cc`: `LostHostsAndRouter.LeaveOnlyLiveRoutesAfterEndOfRibWhichTheDeadlineSpares`. It also checks that the absent router's routes forward at 70 s, and not at 76 s.
+**Test.** `tests/sim/lost_hosts_test.cc`: `LostHostsAndRouter.LeaveOnlyLiveRoutesAfterEndOfRibWhichTheDeadlineSpares`. It also checks that the absent router's routes forward at 70 s, and not at 76 s.
 And `tests/interop/test_last_routes.py`: `test_a_replacements_table_stays_in_use_though_a_router_never_returns`, which takes two minutes, so only `scripts/interop` runs it.
 
 **Cost.** None known.

@@ -18,7 +18,7 @@ planner took the copy for a seat: it counted it as memory in use, preferred its 
 at once, and so reset the sessions of hosts that had only stalled. Hence a reserve is known to the leader only by name, and is used only where an empty sandbox
 would have been. A snapshot every few seconds would cost less, but would announce again routes that had been withdrawn.
 
-**Test.** `tests/interop/test_brief_promises.py`: `test_the_last_routes_keep_forwarding_while_a_replacement_rebuilds`; `tests/sim/reserve_test.cc`:
+**Test.** `tests/interop/test_brief_promises.py`: `test_the_last_routes_keep_forwarding_while_a_replacement_rebuilds`; `tests/sim/lost_hosts_test.cc`:
 `LostHosts.LeaveTheLastRoutesForwarding` and its variants, `LeaveNoRoutesThatWereStaleLongBefore`, `LeaveNoRoutesOfOlderConfig`.
 
 **Cost.** Where there is room, half as much memory, journal traffic and replay again. A reserve is as a rule copied anew after each change of term, once the site's

@@ -18,6 +18,6 @@ shadows, moves and feeds, which keep sessions as well as routes.
 **Fix.** That copy is now [the gate's table](table-stream.md), which every customer has. The gate goes on forwarding by it, the replacement's entries overlay it, and the rest are swept
 at End-of-RIB. With all four hosts killed, a customer with 200,000 routes lost no packet, against 1,113. [A limit](bug-hosts-lost-without-a-table.md) remains where hosts forward.
 
-**Test.** `tests/sim/reserve_test.cc`: `LostHostsOfAGatesTable.AndAllOthersLeaveTheLastRoutesForwarding`.
+**Test.** `tests/sim/lost_hosts_test.cc`: `LostHostsOfAGatesTable.AndAllOthersLeaveTheLastRoutesForwarding`.
 
 **Cost.** About 15 bytes a route at the gate and as many at the standby, in a large table. The reserve that they replace took 60.

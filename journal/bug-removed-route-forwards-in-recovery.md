@@ -25,7 +25,7 @@ before it reports the revision. The owner forwards until it has sent a whole one
 **A fault on the way.** The test of harmless changes failed for an *added* import target. Any change of targets made a gap in the log, and so a whole table without the last routes.
 It now logs one key that has every route sent again (`kEveryRoute`).
 
-**Test.** `LostHostsAndRouter` in `tests/sim/reserve_test.cc`, and `tests/interop/test_last_routes.py`: `test_a_route_that_the_config_lost_during_an_outage_stops_forwarding`.
+**Test.** `LostHostsAndRouter` in `tests/sim/lost_hosts_test.cc`, and `tests/interop/test_last_routes.py`: `test_a_route_that_the_config_lost_during_an_outage_stops_forwarding`.
 
 **Cost.** Such a change during a recovery also ends the last routes that it still allows, until their peers send them again. While no host runs, no revision comes into effect, and the old routes forward.
 A removed static route that discards goes on discarding until the sweep. An I/O node keeps 8 bytes for each source.

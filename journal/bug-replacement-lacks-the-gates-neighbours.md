@@ -11,7 +11,7 @@ Bug GT2, GT3, CT15, CT21. Fixed. Effect: routing.
 **Fix.** The owner of an overlay asks the gate for those entries, a page with each acknowledgement, and takes them into its journal. It publishes them as its own, and checks each within 10 s. The sweep waits for the last page.
 An entry that the replacement already has is left alone, so a dead next hop does not pass for a live one. Sweeping more slowly was not built, as it would not have mended the announcements.
 
-**Test.** `LostHostsOfAGatesTable.LeaveTheirStationsToTheReplacement` in `tests/sim/reserve_test.cc`, and `tests/sandbox/last_routes_test.cc`.
+**Test.** `LostHostsOfAGatesTable.LeaveTheirStationsToTheReplacement` in `tests/sim/lost_hosts_test.cc`, and `tests/sandbox/last_routes_test.cc`.
 With real processes, `test_sweep_forgets_neighbours.py` and `test_replacement_ignores_a_new_mac.py` in `tests/interop`.
 
 **Cost.** One round trip to the gate for each 24 stations before the sweep. The table stream has two new fields and no new format; both ends must be upgraded for the fix to work.

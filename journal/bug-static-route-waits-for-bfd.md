@@ -1,6 +1,6 @@
 # With both hosts lost and no table at the gate, a working static route gives way to its backup until BFD is up
 
-Bug KN78. Open. Effect: routing.
+Bug KN78. Fixed. Effect: routing.
 
 **Found by** a reading of the cost of [G430](bug-failed-static-route-returns-after-a-crash.md), and then repeated on real processes.
 
@@ -10,6 +10,6 @@ Bug KN78. Open. Effect: routing.
 
 **Tried.** Using the route at once, which was G430. Holding that prefix's packets until BFD is up or given up was not built.
 
-**Until it is fixed.** Let gates forward, which is the default.
+**Fix.** [Every customer has a table](every-customer-has-a-table.md) and a lease at its gate, also under `forwarding: host`, and in user space if the kernel has no room.
 
 **Test.** `tests/interop/test_static_route_waits_for_bfd.py`.

@@ -17,6 +17,6 @@ already has would need a record of every withdrawal, or a route that is gone com
 **Fix.** A node that joins in a recovery copies the last routes from the gate, and holds the owner's stream back until it has them (`io/tables/last_routes_copier.h`).
 A planned move waits for that as for any table, and no longer for the end of the recovery.
 
-**Test.** `LastRoutes.*` in `tests/sim/reserve_test.cc`, and `tests/interop/test_stopping_gate_drops_last_routes.py`.
+**Test.** `LastRoutes.*` in `tests/sim/lost_hosts_test.cc`, and `tests/interop/test_stopping_gate_drops_last_routes.py`.
 
 **Cost.** Two new messages of the table stream, which go only to nodes that say that they know them. While the owner or either gate runs 9a66ff08, nothing is copied, and a drain waits as it did.

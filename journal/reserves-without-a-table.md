@@ -21,4 +21,4 @@ One customer with 200,000 routes and 2,000 packets/s, on four hosts. Either its 
 ## Decided
 
 Deleting reserves would break the promise that the last routes keep forwarding, for a site that chooses `forwarding: host` and for a customer whose table does not fit at its gate.
-The leader makes them for just those. The price is that the code stays, and that few sites will run it; `LostHosts` in `tests/sim/reserve_test.cc` does.
+The leader makes them for just those. The price is that the code stays, and that few sites will run it; `LostHosts` in `tests/sim/lost_hosts_test.cc` does.

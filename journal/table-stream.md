@@ -73,6 +73,6 @@ Nothing has been measured on one-core machines yet.
 
 ## Tests
 
-`tests/sim/table_stream_test.cc`, `LostHostsOfAGatesTable` in `tests/sim/reserve_test.cc`, `tests/host/fib_history_test.cc`, and the fuzzer `tests/fib/stream_fuzz.cc`.
+`tests/sim/table_stream_test.cc`, `LostHostsOfAGatesTable` in `tests/sim/lost_hosts_test.cc`, `tests/host/fib_history_test.cc`, and the fuzzer `tests/fib/stream_fuzz.cc`.
 Seven mechanisms were switched off to see the tests fail, and two did not. Under churn a standby's table is at the mark anyway, and one packet to a route that the old table lacked
 was taken for the sandbox's having taken over. Both tests were made stricter.

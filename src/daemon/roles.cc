@@ -229,7 +229,7 @@ Result<> run_io_node(const NodeConfig& config, Incarnation incarnation, EventLoo
   if (const offload::GateProgram* program = offloaded->program()) {
     tables = std::make_shared<fib::Fib>(
         program->tables(), program->lanes(),
-        std::bind_front(&offload::NextHopWatch::add_switch, offloaded->next_hops()));
+        std::bind_front(&offload::NextHopWatch::add_switch, offloaded->next_hops()), program->overflow());
   }
   node::Settings settings = settings_for(config, incarnation);
   settings.take_new_controllers = watch_controllers(config.file, Role::io);

@@ -10,6 +10,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include "base/check.h"
 #include "runtime/system.h"
@@ -96,12 +97,17 @@ Result<> Object::load(const char* program) {
   return Ok{};
 }
 
-MutableBytes Object::map_array(const char* name) {
+MutableBytes Object::map_array(const char* name, size_t spare_bytes) {
   const bpf_map* array = find_array(object_, name);
   const size_t bytes = size_t{bpf_map__value_size(array)} * bpf_map__max_entries(array);
-  void* memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, bpf_map__fd(array), 0);
+  const auto page = static_cast<size_t>(getpagesize());
+  const size_t all = spare_bytes == 0 ? bytes : (bytes + page - 1) / page * page + spare_bytes;
+  constexpr int kAccess = PROT_READ | PROT_WRITE;
+  void* memory = mmap(nullptr, all, kAccess, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (memory != MAP_FAILED)
+    memory = mmap(memory, bytes, kAccess, MAP_SHARED | MAP_FIXED, bpf_map__fd(array), 0);
   PERCH_CHECK(memory != MAP_FAILED);  // as with any other allocation
-  return mappings_.emplace_back(static_cast<uint8_t*>(memory), bytes);
+  return mappings_.emplace_back(static_cast<uint8_t*>(memory), all);
 }
 
 Result<runtime::Descriptor> Object::attach_xdp(int device) const {

@@ -34,7 +34,15 @@ Arena::Arena(MutableBytes block, uint32_t lanes)
   add_hole({static_cast<Ref>(used_), static_cast<uint32_t>(size_ - used_)});
 }
 
-Arena::Arena(size_t size) : Arena(map_lazily(size), 1) { is_own_ = true; }
+Arena::Arena(size_t size) : Arena(map_lazily(size), 1) { is_own_ = is_anonymous_ = true; }
+
+Arena::Arena(const Arena& first, MutableBytes behind)
+    : Memory{first.base}, size_(behind.size()), lanes_(1), is_anonymous_(true), used_(0) {
+  if (behind.empty()) return;
+  const auto at = static_cast<size_t>(behind.data() - base);
+  PERCH_CHECK(at >= first.size() && at + size_ <= UINT32_MAX);
+  add_hole({static_cast<Ref>(at), static_cast<uint32_t>(size_)});
+}
 
 Arena::~Arena() {
   if (is_own_) munmap(base, size_);
@@ -92,7 +100,7 @@ void Arena::wait_for_lanes() const {
 }
 
 void Arena::trim() {
-  if (!is_own_) return;
+  if (!is_anonymous_) return;
   merge_cached();
   for (auto hole = holes_by_size_.lower_bound({kTrimmedBytes, 0}); hole != holes_by_size_.end(); ++hole) {
     const size_t start = round_up(hole->second, kTrimmedBytes);

@@ -35,6 +35,9 @@ class Arena : public Memory {
   Arena(MutableBytes block, uint32_t lanes);
   // In memory of its own, of which it touches only what it uses. It has one lane.
   explicit Arena(size_t size);
+  // In anonymous memory that lies behind the block of `first`, so that a Ref can name a record of either. It
+  // has one lane.
+  Arena(const Arena& first, MutableBytes behind);
   Arena(const Arena&) = delete;
   ~Arena();
 
@@ -50,12 +53,13 @@ class Arena : public Memory {
   // Returns once every packet that another lane had begun is decided, which takes microseconds.
   void wait_for_lanes() const;
 
-  // Returns unused pages to the system, if the memory is its own.
+  // Returns unused pages to the system, unless kernel programs share the memory.
   void trim();
 
   [[nodiscard]] uint32_t lanes() const { return lanes_; }
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t used() const { return used_; }
+  [[nodiscard]] size_t unused() const { return size_ - used_; }
 
   static constexpr size_t kUnit = 16;
   static constexpr size_t rounded(size_t size) { return (size + kUnit - 1) / kUnit * kUnit; }
@@ -76,6 +80,7 @@ class Arena : public Memory {
   size_t size_;
   uint32_t lanes_;
   bool is_own_ = false;
+  bool is_anonymous_ = false;
   size_t used_;
 
   // A trie's nodes come and go by the million, so small records are reused by size before holes are searched.
@@ -91,14 +96,18 @@ class Account : public Memory {
  public:
   explicit Account(Arena& arena) : Memory(arena), arena_(arena) {}
 
+  // All further records go there. The earlier ones stay where they are.
+  void overflow_into(Arena& behind) { overflow_ = &behind; }
+
   Ref allocate(size_t size) {
-    bytes_ += Arena::rounded(size);
-    return arena_.allocate(size);
+    (overflow_ != nullptr ? overflow_bytes_ : bytes_) += Arena::rounded(size);
+    return (overflow_ != nullptr ? *overflow_ : arena_).allocate(size);
   }
 
   void retire(Ref ref, size_t size) {
-    bytes_ -= Arena::rounded(size);
-    arena_.retire(ref, size);
+    const bool is_behind = ref >= arena_.size();
+    (is_behind ? overflow_bytes_ : bytes_) -= Arena::rounded(size);
+    (is_behind ? *overflow_ : arena_).retire(ref, size);
   }
 
   template <class T>
@@ -126,11 +135,14 @@ class Account : public Memory {
     retire(ref, sizeof(List) + list<T>(ref).size_bytes());
   }
 
-  [[nodiscard]] size_t bytes() const { return bytes_; }
+  [[nodiscard]] size_t bytes() const { return bytes_ + overflow_bytes_; }
+  [[nodiscard]] size_t overflow_bytes() const { return overflow_bytes_; }
 
  private:
   Arena& arena_;
+  Arena* overflow_ = nullptr;
   size_t bytes_ = 0;
+  size_t overflow_bytes_ = 0;
 };
 
 }  // namespace perch::fib

@@ -14,18 +14,18 @@ namespace {
 constexpr size_t kEntriesInSlice = 1024;
 constexpr size_t kWorthTrimming = 1 << 20;
 
-size_t default_size() {
+}  // namespace
+
+size_t Fib::user_space_bytes() {
   constexpr size_t kMostForRefs = size_t{3} << 30;
   const auto machine = static_cast<size_t>(sysconf(_SC_PHYS_PAGES) / 4 * sysconf(_SC_PAGESIZE));
   return std::min(machine, kMostForRefs);
 }
 
-}  // namespace
+Fib::Fib() : arena_(user_space_bytes()) { add_circuit_cache(); }
 
-Fib::Fib() : arena_(default_size()) { add_circuit_cache(); }
-
-Fib::Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch)
-    : arena_(block, lanes), on_switch_(std::move(on_switch)) {
+Fib::Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch, MutableBytes overflow)
+    : arena_(block, lanes), overflow_(arena_, overflow), on_switch_(std::move(on_switch)) {
   add_circuit_cache();
 }
 
@@ -96,6 +96,7 @@ bool Fib::poll() {
   if (discarded_.empty() && untrimmed_bytes_ >= kWorthTrimming) {
     untrimmed_bytes_ = 0;
     arena_.trim();
+    overflow_.trim();
   }
   return !sweeping_.empty() || !discarded_.empty();
 }

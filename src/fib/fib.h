@@ -37,11 +37,16 @@ struct Lease {
 
 class Fib {
  public:
-  // For user space alone. It takes up to a quarter of the machine's memory, as it needs it.
+  // What tables may take in user space, as they need it: up to a quarter of the machine's memory.
+  static size_t user_space_bytes();
+
+  // For user space alone.
   Fib();
   // In a zeroed block that kernel programs map too. Lane zero is the caller's. `on_switch` is told of each
-  // switch that a config names, since those programs must know the underlay's way to it.
-  Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch = {});
+  // switch that a config names, since those programs must know the underlay's way to it. Tables that do not
+  // fit go on in `overflow`, which is anonymous memory behind the block.
+  Fib(MutableBytes block, uint32_t lanes, std::function<void(Endpoint)> on_switch = {},
+      MutableBytes overflow = {});
   Fib(const Fib&) = delete;
   ~Fib();  // after all of its Vrfs
 
@@ -67,6 +72,7 @@ class Fib {
   [[nodiscard]] Memory memory() const { return arena_; }
   [[nodiscard]] size_t used_bytes() const { return arena_.used(); }
   [[nodiscard]] size_t capacity_bytes() const { return arena_.size(); }
+  [[nodiscard]] const Arena& overflow() const { return overflow_; }
 
  private:
   friend class Circuits;
@@ -83,6 +89,7 @@ class Fib {
   void discard(std::unique_ptr<Table> table);
 
   Arena arena_;
+  Arena overflow_{arena_, {}};
   Account shared_{arena_};
   std::function<void(Endpoint)> on_switch_;
   wire::SwitchMtus mtus_;

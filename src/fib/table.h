@@ -58,7 +58,9 @@ class Table {
   // As in Vrf.
   [[nodiscard]] Update read_last_entries(Time now, Bookmark& at);
 
+  void overflow_into(Arena& behind) { account_.overflow_into(behind); }
   [[nodiscard]] size_t bytes() const { return account_.bytes(); }
+  [[nodiscard]] size_t overflow_bytes() const { return account_.overflow_bytes(); }
   [[nodiscard]] size_t routes() const { return routes_; }
 
  private:

@@ -34,18 +34,52 @@ bool Vrf::configure(const config::Router& config) {
   return true;
 }
 
+// `is_limited` applies the dynamic threshold of a shared-buffer switch, so the largest tables are the first
+// to overflow, and the first to be refused. Circuits cannot overflow, so tables leave them a part of the
+// block.
+bool Vrf::make_room(size_t size, bool is_limited) {
+  Arena& overflow = fib_.overflow_;
+  if (!has_overflowed_) {
+    const size_t for_circuits = overflow.size() != 0 && is_limited ? fib_.arena_.size() / 16 : 0;
+    if ((!is_limited || bytes() < fib_.arena_.unused()) && fib_.has_room_to_add(size + for_circuits))
+      return true;
+    if (overflow.size() == 0) return false;
+    has_overflowed_ = true;
+    publish_stages();
+    for (Table* table : {table_.get(), next_table_.get()}) {
+      if (table != nullptr) table->overflow_into(overflow);
+    }
+  }
+  return (!is_limited || bytes() < overflow.unused()) && overflow.has_room(size + overflow.size() / 16);
+}
+
+// It needs twice its size. The rest keeps a table that changes from going to and fro.
+bool Vrf::would_fit_block() const { return 3 * bytes() + fib_.arena_.size() / 4 < fib_.arena_.unused(); }
+
+bool Vrf::is_misplaced() const {
+  return has_overflowed_ && table_ && !next_table_ &&
+         (table_->overflow_bytes() != table_->bytes() || would_fit_block());
+}
+
+void Vrf::clear_for_other_place() {
+  const bool fits = would_fit_block();
+  clear();
+  has_overflowed_ = !fits;
+}
+
 void Vrf::refresh() {
   for (Table* table : {table_.get(), next_table_.get()}) {
     if (table == nullptr) continue;
-    if (!fib_.has_room_to_add(table->max_refresh_bytes())) return clear();
+    if (!make_room(table->max_refresh_bytes(), /*is_limited=*/false)) return clear();
     table->refresh();
   }
 }
 
 void Vrf::begin_table() {
   fib_.discard(std::move(next_table_));
-  if (!fib_.has_room_to_add(Table::kMaxEntryBytes)) return clear();  // so apply() will fail
+  if (!make_room(Table::kMaxEntryBytes, /*is_limited=*/false)) return clear();  // so apply() will fail
   next_table_ = std::make_unique<Table>(fib_.arena_, circuits_);
+  if (has_overflowed_) next_table_->overflow_into(fib_.overflow_);
   next_table_->refresh();
 }
 
@@ -75,14 +109,11 @@ void Vrf::remove_last_routes(Forbidden forbidden) {
   fib_.sweeping_.insert(circuits_.vrf());
 }
 
-// The dynamic threshold of a shared-buffer switch: the largest tables are the first to be refused.
 Result<> Vrf::apply(Time now, const Update& update) {
   Table* table = next_table_ ? next_table_.get() : table_.get();
   if (table == nullptr) return fail("the gate has no table to update");
   if (update.awaited) fib_.sweeping_.insert(circuits_.vrf());  // for the routes that need wait no longer
-  return table->apply(now, update, [this] {
-    return bytes() < fib_.capacity_bytes() - fib_.used_bytes() && fib_.has_room_to_add(Table::kMaxEntryBytes);
-  });
+  return table->apply(now, update, [this] { return make_room(Table::kMaxEntryBytes, /*is_limited=*/true); });
 }
 
 void Vrf::clear() {
@@ -105,7 +136,8 @@ void Vrf::allow_kernel(bool is_allowed) {
 
 void Vrf::publish_stages() {
   const uint32_t before = record_.stages;
-  const uint32_t allowed = 1U << raw(Stage::user_space) | uint32_t{allows_kernel_} << raw(Stage::kernel);
+  const uint32_t allowed = 1U << raw(Stage::user_space) | uint32_t{allows_kernel_ && !has_overflowed_}
+                                                              << raw(Stage::kernel);
   const uint32_t stages = is_usable_ && table_ ? allowed : 0;
   if (stages != before) publish(record_.stages, stages);
   if ((before & ~stages) != 0) fib_.arena_.wait_for_lanes();

@@ -39,11 +39,19 @@ class Vrf {
   void remove_last_routes(Forbidden forbidden);
 
   // Fails if no table has been begun, the update is unsound, or the customer would take more of the Fib than
-  // it leaves free. A part of it may have been applied then, so the caller should clear().
+  // it leaves free, also in the overflow. A part of it may have been applied then, so the caller should
+  // clear().
   Result<> apply(Time now, const Update& update);
 
   // Drops all tables.
   void clear();
+
+  // Tables that outgrow the kernel's block go on in the Fib's overflow, and only user space forwards by them.
+  [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
+  // Such a table still has a part in the block, which is of no use there, or it would now fit with ease.
+  [[nodiscard]] bool is_misplaced() const;
+  // As clear(), and the next table begins where that one belongs.
+  void clear_for_other_place();
 
   // --- Whether it is used
 
@@ -87,6 +95,8 @@ class Vrf {
 
   Vrf(Fib& fib, CustomerId customer);
 
+  [[nodiscard]] bool make_room(size_t size, bool is_limited);
+  [[nodiscard]] bool would_fit_block() const;
   void refresh();
   void publish_stages();
 
@@ -98,6 +108,7 @@ class Vrf {
   Lease lease_;
   bool is_usable_ = false;
   bool allows_kernel_ = false;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace perch::fib

@@ -46,12 +46,10 @@ size_t Holding::journal_limit(Time now) const {
   return Journal::kUsualBytes + sandbox_->summary().memory_bytes;
 }
 
-// The log stays on once it has been, as a gate may forward by its table until it has the same config.
 void Holding::note_fib_changes(Time now) {
   routing::FibLog& log = sandbox_->fib_log();
-  if (is_forwarded_at_gate()) log.enable(true);
-  if (log.is_enabled())
-    fib_history_.add(now, journal_.head(), log, sandbox_->fib_source(now).table.prefixes());
+  log.enable(true);
+  fib_history_.add(now, journal_.head(), log, sandbox_->fib_source(now).table.prefixes());
 }
 
 void Holding::end_uploads() {

@@ -21,9 +21,6 @@ class Holding {
   // The sandbox has written or replayed that batch.
   void append(Time now, Position position, Buffer batch);
 
-  [[nodiscard]] bool is_forwarded_at_gate() const {
-    return sandbox_->config().outline().site.forwarding == config::Forwarding::gate;
-  }
   FibHistory& fib_history() { return fib_history_; }
 
   void replace(std::unique_ptr<sandbox::Sandbox> sandbox, Position position,

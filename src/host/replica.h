@@ -191,7 +191,7 @@ class Replica final : public ownership::ReplicaControl {
   std::optional<uint8_t> refused_series_;  // the gate is about to send all these again
   Holding holding_;
   Outbox outbox_;
-  std::unique_ptr<Publication> publication_;  // while it is the owner, and gates forward
+  std::unique_ptr<Publication> publication_;  // while it is the owner
   Feed feed_;
   Brake brake_;
   Follower follower_;

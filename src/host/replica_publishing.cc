@@ -18,11 +18,6 @@ bool Replica::ask_gate(const fib::LookupRequest& request) {
 }
 
 Time Replica::publish(Time now, bool hears_gate) {
-  // The gate may have a later config, by which it forwards again. So it is for the gate to end the stream.
-  if (!holding_.is_forwarded_at_gate() && !(publication_ && publication_->may_be_in_use())) {
-    stop_publishing();
-    return kNever;
-  }
   if (!publication_) {
     publication_ = std::make_unique<Publication>(
         host_.fabric, host_.table_links, host_.fabric.watch(fsm_.gate()), port_.customer, fsm_.epoch());

@@ -29,6 +29,7 @@ struct Customer : ForwardingState, HandoverState {
     Time until{};
   };
 
+  bool has_forwarding_host = false;  // by the site's config
   Duration bfd_silence = Duration::max();
   node::StarvationWatch starvation;
   CrashWatch crashes;

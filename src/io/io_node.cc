@@ -102,6 +102,7 @@ class IoNode final : public node::Member {
   void note_use_of_paths(Time now, const Customer& customer);
   bool update_paths(Customer& customer);
   void watch_peers(Time now, Customer& customer);
+  bool is_left_to_owner(const Customer& customer, const ownership::Steering& steering);
   void follow_steering(Time now, Customer& customer);
   Time prolong_bfd(Time now, Customer& customer);
   Time retire(Time now, Customer& customer);
@@ -380,8 +381,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
     customer.counters.configure(*config, clock_.unix_ms(now), order.disabled_circuits());
     configure_vrf(fib_, customer, *config);
     customer.lease->follow_vrf(customer.gate);
-    customer.table.is_wanted = config->site.forwarding == config::Forwarding::gate;
-    fabric().doubt_busy_peers(!customer.table.is_wanted);
+    customer.has_forwarding_host = config->site.forwarding == config::Forwarding::host;
+    fabric().doubt_busy_peers(customer.has_forwarding_host);
     labels_.note(*config);
     customer.crashes.configure(*config);
     customer.gate.set_revision(config->revision);
@@ -637,6 +638,16 @@ void IoNode::watch_peers(Time now, Customer& customer) {
   customer.watches = std::move(watches);
 }
 
+// `forwarding: host` is off, as packets then wait for hosts, and a crash loses some. Turn it on only to have
+// every packet pass its sandbox. See journal/every-customer-has-a-table.md.
+bool IoNode::is_left_to_owner(const Customer& customer, const ownership::Steering& steering) {
+  if (!customer.has_forwarding_host || customer.gate.is_recovering() || customer.table.is_overlaid ||
+      steering.lacks_stand_in)
+    return false;
+  if (steering.kind != Kind::open) return customer.is_left_to_owner || !customer.goes_by_table;
+  return fabric().liveness(steering.owner->incarnation) == ownership::Liveness::up;
+}
+
 void IoNode::follow_steering(Time now, Customer& customer) {
   const ownership::Steering steering = customer.gate.steering();
   if (customer.steering != Kind::open && steering.kind == Kind::open && customer.gate.is_new_gate() &&
@@ -669,6 +680,7 @@ void IoNode::follow_steering(Time now, Customer& customer) {
   }
   customer.lacks_stand_in |= steering.lacks_stand_in;
   customer.has_recovering_owner = customer.gate.is_recovering() && customer.gate.expects_lease(now);
+  customer.is_left_to_owner = is_left_to_owner(customer, steering);
   if (customer.steering == Kind::closed || customer.steering == Kind::hold) return;
 
   const Customer::Target before = customer.data;
@@ -736,7 +748,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   reachability_.report(report);
   stalls_.report(now, report);
   evpn_routes_.report(now, report, all);
-  report.set_table_bytes(fib_.used_bytes());
+  report.set_table_bytes(fib_.used_bytes() + fib_.overflow().used());
   report.set_table_capacity_bytes(fib_.capacity_bytes());
   std::set<CustomerId> customers = take_changed();
   if (all) labels_.forget_expired(now);
@@ -762,6 +774,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
       entry.mutable_term()->ParseFromString(customer.term);
     if (customer.fault_at && entry.recovering() && customer.gate.epoch() == customer.logged_epoch)
       entry.set_fault_ms_ago(static_cast<uint32_t>(std::min<Duration>(now - *customer.fault_at, 24h) / 1ms));
+    if (tables_.may_move_table(customer)) agenda_.wake(id);
     collect_counts(customer);
     customer.counter_transfer.report_counts(now, entry);
     entry.set_packets_per_s(customer.meter.per_s(now, customer.packets));

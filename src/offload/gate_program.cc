@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/datagram.h"
+#include "fib/fib.h"
 #include "offload/clock_offset.h"
 #include "offload/tc_filter.h"
 #include "runtime/system.h"
@@ -51,7 +52,9 @@ Result<std::unique_ptr<GateProgram>> GateProgram::load(Hook hook, const Settings
   if (const Result<> loaded = object.load(hook == Hook::xdp ? "perch_gate_xdp" : TcFilter::kProgram); !loaded)
     return loaded.error();
 
-  self->tables_ = object.map_array("tables").first(settings.table_bytes);
+  const MutableBytes memory = object.map_array("tables", fib::Fib::user_space_bytes());
+  self->tables_ = memory.first(settings.table_bytes);
+  self->overflow_ = memory.last(fib::Fib::user_space_bytes());
   self->lanes_ = 1 + cpus;
   self->uplink_ = object.map_array_of<Uplink>("uplink").data();
   self->uplink_->clock_offset_ns = *clock_offset / 1ns;

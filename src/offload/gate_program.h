@@ -21,6 +21,8 @@ class GateProgram {
 
   // For fib::Fib: one lane for user space, and one for each CPU.
   [[nodiscard]] MutableBytes tables() const { return tables_; }
+  // Behind those, for user space alone; see fib::Fib.
+  [[nodiscard]] MutableBytes overflow() const { return overflow_; }
   [[nodiscard]] uint32_t lanes() const { return lanes_; }
 
   [[nodiscard]] Uplink& uplink() const { return *uplink_; }
@@ -32,6 +34,7 @@ class GateProgram {
   Buffer elf_;
   ebpf::Object object_;
   MutableBytes tables_;
+  MutableBytes overflow_;
   uint32_t lanes_ = 0;
   Uplink* uplink_ = nullptr;
 };

@@ -22,6 +22,9 @@ class Tables : public testing::Test {
     std::array<uint8_t, 4 << 20> bytes{};
   };
 
+  explicit Tables(size_t overflow_blocks = 0)
+      : fib(blocks->front().bytes, 2, {}, {(*blocks)[1].bytes.data(), overflow_blocks * sizeof(Block)}) {}
+
   std::unique_ptr<Vrf> add_customer(uint8_t id) {
     std::unique_ptr<Vrf> added = Vrf::create(fib, config_of(id));
     added->begin_overlay();
@@ -69,8 +72,8 @@ class Tables : public testing::Test {
   }
 
   Time now{1h};
-  std::unique_ptr<Block> block = std::make_unique<Block>();
-  Fib fib{block->bytes, 2};
+  std::unique_ptr<std::array<Block, 4>> blocks = std::make_unique<std::array<Block, 4>>();
+  Fib fib;
   Grantor owner = fib.add_grantor();
   std::unique_ptr<Vrf> vrf = add_customer(1);
   config::Router config = config_of(1);
@@ -120,6 +123,62 @@ TEST_F(Tables, KeepWhatAnOverlayHasNotSetUntilTheSweep) {
   settle();
   EXPECT_EQ(vrf->routes(), 1502U);
   EXPECT_EQ(fate("20.0.0.0") + ", " + fate("20.0.0.129") + ", " + fate("10.2.0.1"), "punt, vni 10, punt");
+}
+
+class TablesWithAnOverflow : public Tables {
+ protected:
+  TablesWithAnOverflow() : Tables(3) {}
+
+  [[nodiscard]] bool does_kernel_forward() const {
+    return decide_at(Stage::kernel, from_west({"10.1.0.1", "10.2.0.1"})).verdict == Verdict::send;
+  }
+
+  // Returns how many routes that has taken.
+  uint32_t outgrow_the_block() {
+    uint32_t routes = 0;
+    for (; !vrf->has_overflowed() && !HasFailure(); routes += 1000)
+      EXPECT_TRUE(vrf->apply(now, sparse_routes(routes, 1000)));
+    return routes;
+  }
+
+  void load_again(uint32_t routes) {
+    vrf->clear_for_other_place();
+    settle();
+    vrf->begin_table();
+    ASSERT_TRUE(vrf->apply(now, table_of(1)));
+    for (uint32_t first = 0; first < routes; first += 1000)
+      ASSERT_TRUE(vrf->apply(now, sparse_routes(first, 1000)));
+    vrf->commit_table();
+  }
+};
+
+TEST_F(TablesWithAnOverflow, KeepTheLastRoutesThoughTheOverlayOutgrowsTheKernel) {
+  ASSERT_TRUE(vrf->apply(now, {.routes = {{prefix("10.3.0.0/16"), kToEast}}}));
+  vrf->begin_overlay();
+  ASSERT_TRUE(vrf->apply(now, table_of(1)));
+  EXPECT_TRUE(does_kernel_forward());
+  outgrow_the_block();
+  EXPECT_FALSE(does_kernel_forward());
+  EXPECT_EQ(fate("10.3.0.1") + ", " + fate("20.0.0.129"), "vni 11, vni 11");
+}
+
+TEST_F(TablesWithAnOverflow, LeaveTheBlockWhollyAndReturnOnceTheyAreSmall) {
+  const size_t empty = fib.used_bytes();
+  const uint32_t routes = outgrow_the_block();
+  ASSERT_TRUE(vrf->is_misplaced());
+  load_again(routes);
+  EXPECT_FALSE(vrf->is_misplaced());
+  EXPECT_LE(fib.used_bytes(), empty);
+  EXPECT_EQ(fate("20.0.0.129"), "vni 11");
+
+  vrf->begin_overlay();
+  ASSERT_TRUE(vrf->apply(now, table_of(1)));
+  vrf->sweep();
+  settle();
+  ASSERT_TRUE(vrf->is_misplaced());
+  load_again(0);
+  EXPECT_TRUE(does_kernel_forward());
+  EXPECT_EQ(fib.overflow().used(), 0U);
 }
 
 TEST_F(Tables, NeverLeadToAnotherCustomersCircuitOrBareToTheCore) {

@@ -13,7 +13,6 @@ pytestmark = pytest.mark.long
 
 
 @pytest.mark.parametrize("forwarding", ["host", "gate"], ids=["host", "control"])
-@pytest.mark.known_bug("ZC3", "== connections")
 def test_the_session_goes_on(world, forwarding):
     with closing(Backbone(world, Bird, hosts=3, io_nodes=3, controllers=3)) as backbone:
         site = backbone.site

@@ -12,8 +12,7 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("KN78", "went by the backup")
-@pytest.mark.parametrize("forwarding", ["host", "gate"], ids=["no_table", "control"])
+@pytest.mark.parametrize("forwarding", ["host", "gate"], ids=["host", "control"])
 def test_a_working_route_stays_in_use_when_both_hosts_crash(world, forwarding):
     with closing(Backbone(world, Bird, hold_s=90, hosts=2)) as net:
         net.site_config["forwarding"] = forwarding

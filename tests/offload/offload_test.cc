@@ -342,6 +342,23 @@ class Verifier : public testing::Test {
   }
 };
 
+TEST_F(Verifier, GivesTablesThatGoOnInUserSpaceBehindTheKernelsBlock) {
+  GateProgram::Settings settings = settings_for(kGate);
+  settings.table_bytes = size_t{kLeastTableMegabytes} << 20;
+  const auto program = GateProgram::load(Hook::tc, settings);
+  ASSERT_TRUE(program) << program.error().message;
+  fib::Fib tables((*program)->tables(), (*program)->lanes(), {}, (*program)->overflow());
+  const std::unique_ptr<fib::Vrf> vrf = fib::Vrf::create(tables, fib::config_of(1));
+  vrf->begin_overlay();
+  ASSERT_TRUE(vrf->apply({}, fib::table_of(1)));
+  IpAddress last;
+  for (uint32_t number = 0; vrf->bytes() < 2 * settings.table_bytes; ++number) {
+    last = IpAddress::from({0x14000000 + number * 129});
+    ASSERT_TRUE(vrf->apply({}, {.routes = {{{last, 32}, fib::kToEast}}}));
+  }
+  EXPECT_EQ(vrf->look_up({}, last).next_hops.size(), 1U);
+}
+
 TEST_F(Verifier, TakesBothProgramsWithTheLargestTablesInHalfItsSteps) {
   GateProgram::Settings settings = settings_for(kGate);
   settings.table_bytes = size_t{kMostTableMegabytes} << 20;

@@ -27,19 +27,29 @@ uint8_t* map(int file, int flags, void* at = nullptr) {
   return static_cast<uint8_t*>(view);
 }
 
+// The process has as much again behind the block, which the kernel does not see.
+uint8_t* map_with_overflow(int file) {
+  void* both = mmap(nullptr, 2 * kBlockBytes, PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  PERCH_CHECK(both != MAP_FAILED);
+  return map(file, MAP_SHARED | MAP_FIXED, both);
+}
+
 }  // namespace
 
 Kernel::Kernel()
-    : file_(make_file()), own_view_{map(file_, MAP_SHARED)}, process_view_(map(file_, MAP_SHARED)) {}
+    : file_(make_file()), own_view_{map(file_, MAP_SHARED)}, process_view_(map_with_overflow(file_)) {}
 
 Kernel::~Kernel() {
-  munmap(process_view_, kBlockBytes);
+  munmap(process_view_, 2 * kBlockBytes);
   munmap(own_view_.base, kBlockBytes);
   close(file_);
 }
 
-std::shared_ptr<fib::Fib> Kernel::make_fib(size_t max_bytes) {
-  return std::make_shared<fib::Fib>(MutableBytes(process_view_, std::min(max_bytes, kBlockBytes)), kLane + 1);
+std::shared_ptr<fib::Fib> Kernel::make_fib(size_t max_bytes, size_t max_overflow_bytes) {
+  return std::make_shared<fib::Fib>(
+      MutableBytes(process_view_, std::min(max_bytes, kBlockBytes)), kLane + 1, nullptr,
+      MutableBytes(process_view_ + kBlockBytes, std::min(max_overflow_bytes, kBlockBytes)));
 }
 
 void Kernel::hide_further_writes() { process_view_ = map(file_, MAP_PRIVATE | MAP_FIXED, process_view_); }

@@ -16,7 +16,7 @@ class Kernel {
   ~Kernel();
 
   // For the process, which must end before this does.
-  [[nodiscard]] std::shared_ptr<fib::Fib> make_fib(size_t max_bytes);
+  [[nodiscard]] std::shared_ptr<fib::Fib> make_fib(size_t max_bytes, size_t max_overflow_bytes);
 
   // Call before the process is destroyed. One that is killed runs no destructors, so it fences nothing.
   void hide_further_writes();

@@ -90,8 +90,9 @@ Site::Site(Timeline& timeline, Underlay& underlay, Shape shape, uint64_t seed)
     io_nodes_.push_back(&add(fmt::format("io-{}", i), address_of(1, i), kIoProfile,
                              member(
                                  [this](const node::Settings& settings, Machine& machine) {
-                                   return io::make_io_node(
-                                       settings, machine, machine.load_kernel().make_fib(shape_.table_bytes));
+                                   return io::make_io_node(settings, machine,
+                                                           machine.load_kernel().make_fib(
+                                                               shape_.table_bytes, shape_.overflow_bytes));
                                  },
                                  security::NodeRole::io)));
   }

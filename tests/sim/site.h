@@ -23,7 +23,8 @@ struct Shape {
   uint64_t memory_bytes = node::Settings{}.memory_bytes;
   Ipv4Address first_address{0x7f010001};  // of the controllers; the next two /24s have I/O nodes and hosts
   std::function<Core&()> next_core;       // asked once for each node; without it, nodes take no time
-  size_t table_bytes = SIZE_MAX;          // that each I/O node has for forwarding tables, at most
+  size_t table_bytes = SIZE_MAX;     // that each I/O node has for forwarding tables in its kernel, at most
+  size_t overflow_bytes = SIZE_MAX;  // and in user space
   std::map<std::string, std::string> builds;       // of the nodes whose builds have names
   std::map<std::string, bool> runs_other_release;  // see other_release.h
 };

@@ -95,7 +95,6 @@ class OwnerAndStandbyLost : public SeatsTest,
 };
 
 TEST_P(OwnerAndStandbyLost, WithTheLeaderResetNothing) {
-  const KnownBug bug("ZC3", "resets", std::get<1>(GetParam()) == "host");
   start_customers();
   const std::string leader = get("status")["leader"];
   lose_them_with({*std::ranges::find(site.all(), leader, &Machine::name)});

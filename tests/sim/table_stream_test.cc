@@ -21,9 +21,11 @@ double whole_tables(const Machine& node) { return metric(node, "table_streams_to
 
 class TableStream : public SeatedSiteTest {
  protected:
-  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = SIZE_MAX, uint32_t churn_per_s = 100)
-      : SeatedSiteTest(churning(routes, churn_per_s),
-                       {.io_nodes = 3, .hosts = 4, .table_bytes = table_bytes}) {}
+  explicit TableStream(uint32_t routes = 5000, size_t table_bytes = SIZE_MAX, uint32_t churn_per_s = 100,
+                       size_t overflow_bytes = SIZE_MAX)
+      : SeatedSiteTest(
+            churning(routes, churn_per_s),
+            {.io_nodes = 3, .hosts = 4, .table_bytes = table_bytes, .overflow_bytes = overflow_bytes}) {}
 
   static lab::Scenario churning(uint32_t routes, uint32_t churn_per_s) {
     lab::Scenario scenario = one_customer({.name = "c", .routes = {routes, routes}, .ipv6 = 0.2});
@@ -179,7 +181,8 @@ TEST_F(TableStream, SendsNothingForAnIdleCustomer) {
 
 class LargeTableStream : public TableStream {
  protected:
-  explicit LargeTableStream(size_t table_bytes = SIZE_MAX) : TableStream(40'000, table_bytes) {}
+  explicit LargeTableStream(size_t table_bytes = SIZE_MAX, size_t overflow_bytes = SIZE_MAX)
+      : TableStream(40'000, table_bytes, 100, overflow_bytes) {}
 };
 
 TEST_F(LargeTableStream, LoadsTheNextGateBeforeItTakesOver) {
@@ -219,9 +222,36 @@ TEST_F(LargeTableStream, LeavesPacketsToTheSandboxWhileAWholeTableTakesOverASeco
   EXPECT_EQ(finish().total().session_resets, 0U);
 }
 
+class TableBeyondTheKernel : public LargeTableStream {
+ protected:
+  TableBeyondTheKernel() : LargeTableStream(512 << 10) {}
+};
+
+TEST_F(TableBeyondTheKernel, ForwardsInUserSpaceAndLeavesTheKernelsMemoryToOthers) {
+  timeline.run_for(2s);
+  const Machine& gate = holder_of("gate");
+  EXPECT_EQ(call("GET", customer)["forwarding"], "gate");
+  EXPECT_GT(metric(gate, "fib_overflow_bytes"), 200'000);
+  EXPECT_LT(metric(gate, "fib_bytes") - metric(gate, "fib_overflow_bytes"), 64 << 10);
+  const std::pair before(whole_tables(gate), forwarded_by_hosts());
+  timeline.run_for(3s);
+  EXPECT_EQ(std::pair(whole_tables(gate), forwarded_by_hosts()), before);
+  expect_that_nobody_noticed();
+}
+
+TEST_F(TableBeyondTheKernel, OutlivesEveryHost) {
+  timeline.run_for(2s);
+  const Machine& gate = holder_of("gate");
+  for (Machine* host : site.hosts()) host->power_off();
+  timeline.run_for(2s);
+  const double before = metric(gate, "packets_forwarded_total");
+  timeline.run_for(1s);
+  EXPECT_GT(metric(gate, "packets_forwarded_total") - before, 900);
+}
+
 class TableThatDoesNotFit : public LargeTableStream {
  protected:
-  TableThatDoesNotFit() : LargeTableStream(512 << 10) {}
+  TableThatDoesNotFit() : LargeTableStream(512 << 10, 128 << 10) {}
 
   // The site does not become healthy.
   void SetUp() override {

@@ -26,9 +26,7 @@ void renew_lease(Cell& cell, const std::string& io_node, runtime::StreamId strea
     return customer == nullptr || !customer->links.contains(io_node) ||
            !lacks_term(*customer, customer->links.at(io_node));
   });
-  const config::Site* site = cell.committed.site.get();
-  const bool gates_forward = site && site->forwarding == config::Forwarding::gate;
-  if (!gates_forward || !node->lease.untold.empty() || cell.era.is_gathering || !surely_leads(cell)) return;
+  if (!node->lease.untold.empty() || cell.era.is_gathering || !surely_leads(cell)) return;
   lead.set_lease_until_ns(node->report_sent_at_ns + ownership::kLeadersLease / 1ns);
   node->lease.ends_at = node->lease.report_read_at + ownership::kLeadersLeaseWait;
 }

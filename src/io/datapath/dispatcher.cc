@@ -68,14 +68,14 @@ bool is_useless(Time now, const Customer& customer, const Backlog& queue) {
 
 // A lease is renewed without a word to its customers, so those whose frames it would take on keep looking.
 bool awaits_lease(const Customer& customer) {
-  return !customer.goes_by_table && customer.vrf && customer.vrf->is_usable() &&
+  return !customer.goes_by_table && !customer.is_left_to_owner && customer.vrf && customer.vrf->is_usable() &&
          (!customer.backlog.empty() || customer.parked.unanswered() != 0);
 }
 
 // An owner that is recovering would drop packets for which the table still has the old route.
 bool must_go_by_table(const Customer& customer) {
-  return (customer.has_recovering_owner || customer.awaits_announcements) && customer.vrf &&
-         customer.vrf->is_usable();
+  return (customer.has_recovering_owner || customer.awaits_announcements) && !customer.is_left_to_owner &&
+         customer.vrf && customer.vrf->is_usable();
 }
 
 bool will_owner_answer(const node::Fabric& fabric, const Customer& customer) {
@@ -146,7 +146,7 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 
 [[gnu::flatten]] void Dispatcher::steer(Time now, Customer& customer, const Circuit& circuit, Plane plane,
                                         const wire::Frame& frame) {
-  if (!customer.goes_by_table && customer.vrf) choose_path(now, customer);
+  if (customer.goes_by_table == customer.is_left_to_owner && customer.vrf) choose_path(now, customer);
   if (customer.goes_by_table) {
     if (plane == Plane::control) return punt(now, customer, plane, frame);
     if (!customer.may_use_kernel) [[unlikely]]
@@ -166,7 +166,8 @@ void Dispatcher::set_io_nodes(uint32_t count) {
 
 [[gnu::noinline]] void Dispatcher::choose_path(Time now, Customer& customer) {
   if (customer.vrf && customer.vrf->is_usable()) review(customer);
-  if (customer.goes_by_table == (customer.has_table_in_force(now) && !customer.awaits_announcements)) return;
+  const bool has_choice = !customer.is_left_to_owner && !customer.awaits_announcements;
+  if (customer.goes_by_table == (has_choice && customer.has_table_in_force(now))) return;
   if (!customer.goes_by_table) reclaim(now, customer);
   customer.goes_by_table = !customer.goes_by_table;
   customer.set_kernel_forwarding(false);

@@ -6,7 +6,9 @@
 // While a customer *goes by its table*, its data frames never wait for a host. Only its control frames and
 // those that the table punts do, in a queue of their own. When it changes to the table, that is first given
 // the frames which the host has not answered, so none is overtaken. Kernel programs join in once nothing
-// waits here, or as soon as the customer sends more than this thread can read.
+// waits here, or as soon as the customer sends more than this thread can read. Under `forwarding: host` a
+// customer is *left to its owner* while that is heard and has all its routes, and goes by its table
+// otherwise.
 //
 // A host is sent only what its socket can hold. The rest waits here, in a backlog for each customer, and the
 // backlogs take turns. So a host that stalls loses nothing, and under a flood only the flooder does. A

@@ -76,8 +76,9 @@ struct ForwardingState {
   bool is_shed = false;               // likewise
   bool goes_by_table = false;         // likewise
   bool may_use_kernel = false;        // likewise
+  bool is_left_to_owner = false;      // likewise
   bool awaits_review = false;         // likewise
-  std::unique_ptr<fib::Vrf> vrf;      // null if the site forwards on hosts
+  std::unique_ptr<fib::Vrf> vrf;      // null if there is no room even for its circuits
   bool has_recovering_owner = false;  // and grants of a lease, so a lapse is brief
   bool awaits_announcements = false;  // its data is held; see Merge::kAnnouncedWithin
   Target data;

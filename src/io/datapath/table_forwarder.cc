@@ -89,14 +89,11 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
                     is_connected ? fib::to_address(family, packet.destination) : hop.address);
 }
 
-// `forwarding: host` spares the I/O nodes the tables' memory. It is off, as packets then wait for hosts. Turn
-// it on only if I/O nodes must hold no routes. See journal/tables-at-the-gate.md.
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
-  const bool is_wanted = config.site.forwarding == config::Forwarding::gate;
   customer.table.configure(config);
   if (!customer.vrf) {
-    if (is_wanted) customer.vrf = fib::Vrf::create(fib, config);
-  } else if (!is_wanted || !customer.vrf->configure(config)) {
+    customer.vrf = fib::Vrf::create(fib, config);
+  } else if (!customer.vrf->configure(config)) {
     customer.vrf->clear();
     collect_counts(customer);
     customer.remove_vrf();
@@ -104,7 +101,7 @@ void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& conf
   customer.table.refused.reset();
   if (customer.vrf) {
     customer.attachment.link_to(*customer.vrf);
-  } else if (is_wanted) {
+  } else {
     spdlog::warn("event=fib_full customer={} used_bytes={}", raw(customer.id), fib.used_bytes());
     customer.table.refused = std::make_unique<ReceivedTable::Refused>(
         ReceivedTable::Refused{config, fib.capacity_bytes() - fib.used_bytes()});
@@ -143,7 +140,9 @@ std::map<std::string_view, uint64_t> drops_by_reason(const fib::Fib& fib, const 
 }
 
 void measure_tables(const fib::Fib& fib, const Drops& drops, Metrics& metrics) {
-  metrics.add({"fib_bytes", "Of the forwarding tables at this I/O node."}, fib.used_bytes());
+  metrics.add({"fib_bytes", "Of the forwarding tables at this I/O node."},
+              fib.used_bytes() + fib.overflow().used());
+  metrics.add({"fib_overflow_bytes", "Of the tables that did not fit in the kernel."}, fib.overflow().used());
   metrics.add(node::kPacketsForwarded, fib.totals().traffic.sent_packets);
   for (const auto& [reason, count] : drops_by_reason(fib, drops))
     metrics.add(node::kPacketsDropped, count, "reason", reason);

@@ -46,8 +46,8 @@ class TableForwarder {
   std::array<fib::Packet, fib::kMaxBatch> packets_{};
 };
 
-// Gives the customer a Vrf with that config, or takes it away if the site forwards on hosts or there is no
-// room. Its attachment and counters must have the config already.
+// Gives the customer a Vrf with that config, or takes it away if there is no room. Its attachment and
+// counters must have the config already.
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config);
 
 // Makes the Vrf for which there was no room, if there is more now. Returns whether it has.

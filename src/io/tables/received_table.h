@@ -60,7 +60,6 @@ struct ReceivedTable {
     size_t free_bytes = 0;  // at the last try
   };
 
-  bool is_wanted = false;  // by the site's config
   std::optional<Stream> stream;
   fib::Version version;
   uint32_t groups = 0;         // the highest id that is defined

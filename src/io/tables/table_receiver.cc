@@ -186,7 +186,7 @@ void TableReceiver::refuse(Customer& customer, const Error& cause) {
 }
 
 size_t TableReceiver::room_for(const Customer& customer) const {
-  return fib_.capacity_bytes() - fib_.used_bytes() + customer.vrf->bytes();
+  return fib_.capacity_bytes() - fib_.used_bytes() + fib_.overflow().unused() + customer.vrf->bytes();
 }
 
 void TableReceiver::on_chunk(Time now, Customer& customer, fib::Chunk chunk) {
@@ -303,8 +303,8 @@ void TableReceiver::send(const Customer& customer, decltype(fib::Message::body) 
   send_table_message(fabric_, stream.owner, customer.id, stream.epoch, {stream.number, std::move(body)});
 }
 
-// An owner that publishes sends no segment before its offer has been answered. This one has a config by which
-// hosts forward.
+// An owner that publishes sends no segment before its offer has been answered. One of release 0.2.1 does not
+// publish under `forwarding: host`.
 bool TableReceiver::on_segment(Customer& customer, Epoch epoch) {
   const std::optional<Stream>& stream = customer.table.stream;
   const bool is_unpublished = stream && stream->epoch < epoch && epoch == customer.gate.epoch();
@@ -327,6 +327,11 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
       (table.is_complete() && !customer.vrf->has_table()))
     drop_table(customer);
   remove_forbidden_routes(customer);
+  if (may_move_table(customer)) {
+    spdlog::info("event=table_reloaded customer={} bytes={}", raw(customer.id), customer.vrf->bytes());
+    customer.vrf->clear_for_other_place();
+    drop_table(customer);
+  }
   if (customer.vrf && !table.progress_at) table.progress_at = now;
 
   // A gate that stays the gate has had every change before the peers, through any change of hosts.
@@ -350,6 +355,15 @@ Time TableReceiver::follow_gate(Time now, Customer& customer) {
   return std::min(call_at, now + ownership::kRepeatSlowly);
 }
 
+// A table changes its place by being sent again, which takes an owner that is there and has all of it.
+bool TableReceiver::may_move_table(const Customer& customer) const {
+  const ReceivedTable& table = customer.table;
+  return customer.vrf && customer.vrf->is_misplaced() && table.is_complete() && !table.is_overlaid &&
+         table.stream && table.stream->state == Stream::State::open && !customer.gate.is_recovering() &&
+         !customer.gate.is_awaiting_term() &&
+         fabric_.liveness(table.stream->owner.incarnation) == ownership::Liveness::up;
+}
+
 // An owner that does not reach this node must not hold up the move for ever.
 Time TableReceiver::awaited_until(Time now, const Customer& customer) {
   const bool is_loading = state_of(customer) == proto::GateReport::TABLE_LOADING;
@@ -364,9 +378,10 @@ void TableReceiver::forget(Customer& customer) {
 }
 
 proto::GateReport::Table TableReceiver::state_of(const Customer& customer) {
-  if (!customer.table.is_wanted) return proto::GateReport::TABLE_NONE;
+  if (customer.state == Customer::State::dropped) return proto::GateReport::TABLE_NONE;
   if (!customer.vrf || customer.table.overflow) return proto::GateReport::TABLE_NO_ROOM;
-  if (customer.vrf->is_usable() && customer.vrf->has_table()) return proto::GateReport::TABLE_IN_USE;
+  if (customer.vrf->is_usable() && customer.vrf->has_table() && !customer.is_left_to_owner)
+    return proto::GateReport::TABLE_IN_USE;
   return customer.table.is_complete() ? proto::GateReport::TABLE_LOADED : proto::GateReport::TABLE_LOADING;
 }
 

@@ -30,6 +30,9 @@ class TableReceiver {
   // After the customer's GateFsm has been polled, or its config has changed. Returns when to call it again.
   Time follow_gate(Time now, Customer& customer);
 
+  // Whether follow_gate() would move the table into or out of the kernel; see fib::Vrf::is_misplaced().
+  [[nodiscard]] bool may_move_table(const Customer& customer) const;
+
   // Until when a planned move to this node should wait for the table.
   [[nodiscard]] static Time awaited_until(Time now, const Customer& customer);
 

@@ -1,5 +1,5 @@
 // A customer loses its owner and its shadow together, and its routers are slow to come back. Its last routes
-// are in a reserve if hosts forward, and otherwise at its gate.
+// are at its gate, whoever forwards.
 
 #include "../known_bug.h"
 #include "fib/stream.h"
@@ -92,8 +92,7 @@ TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyFallSilent) {
   EXPECT_TRUE(forwards_after_losing_both_hosts(6s));
 }
 
-TEST_F(LostHosts, ThatFallSilentLeaveNoGapBeforeTheirReserve) {
-  const KnownBug bug("G310", "forwards_after_losing_both_hosts");
+TEST_F(LostHosts, ThatFallSilentLeaveNoGap) {
   lose_power = true;
   EXPECT_TRUE(forwards_after_losing_both_hosts(500ms));
 }
@@ -128,30 +127,9 @@ TEST_F(LostHosts, LeaveTheLastRoutesForwardingThoughTheyTakeTheLeaderWithThem) {
   EXPECT_TRUE(forwards_after_losing_both_hosts(10s));
 }
 
-TEST_F(LostHosts, LeaveNoRoutesThatWereStaleLongBefore) {
-  cut(holder_of("owner"), other_hosts());
-  timeline.run_for(30s);
-  EXPECT_FALSE(forwards_after_losing_both_hosts());
-}
-
-TEST_F(LostHosts, LeaveNoRoutesThatWereStaleSecondsBefore) {
-  cut(holder_of("owner"), other_hosts());
-  timeline.run_for(4s);
-  EXPECT_FALSE(forwards_after_losing_both_hosts());
-}
-
-TEST_F(LostHosts, LeaveNoRoutesOfOlderConfig) {
-  cut(holder_of("owner"), other_hosts());
-  Json config = lab_config();
-  config["static_routes"].push_back({{"prefix", "10.250.0.0/24"}});
-  apply(config);
-  timeline.run_for(500ms);
-  EXPECT_FALSE(forwards_after_losing_both_hosts());
-}
-
-TEST_F(LostHosts, AndTheirReserveLeaveNothingToForwardBy) {
+TEST_F(LostHosts, AndAllOthersLeaveTheLastRoutesForwarding) {
   restarted_with_them = other_hosts();
-  EXPECT_FALSE(forwards_after_losing_both_hosts());
+  EXPECT_TRUE(forwards_after_losing_both_hosts());
 }
 
 class LostHostsOfAGatesTable : public LostHosts {
