@@ -101,6 +101,8 @@ paths:
         - &comment {name: comment, in: query, schema: &text {type: string}}
         - &request_id {name: request_id, in: query, schema: *text, description: A repeat gets the first answer and another change gets 400}
         - &confirm_within {name: confirm_within_s, in: query, schema: {type: integer, minimum: 1, maximum: 86400}}
+        - &keep_tokens {name: keep_tokens, in: query, schema: *flag, description: Even those of a customer that is left with none of its circuits}
+        - &compared {name: compared, in: query, schema: *flag, description: No other site has any public prefix that this gives out}
         - {name: force, in: query, schema: *flag, description: Ignore `based_on`}
         - {name: prune, in: query, schema: *flag, description: Also delete the customers that the document lacks}
       requestBody:
@@ -161,10 +163,24 @@ paths:
       description: >
         With `based_on`, 409 unless that is the latest revision.
       x-role: admin
-      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, *keep_tokens, *compared]
       requestBody:
         required: true
         content: {application/json: {schema: {type: object, required: [to], properties: {to: *count, based_on: *count}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
+        default: *error
+  /v1/tenants/{tenant}/rename:
+    parameters: [{name: tenant, in: path, required: true, schema: *text}]
+    post:
+      summary: Gives a tenant another name, in its customers and their partners, which all stay the same customers
+      description: >
+        404 if no customer has or names that tenant.
+      x-role: provisioner
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [to], properties: {to: *text}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Revision"}}}}
         default: *error
@@ -193,7 +209,7 @@ paths:
       description: >
         409 if the site has customers, unless `replace` is true.
       x-role: admin
-      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, {name: replace, in: query, schema: *flag}]
+      parameters: [*ticket, *dry_run, *diff, *comment, *request_id, *confirm_within, *keep_tokens, *compared, {name: replace, in: query, schema: *flag}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DocumentConfig"}}}
@@ -672,10 +688,12 @@ components:
           type: object
           required: [code, message]
           properties:
-            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, overtaken, ticket_required, rate_limited, refused, outcome_unknown]}
+            code: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, uncompared, overtaken, ticket_required, rate_limited, refused, outcome_unknown]}
             message: *text
             path: *text
             line: *count
+            customers: {type: array, description: "With `uncompared`, what is to be compared", items: {type: object, properties: {name: *text, tenant: *text, public_prefixes: {type: array, items: *text}}}}
+            joined_borders: {type: array, description: "With `uncompared`, the other sites' borders that this site peers with", items: *text}
     Deleted: {type: object, required: [deleted], properties: {deleted: *flag, in_node_file: *flag}}
 
     Revision:
@@ -683,7 +701,7 @@ components:
       required: [revision, site, created, changed, deleted, unchanged]
       properties:
         revision: *count
-        action: {enum: [apply, delete, rollback, restore, disable, enable]}
+        action: {enum: [apply, delete, rollback, restore, rename-tenant, disable, enable]}
         author: *text
         time: *text
         comment: *text
@@ -692,6 +710,7 @@ components:
         created: &customers {oneOf: [*names, *count], description: "Names, but in a list of revisions only how many"}
         changed: *customers
         deleted: *customers
+        lost_tokens: {type: array, items: *text, description: The customers whose tokens it has revoked}
         unchanged: *count
         confirmation: {enum: [awaited, confirmed, rolled_back]}
         confirm_within_s: {type: number}

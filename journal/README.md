@@ -69,6 +69,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
+| [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. In both, the right answer is not in Perch's input. |
 
 ## Packets and the machine
 
@@ -116,8 +117,10 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [placement-groups](placement-groups.md) | A large site is dealt into groups of about 16 nodes that span its racks, and a customer's members are kept in one while that costs little. It cuts a node's peers from 46 to 14, and narrows the spread of a failover. |
 | [placement](placement.md) | Greedy, the largest first, by a cost with no weights to tune. |
 | [planning-for-the-failure](planning-for-the-failure.md) | Each shadow and standby is charged with what it would take on, by rack. Placement keeps that even and within `capacity_pps`, and a drain says what would be short. |
+| [public-prefixes-need-a-yes](public-prefixes-need-a-yes.md) | A site with a backbone gives out a public prefix only on its client's word that it has asked the other sites. Claims remain, as a veto. |
 | [site-cells](site-cells.md) | Each site has its own leader and etcd, and needs no other. |
 | [tagged-records](tagged-records.md) | etcd's records are written in the wire format of protocol buffers, with tags taken from the order of a structure's fields, so that the next release and the last can read them. A checksum follows each. |
+| [tenant-is-identity](tenant-is-identity.md) | Another tenant makes a new customer, by whatever kind of edit. Only `perch rename-tenant` changes it in place, and the history remembers that it did. |
 
 ## Operating
 
@@ -263,18 +266,23 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN36 | [A customer with over eight partners gives its routes to a stranger that names it](bug-ninth-partner-admits-strangers.md) | fixed |
 | KN37 | [The API gives a stranger another site's public prefix, and with it that customer's packets](bug-api-gives-away-another-sites-prefix.md) | fixed |
 | KN37b | [The API can give a stranger another site's public prefix while nobody announces it](bug-silent-holder-loses-its-prefix.md) | fixed |
-| KN43 | [A partner of a shared service can announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | limit |
+| KN37c | [In a site that sells no Internet access, the API gives a VPN another site's Internet target](bug-vpn-takes-another-sites-internet-target.md) | open |
+| KN43 | [A partner of a shared service could announce another partner's prefix](bug-partner-announces-anothers-prefix.md) | fixed |
+| KN43b | [Partners that reach a shared service by one route target can announce each other's prefixes](bug-partners-on-one-target.md) | open |
+| KN111 | [After a recovery, a customer takes back a route target that another tenant now has on other vendors' PEs](bug-restored-target-meets-other-pes.md) | open |
 | LC1, LC2, LC3, VF1, VF5, VG1, VG2, VG3 | [An apply that gave a customer to another tenant let each tenant get the other's packets and routes](bug-customer-passes-to-another-tenant.md) | fixed |
 | M5 | [Customers of two sites can be given one hand-written RD or route target](bug-numbers-collide-between-sites.md) | fixed |
 | N15 | [`perch delete node` took a refused connection for proof, and one VNI served two customers](bug-delete-node-without-proof.md) | fixed |
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](bug-restored-customer-leaves-no-hold.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
+| SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
+| SX10 | [Undoing a sale sent the seller's router the buyer's routes](bug-undone-sale-leaks.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
 | V23 | [Two strangers that shared a service reached each other through its sandbox, and one could take the other's packets](bug-strangers-meet-in-a-shared-service.md) | fixed |
 | VA4 | [The apply that brings a site's first `internet_targets` can give a stranger another site's public prefix](bug-first-internet-apply-is-unchecked.md) | fixed |
-| VF2, VG4 | [A customer that passes to another tenant in several applies can still leak packets and routes](bug-sale-with-the-tenant-last.md) | open |
+| VF2, VG4 | [A customer that passes to another tenant in several applies leaked packets and routes](bug-sale-with-the-tenant-last.md) | fixed |
 | XA3 | [One `perch apply` of two sites' files passed a public prefix to a stranger at once](bug-prefix-passes-between-sites-at-once.md) | fixed |
 | Z43 | [A held-back customer that was deleted and brought back started on a stranger's route target](bug-held-back-customer-returns-at-once.md) | fixed |
 | Z44 | [One `perch apply` of two files handed a pool to another site on trial](bug-pool-handed-over-on-trial.md) | fixed |
@@ -335,6 +343,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ST8 | [A site that awaited its restore passed for one without customers](bug-lost-config-passes-for-empty.md) | fixed |
 | TL1 | [One flipped bit on one disk of three ended a running customer](bug-leader-on-a-damaged-disk.md) | fixed |
 | U25 | [Under the package's systemd unit, a controller was killed as it won an election](bug-unit-kills-the-leader.md) | fixed |
+| UX2 | [A bare `perch rollback` undid another token's change](bug-rollback-undoes-anothers-change.md) | fixed |
 | XA4 | [A leader of the last release let a late apply undo a newer leader's prune](bug-receipts-under-the-last-release.md) | fixed |
 | XA5 | [Under a new leader, a site that awaited its restore passed for empty again](bug-lost-config-under-a-new-leader.md) | fixed |
 | XB4 | [One flipped bit on one disk spread to every controller that rejoined](bug-damage-spreads-to-new-disks.md) | fixed |
@@ -374,7 +383,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | GD12 | [A provisioner could test guesses of the site's passwords unseen](bug-provisioner-guesses-passwords.md) | fixed |
 | GD18 | [One token can take all the room for scrapes, or for uploads, and other tokens then get 503](bug-one-token-takes-all-scrapes.md) | fixed |
 | KN41 | [A revoked first token works again if all controllers are installed anew and all other nodes restart](bug-first-token-on-new-machines.md) | fixed |
-| LC5 | [A customer's token still reads it after it has passed to another tenant](bug-former-tenants-token.md) | open |
+| LC5 | [A customer's token still read it after it had passed to another tenant](bug-former-tenants-token.md) | fixed |
 | S13, X5 | [One report with a host's key used up the customer ids or the eras, or freed a VNI](bug-forged-numbers.md) | fixed |
 | TL3 | [A workstation's loss of power took back a key or a revocation](bug-power-loss-takes-back-a-key.md) | fixed |
 | TL6 | [A revoked controller's key still opened etcd, if its list was not the longest](bug-etcd-misses-a-revocation.md) | fixed |
@@ -638,6 +647,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN101 | [Broadcast ARP in a neighbour's name could use up a low `control_pps`](bug-broadcasts-use-up-a-low-limit.md) | fixed |
 | KN120, KN10 | [When 80 customers lose both hosts on a busy machine, live routes are withdrawn from the backbone](bug-crash-80-withdraws-live-routes.md) | open |
 | KN123 | [While machines fail, customers' routers get updates that no change explains](bug-machines-fail-sends-unexplained-updates.md) | open |
+| KN140 | [By default, a site with gateways drops customers' own MPLS in UDP](bug-customers-own-tunnels-are-dropped.md) | open |
 | LD1 | [Live routes are withdrawn from the backbone while seven eighths of the recovery budget lie unused, if other customers have a router switched off](bug-budget-goes-to-idle-hosts.md) | fixed |
 | LD2, LD3 | [Beside a large backbone, a border's copy or a reflector's restart stalled and crashed hosts](bug-border-works-in-one-step.md) | fixed |
 | LD4 | [One VPN with many members fills both borders, and another VPN loses a route that it had](bug-one-vpn-fills-the-borders.md) | fixed |
@@ -888,6 +898,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
 | ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
 | ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | fixed |
+| SX12 | [Just after a restore, running customers were listed as `unplaced` at epoch 0](bug-restored-customers-are-unplaced.md) | fixed |
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
@@ -1043,7 +1054,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G604 | [After an old disk has outvoted a write, the controller that holds it can go on voting with other data](bug-forked-history-looks-the-same.md) | fixed |
 | GD17 | [Applies that changed nothing made `perch confirm` fail](bug-empty-applies-overtake.md) | fixed |
 | KN6 | [A restore makes an unconfirmed change final, and puts drained nodes back to work](bug-restore-forgets-trials-and-drains.md) | fixed |
-| LC4 | [Just after a recovery, the rollback of a deletion can leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | open |
+| LC4 | [Just after a recovery, the rollback of a deletion could leave the customer down for 120 s](bug-rollback-waits-after-a-recovery.md) | fixed |
 | N19, M17 | [A new era waited for ever for an I/O node that had come back at another address](bug-era-waits-for-ever.md) | fixed |
 | OS8 | [After the upgrade, a disk from before a sole survivor put a good disk out](bug-lineage-dropped.md) | fixed |
 | S11 | [After a restore, nodes that had died with the controllers could not be fenced](bug-fence-without-a-record.md) | fixed |

@@ -24,6 +24,8 @@ A deleted customer's label and held targets went to any customer of its name.
 **Fix.** A change of tenant is refused if a circuit comes into service and another, or a target, goes, and `restore --replace` makes the customer anew. The latest revision is undone in place. While it holds a target that it gave up under another tenant, it gets no new circuit.
 A namesake of another tenant has a deleted customer's label or held targets only by a restore or a rollback.
 
+All of that has since given way to [one rule](tenant-is-identity.md).
+
 **Test.** `SoldCustomer` in `tests/controller/tenants_test.cc`.
 
 **Cost.** A rollback over both a renamed tenant and a replaced circuit is refused too. Such a change takes a deletion first, or two applies 120 s apart. Perch cannot see a circuit that keeps its VNI and is wired to another party.

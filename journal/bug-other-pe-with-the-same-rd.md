@@ -8,6 +8,8 @@ Bug KN22. Open. Effect: routing.
 
 **Cause.** The sandbox [takes another RD](colliding-rds.md) only if it is sent the stranger's route. FRR and GoBGP send it by a community that only Perch adds. Behind borders, see [BD16](bug-shared-rd-behind-borders.md).
 
+**Considered, not tried.** Refusing a hand-written RD unless it is marked as unique, which only moves the duty. Always advertising under `ADDRESS:0`, which would fix it and break every numbering plan. So it is no limit.
+
 **Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
 
 **Test.** `tests/interop/test_other_pe_with_the_same_rd.py`. No fix has been tried.

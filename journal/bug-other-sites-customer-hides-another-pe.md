@@ -8,6 +8,8 @@ Bug ZA3. Open. Effect: routing.
 
 **Cause.** A border shows a hidden route only to its own client. So a sandbox in another site never sees the stranger, and keeps the RD.
 
+**Considered, not tried.** Refusing a hand-written RD unless it is marked as unique, which only moves the duty. Always advertising under `ADDRESS:0`, which would fix it and break every numbering plan. So it is no limit.
+
 **Until it is fixed.** Let Perch hand out RDs, or keep hand-written ones unique in the whole backbone.
 
 **Test.** `tests/interop/test_other_sites_customer_hides_another_pe.py`. No fix has been tried.

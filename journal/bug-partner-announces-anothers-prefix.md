@@ -1,16 +1,14 @@
-# A partner of a shared service can announce another partner's prefix
+# A partner of a shared service could announce another partner's prefix
 
-Bug KN43. Limit. Effect: isolation.
+Bug KN43. Fixed. Effect: isolation.
 
 **Found by** a reading of the project's own records, KN43.
 
 **How it showed.** A service imported the routes of acme and of a bank, with no policy. The bank announced a part of acme's prefix, and the service's packets for that part went to the bank.
 
-**Why it cannot be fixed.** Partners choose their own addresses. Take two histories. In one, the bank announces a part of what is acme's. In the other, the part is the bank's, and acme announces an aggregate around it, or has handed it over.
-The config and the routes are the same in both, in the same order, so any design treats them alike, and is wrong in one. Only the operator can add what tells them apart, and `vpn.import_policy` is where.
-To import nothing without such a policy would cut off every stored extranet.
+**Cause.** Partners choose their own addresses, so only the operator can say whose a prefix is, and nothing made it say so. This was first listed as a limit. But that Perch cannot guess the owner does not keep it from asking.
 
-The packets are the service's own, and go to a tenant that it has named. [Acme's never reach the bank](bug-strangers-meet-in-a-shared-service.md). That a former partner can send for 120 s more is
-[what is promised](../docs/backbone.md#who-may-send-into-a-vpn) of every PE.
+**Fix.** A customer that imports targets with different partners is refused unless its `vpn.import_policy` accepts no address by two of them. One that is stored or in a backup stays as it is, and so stays open until it is given such a policy: to import nothing would cut it off.
+Partners that come by one target [remain](bug-partners-on-one-target.md).
 
-**Test.** `TakeNotTheServicesPacketsForEachOtherIfItsPolicySaysWhoseThePrefixIs` in `tests/forwarding/strangers_test.cc`.
+**Test.** `tests/controller/shared_service_test.cc`; `TakeNotTheServicesPacketsForEachOtherIfItsPolicySaysWhoseThePrefixIs` in `tests/forwarding/strangers_test.cc`.

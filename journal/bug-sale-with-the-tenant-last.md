@@ -1,6 +1,6 @@
-# A customer that passes to another tenant in several applies can still leak packets and routes
+# A customer that passes to another tenant in several applies leaked packets and routes
 
-Bug VF2, VG4. Open. Effect: isolation.
+Bug VF2, VG4. Fixed. Effect: isolation.
 
 **Found by** an independent test of [the fix for LC1](bug-customer-passes-to-another-tenant.md), VF2 and VG4. It is what is left of that bug.
 
@@ -10,8 +10,6 @@ By reading, a circuit that was prepared with `shutdown` and is enabled just afte
 
 **Cause.** The first apply says that the new circuit is the former tenant's. The customer keeps its label, and that tenant's PEs stay known to it for 120 s. A removed router's routes leave only with a walk of the table.
 
-**Considered, not tried.** Refusing the second apply, which comes after the packets have begun. Refusing the first, which is also how a tenant moves an office between its own VPNs.
+**Fix.** [Another tenant makes a new customer](tenant-is-identity.md), with its own sandbox and label. Until the apply that names the buyer, the new circuit is the former tenant's by the operator's own word.
 
-**Until it is fixed.** Delete a customer before you give its name to another party.
-
-**Test.** `SoldCustomer.CannotTakeItsTenantLast`, which shows only that both applies are accepted. VG4 has no test of its own.
+**Test.** `SoldCustomer.IsANewCustomerAlsoIfItTakesItsTenantLast`.

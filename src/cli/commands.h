@@ -39,6 +39,7 @@ struct Arguments {
   bool earlier = false;
   bool unchecked = false;
   bool share_targets = false;
+  bool keep_tokens = false;
   std::optional<uint64_t> revision;
   std::string comment;
   PatchArguments patch;
@@ -57,6 +58,7 @@ struct Arguments {
   bool despite_lost_withdrawals = false;
   std::string reflector;
   std::string name;
+  std::string new_name;
   std::string role;
   std::string command;
   std::map<security::NodeRole, std::vector<std::string>> new_nodes;
@@ -78,6 +80,7 @@ void apply(const Arguments& arguments);
 void diff(const Arguments& arguments);
 void history(const Arguments& arguments);
 void rollback(const Arguments& arguments);
+void rename_tenant(const Arguments& arguments);
 void confirm(const Arguments& arguments);
 void backup(const Arguments& arguments);
 void restore(const Arguments& arguments);

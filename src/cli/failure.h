@@ -17,8 +17,9 @@ enum class Cause : uint8_t {
 struct Failure {
   Cause cause = Cause::failed;
   std::string message;
-  std::string path;  // of the config key at fault, if there is one
-  std::string code;  // the API's, if it gave one
+  std::string path;     // of the config key at fault, if there is one
+  std::string code;     // the API's, if it gave one
+  std::string details;  // and its whole error, as JSON
 };
 
 template <class... Args>

@@ -97,9 +97,19 @@ class Syntax : public CommandLine {
         .add_option("revision", arguments_.revision, "By default the latest such");
     add("history", history, "The latest revisions of the config, or what one of them changed", "history 12")
         .add_option("revision", arguments_.revision);
-    with_edit_options(
-        add("rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"))
-        .add_option("revision", arguments_.revision, "By default the one before the latest");
+    auto& undoing = with_edit_options(
+        add("rollback", rollback, "Make the config what it was, as a new revision", "rollback 11 --check"));
+    undoing.add_option("revision", arguments_.revision,
+                       "By default the one before the latest, if that is yours");
+    undoing.add_flag("--unchecked", arguments_.unchecked,
+                     "Do not compare its public prefixes with the other sites'");
+    auto& renaming = with_edit_options(
+        add("rename-tenant", rename_tenant,
+            "Give a tenant another name, or merge it into another; its customers stay the same",
+            "rename-tenant acme acme-group --wait"));
+    renaming.add_option("tenant", arguments_.name, "For a customer that names none, its own name")
+        ->required();
+    renaming.add_option("to", arguments_.new_name)->required();
     add("backup", backup, "Save the site's config, secrets included, in a new file that only you can read",
         "backup ams.backup")
         .add_option("file", arguments_.file)
@@ -111,6 +121,12 @@ class Syntax : public CommandLine {
     // backup is to be the whole truth. Nothing was measured; see journal/bug-restore-with-replace.md.
     restoring.add_flag("--replace", arguments_.replace,
                        "Even if it has customers; those not in the backup are deleted");
+    // Spares a customer that moves house new tokens. Off, as the new circuits may be another party's. Give it
+    // if they are not. Nothing was measured; see journal/tenant-is-identity.md.
+    for (CLI::App* command : {&applying, &undoing, &restoring}) {
+      command->add_flag("--keep-tokens", arguments_.keep_tokens,
+                        "Even those of a customer that is left with none of its circuits");
+    }
   }
 
   void add_config() {

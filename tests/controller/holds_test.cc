@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "config/schema.h"
 #include "test_site.h"
 
@@ -110,8 +111,9 @@ TEST_F(Holds, ARestoreThatPassesAPublicPrefixOnMakesTheHeirWait) {
 
 TEST_F(Holds, ARollbackOfItsTenantDoesNotMakeACustomerTheHeirOfItsOwnPrefix) {
   const Json revision = accept(apply({online("bank")}));
-  accept(apply({of_tenant("group", online("bank")), of_tenant("group", online("branch"))}));
   const Json id = customer("bank")["id"];
+  accept(call("POST", "/v1/tenants/bank/rename", {{"to", "group"}}));
+  accept(apply({of_tenant("group", online("branch"))}));
   accept(call("POST", "/v1/rollback", {{"to", revision}}));
   EXPECT_EQ(customer("bank")["id"], id);
 }
@@ -132,6 +134,24 @@ TEST_F(Holds, AreMadeForARestoredCustomerThatHasYetToBePlacedAgain) {
   run_for(8s);
   accept(call("DELETE", "/v1/customers/bank"));
   expect_held(apply({in_vpn("florist", "1:7")}), "customer bank");
+}
+
+TEST_F(Holds, AnExternalVpnDoesNotComeBackToATargetThatLostWritesGaveAway) {
+  const KnownBug bug("KN111", "it meets the florist's offices on other PEs");
+  const auto external = [](const std::string& name) {
+    Json config = in_vpn(name, "1:7");
+    config["vpn"]["external"] = true;
+    return config;
+  };
+  accept(apply({external("bank")}));
+  const Json backup = get("/v1/backup");
+  accept(call("DELETE", "/v1/customers/bank"));
+  run_for(125s);
+  accept(apply({external("florist")}));
+  set_etcd_back_to({});
+  accept(call("POST", "/v1/restore", backup));
+  run_for(10s);
+  EXPECT_EQ(customer("bank")["owner"], nullptr) << "it meets the florist's offices on other PEs";
 }
 
 TEST_F(Holds, ABackupKeepsThem) {

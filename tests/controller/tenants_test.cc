@@ -2,14 +2,15 @@
 
 #include <gmock/gmock.h>
 
-#include "../known_bug.h"
 #include "controller/store/records.h"
 #include "edited_state.h"
+#include "security/token.h"
 #include "test_site.h"
 
 namespace perch::controller::test {
 namespace {
 
+using namespace std::string_literals;
 using testing::HasSubstr;
 
 Json member(const std::string& name, const Names& targets = {"64500:7"}) {
@@ -58,90 +59,237 @@ Json slot(const std::string& tenant, const std::string& target, int vni) {
   return customer;
 }
 
-class SoldCustomer : public testing::Test, public TestSite {
- protected:
-  SoldCustomer() {
-    first_revision = apply({slot("bank", "64500:7", 5001)}).body.at("revision");
-    EXPECT_TRUE(settles());
-  }
-
-  Json first_revision;
-};
-
-TEST_F(SoldCustomer, MustBeDeletedFirst) {
-  EXPECT_THAT(apply({slot("zenith", "64500:8", 5002)}).message(), HasSubstr("delete the customer first"));
-  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
-  EXPECT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
-}
-
 Json with_second_circuit(Json customer, bool shutdown = false) {
   Json& circuit = customer["circuits"].emplace_back(customer["circuits"][0]);
   circuit.update({{"name", "second"}, {"vni", 5009}, {"addresses", {"10.0.9.1/24"}}, {"shutdown", shutdown}});
   return customer;
 }
 
-TEST_F(SoldCustomer, MustBeDeletedAlsoIfItKeepsItsTargetOrItsCircuitIsPrepared) {
-  EXPECT_THAT(apply({slot("zenith", "64500:7", 5002)}).message(), HasSubstr("delete the customer first"));
-  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001), /*shutdown=*/true)}).status, 200);
-  EXPECT_THAT(apply({with_second_circuit(slot("zenith", "64500:8", 5001))}).message(),
-              HasSubstr("delete the customer first"));
+class SoldCustomer : public testing::Test, public TestSite {
+ protected:
+  SoldCustomer() : TestSite({.admin_token = "the admin's"}) {
+    first_revision = apply({slot("bank", "64500:7", 5001)}).body.at("revision");
+    EXPECT_TRUE(settles());
+    give_token("seller");
+    seller = who();
+  }
+
+  void give_token(const std::string& name) {
+    const Json request{
+        {"name", name}, {"role", "customer"}, {"customer", "slot"}, {"sha256", security::hash_token(name)}};
+    ASSERT_EQ(call("POST", "/v1/tokens", request).status, 200);
+  }
+
+  bool reads(const std::string& holder) {
+    const std::string own = std::exchange(token, holder);
+    const bool is_allowed = call("GET", "/v1/customers/slot").status == 200;
+    token = own;
+    return is_allowed;
+  }
+
+  Json identity() { return get("/v1/customers/slot")["config"]["identity"]; }
+  Json who() { return {{"id", customer("slot")["id"]}, {"label", identity()["label"]}}; }
+
+  void expect_other_than(const Json& former, const std::string& its_token) {
+    EXPECT_NE(who()["id"], former["id"]);
+    EXPECT_NE(who()["label"], former["label"]);
+    EXPECT_FALSE(reads(its_token));
+  }
+
+  Answer rename(const std::string& from, const std::string& to) {
+    return call("POST", "/v1/tenants/" + from + "/rename", {{"to", to}});
+  }
+
+  Answer apply_with(const std::string& query, const Json& customer) {
+    return call("POST", "/v1/apply?" + query, {{"customers", {customer}}});
+  }
+
+  Json first_revision;
+  Json seller;
+};
+
+TEST_F(SoldCustomer, IsANewCustomer) {
+  ASSERT_TRUE(reads("seller"));
+  const Answer answer = apply({slot("zenith", "64500:8", 5002)});
+  ASSERT_EQ(answer.status, 200) << answer.body;
+  EXPECT_EQ(answer.body["deleted"], Json({"slot"}));
+  EXPECT_EQ(answer.body["created"], Json({"slot"}));
+  EXPECT_TRUE(settles());
+  expect_other_than(seller, "seller");
 }
 
-TEST_F(SoldCustomer, IsNotOneThatOnlyGrowsOrIsRolledBackFromThat) {
-  Json grown = with_second_circuit(slot("group", "64500:7", 5001));
-  ASSERT_EQ(apply({grown}).status, 200);
-  grown["vpn"]["import_targets"].push_back("64500:8");
-  ASSERT_EQ(apply({grown}).status, 200);
-  EXPECT_EQ(call("POST", "/v1/rollback", {{"to", first_revision}}).status, 200);
+TEST_F(SoldCustomer, IsANewCustomerAlsoIfItTakesItsTenantLast) {
+  ASSERT_EQ(apply_with("keep_tokens=true", slot("bank", "64500:8", 5002)).status, 200);
+  ASSERT_EQ(apply({slot("zenith", "64500:9", 5002)}).status, 200);
+  expect_other_than(seller, "seller");
 }
 
-TEST_F(SoldCustomer, IsNotOneThatKeepsItsCircuitOrItsTenant) {
-  EXPECT_EQ(apply({slot("zenith", "64500:7", 5001)}).status, 200);
-  EXPECT_EQ(apply({slot("zenith", "64500:8", 5003)}).status, 200);
-  EXPECT_EQ(apply({slot("zenith", "64500:8", 5004)}).status, 200);
-}
-
-TEST_F(SoldCustomer, GetsANewCircuitOnlyOnceItsFormerTenantHasNoRouteToIt) {
+TEST_F(SoldCustomer, StartsOnTheSameCircuitOnlyOnceTheSellersGateHasLetGo) {
+  cut(names("controller"), {customer("slot")["gate"].get<std::string>()});
   ASSERT_EQ(apply({slot("zenith", "64500:8", 5001)}).status, 200);
   replace_leader();
-  EXPECT_THAT(apply({slot("zenith", "64500:8", 5002)}).message(), HasSubstr("packets of tenant bank"));
-  run_for(125s);
-  ASSERT_EQ(apply({slot("zenith", "64500:8", 5002)}).status, 200);
-  EXPECT_THAT(call("POST", "/v1/rollback", {{"to", first_revision}}).message(),
-              HasSubstr("delete the customer first"));
+  run_for(10s);
+  EXPECT_EQ(customer("slot")["owner"], nullptr);
+  heal();
+  EXPECT_TRUE(settles(30s));
 }
 
-TEST_F(SoldCustomer, IsNotOneWhoseLatestChangeIsUndone) {
-  const Json revision = apply({with_second_circuit(slot("bank", "64500:7", 5001))}).body.at("revision");
-  const Json id = customer("slot")["id"];
-  ASSERT_EQ(apply({slot("group", "64500:8", 5001)}).status, 200);
-  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
-  EXPECT_EQ(customer("slot")["id"], id);
+TEST_F(SoldCustomer, TakesNeitherTheSellersTargetNorItsLabels) {
+  EXPECT_THAT(apply({slot("zenith", "64500:7", 5001)}).message(),
+              testing::AllOf(HasSubstr("is still used by customer slot"), HasSubstr("perch rename-tenant")));
+  Json buyer = slot("zenith", "64500:8", 5002);
+  const int label = seller["label"];
+  buyer["identity"] = identity();
+  for (const int taken : {label, label ^ 1}) {
+    buyer["identity"]["label"] = taken;
+    EXPECT_THAT(apply({buyer}).message(), HasSubstr("goes to no other tenant"));
+  }
+  EXPECT_EQ(who(), seller);
+  buyer["identity"].erase("label");
+  ASSERT_EQ(apply({buyer}).status, 200);
+  EXPECT_NE(who()["label"].get<int>() | 1, label | 1);
+  EXPECT_TRUE(settles());
 }
 
-TEST_F(SoldCustomer, IsNotOneWhoseCircuitIsEnabledAgainAfterAMerger) {
-  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001))}).status, 200);
-  for (const bool shutdown : {false, true, false})
-    EXPECT_EQ(apply({with_second_circuit(slot("group", "64500:8", 5001), shutdown)}).status, 200);
+TEST_F(SoldCustomer, KeepsItsCircuitFromOthersAfterARehearsal) {
+  ASSERT_EQ(apply_with("dry_run=true", slot("zenith", "64500:8", 5001)).status, 200);
+  EXPECT_THAT(apply({customer_config("other", 5001)}).message(), HasSubstr("belongs to customer slot"));
 }
 
-TEST_F(SoldCustomer, IsMadeAnewByARestoreThatBringsTheNewCircuit) {
-  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001))}).status, 200);
-  ASSERT_EQ(apply({with_second_circuit(slot("zenith", "64500:7", 5001))}).status, 200);
+class UndoneSale : public SoldCustomer, public testing::WithParamInterface<std::string> {};
+
+TEST_P(UndoneSale, IsANewCustomerToo) {
   const Json backup = get("/v1/backup");
-  ASSERT_EQ(apply({slot("bank", "64500:8", 5001)}).status, 200);
-  run_for(125s);
-  ASSERT_EQ(apply({slot("zenith", "64500:7", 5001)}).status, 200);
-  const Json id = customer("slot")["id"];
-  ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
-  EXPECT_NE(customer("slot")["id"], id);
+  const std::string query = GetParam() == "lapse" ? "confirm_within_s=20" : "comment=sold";
+  ASSERT_EQ(apply_with(query, slot("zenith", "64500:8", 5001)).status, 200);
+  ASSERT_TRUE(settles());
+  give_token("buyer");
+  const Json buyer = who();
+  if (GetParam() == "lapse") {
+    run_for(25s);
+  } else if (GetParam() == "restore") {
+    ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
+  } else {
+    if (GetParam() == "long_rollback") apply({{{"name", "other"}}});
+    ASSERT_EQ(call("POST", "/v1/rollback", {{"to", first_revision}}).status, 200);
+  }
+  EXPECT_TRUE(settles());
+  EXPECT_EQ(get("/v1/customers/slot")["config"]["tenant"], "bank");
+  expect_other_than(buyer, "buyer");
 }
 
-TEST_F(SoldCustomer, CannotTakeItsTenantLast) {
-  const KnownBug bug("VF2", "the sale is accepted");
-  const bool is_accepted = apply({slot("bank", "64500:8", 5002)}).status == 200 &&
-                           apply({slot("zenith", "64500:8", 5002)}).status == 200;
-  EXPECT_FALSE(is_accepted) << "the sale is accepted";
+INSTANTIATE_TEST_SUITE_P(By, UndoneSale, testing::Values("rollback", "long_rollback", "lapse", "restore"),
+                         [](const auto& each) { return each.param; });
+
+TEST_F(SoldCustomer, IsANewCustomerAlsoByABackupThatDiffersOnlyInItsTenant) {
+  Json backup = get("/v1/backup");
+  backup["customers"][0]["tenant"] = "zenith";
+  ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
+  expect_other_than(seller, "seller");
+  run_for(100s);
+  EXPECT_EQ(customer("slot")["owner"], nullptr) << "the seller's routes may live";
+  EXPECT_TRUE(settles(30s));
+}
+
+TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeThatABackupBrings) {
+  Json backup = get("/v1/backup");
+  backup["customers"][0].update(slot("zenith", "64500:8", 5002));
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  run_for(2s);
+  EXPECT_THAT(call("POST", "/v1/restore?replace=true", backup).body.dump(), HasSubstr("was customer slot's"));
+}
+
+TEST_F(SoldCustomer, LosesItsTokensWithItsLastCircuit) {
+  ASSERT_EQ(apply({with_second_circuit(slot("bank", "64500:7", 5001), /*shutdown=*/true)}).status, 200);
+  for (const char* verb : {"disable", "enable"})
+    ASSERT_EQ(call("POST", "/v1/customers/slot/"s + verb, {{"circuit", "office"}}).status, 200);
+  EXPECT_EQ(apply_with("dry_run=true", slot("bank", "64500:8", 5009)).body["lost_tokens"], Json({"slot"}));
+  EXPECT_TRUE(reads("seller"));
+  EXPECT_EQ(apply({slot("bank", "64500:8", 5009)}).body["lost_tokens"], Json({"slot"}));
+  replace_leader();
+  EXPECT_FALSE(reads("seller"));
+}
+
+TEST_F(SoldCustomer, LosesTheTokensOfATrialThatLapses) {
+  ASSERT_EQ(apply_with("confirm_within_s=5", slot("bank", "64500:8", 5002)).status, 200);
+  give_token("buyer");
+  ASSERT_TRUE(reads("buyer"));
+  run_for(8s);
+  EXPECT_FALSE(reads("buyer"));
+}
+
+TEST_F(SoldCustomer, IsNotOneThatMovesHouseAndSaysSo) {
+  ASSERT_EQ(apply_with("confirm_within_s=5&keep_tokens=true", slot("bank", "64500:7", 5002)).status, 200);
+  EXPECT_TRUE(reads("seller"));
+  replace_leader();
+  run_for(8s);
+  ASSERT_EQ(get("/v1/customers/slot")["config"]["circuits"][0]["vni"], 5001);
+  EXPECT_TRUE(reads("seller"));
+}
+
+using RenamedTenant = SoldCustomer;
+
+TEST_F(RenamedTenant, KeepsItsCustomersAndItsPartners) {
+  const Json branch = naming("florist", of_tenant("bank", member("branch")));
+  const Json florist = naming("bank", member("florist"));
+  ASSERT_EQ(apply({naming("florist", slot("bank", "64500:7", 5001)), branch, florist}).status, 200);
+  EXPECT_EQ(rename("bank", "group").body["changed"], Json({"branch", "florist", "slot"}));
+  EXPECT_EQ(get("/v1/customers/branch")["config"]["tenant"], "group");
+  EXPECT_EQ(get("/v1/customers/florist")["config"]["vpn"]["shared_targets"][0]["with"], Json({"group"}));
+  EXPECT_EQ(who(), seller);
+  EXPECT_TRUE(reads("seller"));
+  EXPECT_EQ(rename("bank", "group").status, 404);
+  EXPECT_EQ(rename("group", "b*").status, 400);
+}
+
+TEST_F(RenamedTenant, IsRefusedIfAPartnersWildcardWouldMissIt) {
+  ASSERT_EQ(apply({naming("florist", slot("bank", "64500:7", 5001)), naming("b*", member("florist"))}).status,
+            200);
+  const Answer answer = rename("bank", "group");
+  EXPECT_EQ(answer.status, 409);
+  EXPECT_THAT(answer.message(), HasSubstr("florist does not name group"));
+}
+
+TEST_F(RenamedTenant, StaysTheSameThroughRollbacksAndARestore) {
+  const Json backup = get("/v1/backup");
+  ASSERT_EQ(rename("bank", "group").status, 200);
+  const Json latest = rename("group", "holding").body.at("revision");
+  replace_leader();
+  for (const Json& revision : {first_revision, latest}) {
+    ASSERT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+    EXPECT_EQ(who(), seller);
+  }
+  ASSERT_EQ(call("POST", "/v1/restore?replace=true", backup).status, 200);
+  EXPECT_EQ(get("/v1/customers/slot")["config"]["tenant"], "bank");
+  EXPECT_EQ(who(), seller);
+  EXPECT_TRUE(reads("seller"));
+}
+
+TEST_F(RenamedTenant, TakesAlongWhatItHasGivenUp) {
+  ASSERT_EQ(apply({of_tenant("bank", member("shop", {"64500:9"}))}).status, 200);
+  ASSERT_TRUE(settles());
+  ASSERT_EQ(call("DELETE", "/v1/customers/shop").status, 200);
+  ASSERT_EQ(apply({slot("bank", "64500:8", 5001)}).status, 200);
+  ASSERT_EQ(rename("bank", "group").status, 200);
+  replace_leader();
+  for (const char* target : {"64500:7", "64500:9"})
+    EXPECT_EQ(apply({of_tenant("bank", member("other", {target}))}).status, 409);
+  EXPECT_EQ(apply({of_tenant("group", member("other", {"64500:7", "64500:9"}))}).status, 200);
+}
+
+TEST_F(RenamedTenant, ComesBackAtOnceFromADeletionJustAfterARecovery) {
+  ASSERT_EQ(apply({of_tenant("bank", member("shop"))}).status, 200);
+  ASSERT_TRUE(settles());
+  ASSERT_EQ(call("DELETE", "/v1/customers/shop").status, 200);
+  ASSERT_EQ(rename("bank", "group").status, 200);
+  const Json backup = get("/v1/backup");
+  set_etcd_back_to({});
+  ASSERT_EQ(call("POST", "/v1/restore", backup).status, 200);
+  run_for(6s);
+  const Json revision = get("/v1/history")["revision"];
+  ASSERT_EQ(call("DELETE", "/v1/customers/slot").status, 200);
+  ASSERT_EQ(call("POST", "/v1/rollback", {{"to", revision}}).status, 200);
+  EXPECT_TRUE(settles());
 }
 
 TEST_F(SoldCustomer, LeavesItsLabelToNoNamesakeOfAnotherTenant) {

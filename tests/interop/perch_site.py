@@ -73,7 +73,8 @@ class Site:
         return json.loads(self.perch(f"{arguments} --json"))
 
     def apply(self, document):
-        self.perch("apply --wait -f -", stdin=json.dumps(document))
+        """Its context file has no other site to compare public prefixes with."""
+        self.perch("apply --wait --unchecked -f -", stdin=json.dumps(document))
 
     def customer(self, name):
         return self.json(f"get customer {name}")

@@ -1,4 +1,5 @@
-"""A bank in ams has a public prefix. A provisioner in fra stores a stranger through the API, which asks no other site.
+"""A bank in ams has a public prefix. A provisioner in fra stores a stranger through the API, and says untruly
+that it has compared the sites.
 """
 
 from contextlib import closing
@@ -33,7 +34,7 @@ def test_a_stranger_in_another_site_draws_none_of_a_public_prefixs_packets(world
         fra = net.sites["fra"]
         portal = Api(fra, new_token(fra, "portal", "provisioner"))
         florist |= {"internet": "default", "public_prefixes": [prefix]}
-        status, answer = portal.change("POST", "/v1/apply", {"customers": [florist]})
+        status, answer = portal.change("POST", "/v1/apply?compared=true", {"customers": [florist]})
         assert status in (200, 409), answer
         if status == 200:
             eventually(lambda: prefix in upstream.prefixes())
@@ -57,7 +58,7 @@ def test_a_stranger_is_refused_a_prefix_that_its_holder_does_not_announce(world)
         fra = net.sites["fra"]
         portal = Api(fra, new_token(fra, "portal", "provisioner"))
         florist |= {"internet": "default", "public_prefixes": ["203.0.113.0/25"]}
-        status, _ = portal.change("POST", "/v1/apply", {"customers": [florist]})
+        status, _ = portal.change("POST", "/v1/apply?compared=true", {"customers": [florist]})
         assert status == 409, "the florist is given the bank's prefix"
 
 
@@ -94,7 +95,8 @@ def test_a_reflector_passes_on_a_claim_and_its_end(world, reflector):
 
         def statuses():
             wishes = [florist | {"internet": "default", "public_prefixes": [prefix]} for prefix in silent]
-            return {portal.change("POST", "/v1/apply?dry_run=true", {"customers": [each]})[0] for each in wishes}
+            path = "/v1/apply?dry_run=true&compared=true"
+            return {portal.change("POST", path, {"customers": [each]})[0] for each in wishes}
 
         eventually(lambda: statuses() == {409})
         assert not north.router.prefixes() & set(silent)

@@ -28,6 +28,7 @@ def test_a_sites_first_public_prefix_is_compared_with_other_sites(world, is_one_
             time.sleep(2)
         florist |= {"internet": "default", "public_prefixes": [PUBLIC]}
         fra = net.sites["fra"]
-        status, answer = Api(fra, new_token(fra, "operator", "admin")).change("POST", "/v1/apply", net.document("fra"))
+        admin = Api(fra, new_token(fra, "operator", "admin"))
+        status, answer = admin.change("POST", "/v1/apply?compared=true", net.document("fra"))
         assert status != 200, "the florist is given the bank's prefix"
         assert status == 409 and "another tenant" in str(answer), answer

@@ -9,7 +9,6 @@ VPN = {"import_targets": ["64500:7"], "export_targets": ["64500:7"]}
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("LC4", "is still held back")
 @pytest.mark.parametrize("recovers", [True, False], ids=["recovered", "control"])
 def test_a_customer_that_ran_comes_back_at_once(tmp_path, recovers):
     with Site(tmp_path, hosts=2, io_nodes=2) as site:
@@ -19,7 +18,7 @@ def test_a_customer_that_ran_comes_back_at_once(tmp_path, recovers):
         head, shop = (site.customer(name, vni, tenant="acme", vpn=VPN) for name, vni in [("head", 7), ("shop", 8)])
         site.apply({"site": site.config(borders=True), "customers": [head, shop]}, "--wait")
         site.perch("delete", "customer", "shop")
-        site.apply({"customers": [head | {"tenant": "acme-group"}]}, "--wait")
+        site.perch("rename-tenant", "acme", "acme-group", "--wait")
         if recovers:
             backup = site.backup()
             site.start_on_empty_disks()

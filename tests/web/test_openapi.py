@@ -26,6 +26,7 @@ REQUESTS = [
     ("POST", "/v1/customers/bakery/enable", {"circuit": "shop"}, 200),
     ("POST", "/v1/customers/branch-0/clear", {"peer": "all", "kind": "prefix_limit"}, 200),
     ("POST", "/v1/customers/bakery/pardon", None, 200),
+    ("POST", "/v1/tenants/bakery/rename?diff=true", {"to": "bakers"}, 200),
     ("DELETE", "/v1/customers/bakery", None, 200),
     ("GET", "/v1/customers/bakery", None, 404),
     ("GET", "/v1/customers?search=branch&limit=2&after=branch-0", None, 200),

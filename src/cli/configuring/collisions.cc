@@ -108,34 +108,6 @@ void find_twins(const Identities& fleet, const char* key, std::set<std::string>&
   }
 }
 
-void find_public_overlaps(const Identities& fleet, std::set<std::string>& found) {
-  struct Claim {
-    Prefix prefix;
-    std::string site;
-    std::string tenant;
-    std::string customer;
-  };
-  std::vector<Claim> claims;
-  for (const auto& [site, identities] : fleet) {
-    for (const Json& customer : customers_in(identities)) {
-      const std::string name = customer.value("name", "");
-      for (const std::string text : customer.value("public_prefixes", Json::array())) {
-        if (const auto prefix = Prefix::parse(text))
-          claims.push_back({*prefix, site, customer.value("tenant", name), fmt::format("{}/{}", site, name)});
-      }
-    }
-  }
-  // In this order a prefix is followed by all that it covers.
-  std::ranges::stable_sort(claims, {}, &Claim::prefix);
-  for (auto outer = claims.begin(); outer != claims.end(); ++outer) {
-    for (auto inner = outer + 1; inner != claims.end() && outer->prefix.contains(inner->prefix); ++inner) {
-      if (inner->tenant != outer->tenant && inner->site != outer->site)
-        found.insert(fmt::format("the public_prefixes of {} ({}) and {} ({}) overlap", outer->customer,
-                                 outer->prefix, inner->customer, inner->prefix));
-    }
-  }
-}
-
 // Only what is written out.
 Json identity_in(const config::Customer& customer) {
   const config::Identity& identity = customer.identity;
@@ -189,6 +161,34 @@ bool are_partners(const SharedTarget& shared, const std::string& one, const std:
 }
 
 }  // namespace
+
+void find_public_overlaps(const Identities& fleet, std::set<std::string>& found) {
+  struct Claim {
+    Prefix prefix;
+    std::string site;
+    std::string tenant;
+    std::string customer;
+  };
+  std::vector<Claim> claims;
+  for (const auto& [site, identities] : fleet) {
+    for (const Json& customer : customers_in(identities)) {
+      const std::string name = customer.value("name", "");
+      for (const std::string text : customer.value("public_prefixes", Json::array())) {
+        if (const auto prefix = Prefix::parse(text))
+          claims.push_back({*prefix, site, customer.value("tenant", name), fmt::format("{}/{}", site, name)});
+      }
+    }
+  }
+  // In this order a prefix is followed by all that it covers.
+  std::ranges::stable_sort(claims, {}, &Claim::prefix);
+  for (auto outer = claims.begin(); outer != claims.end(); ++outer) {
+    for (auto inner = outer + 1; inner != claims.end() && outer->prefix.contains(inner->prefix); ++inner) {
+      if (inner->tenant != outer->tenant && inner->site != outer->site)
+        found.insert(fmt::format("the public_prefixes of {} ({}) and {} ({}) overlap", outer->customer,
+                                 outer->prefix, inner->customer, inner->prefix));
+    }
+  }
+}
 
 std::set<std::string> find_collisions(const Identities& fleet) {
   std::set<std::string> found;
@@ -289,12 +289,11 @@ void overlay(Json& identities, const config::Document& document) {
     if (const auto place = places.find(customer.name); place != places.end()) {
       Json& view = customers[place->second];
       const Json stored = view;
+      const bool is_new = view.value("tenant", customer.name) != customer.tenant_or_name();
+      if (is_new) view = written;
       view.erase("public_prefixes");
       view.update(written);
-      const bool passes_on_targets =
-          view.contains("targets") && view.value("tenant", customer.name) != customer.tenant_or_name();
-      if (view != stored || passes_on_targets || view.contains("public_prefixes"))
-        overlay_sharing(view, customer);
+      if (view != stored || is_new || view.contains("public_prefixes")) overlay_sharing(view, customer);
     } else if (written.size() > 1) {
       overlay_sharing(customers.emplace_back(written), customer);
     }

@@ -14,6 +14,7 @@ using Identities = std::map<std::string, Json>;
 
 // Each as a sentence.
 std::set<std::string> find_collisions(const Identities& fleet);
+void find_public_overlaps(const Identities& fleet, std::set<std::string>& found);  // a part of those
 
 // A route target that several sites use.
 struct SharedTarget {

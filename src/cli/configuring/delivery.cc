@@ -180,4 +180,36 @@ std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vecto
   return join_extranets(*fleet, arguments.share_targets, before, after, deliveries);
 }
 
+void compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal) {
+  const std::optional<Target> fleet = whole_fleet(target);
+  Answers answers = fleet ? get_each(*fleet, "/v1/identities") : Answers{};
+  std::erase_if(answers.missing, [&](const auto& entry) { return entry.first == site; });
+  constexpr std::string_view kRefusal =
+      "its public prefixes cannot be compared with every site's, and nothing was changed; --unchecked goes "
+      "ahead";
+  if (!answers.missing.empty()) give_up(Cause::refused, "{}{}", kRefusal, answers.excuses());
+
+  Identities others(answers.given.begin(), answers.given.end());
+  others.erase(site);
+  auto unknown = refusal.at("joined_borders").get<std::set<std::string>>();
+  for (const auto& [name, identities] : others) {
+    if (!identities.contains("numbering"))
+      unknown.clear();  // it has no config yet, and they may become its own
+    for (const std::string border : identities.value("/numbering/borders"_json_pointer, Json::array()))
+      unknown.erase(border);
+  }
+  if (!unknown.empty())
+    give_up(Cause::refused, "{}\n  your fleet file lacks the site of the border {}", kRefusal,
+            *unknown.begin());
+
+  Identities all = with_held(std::move(others));
+  std::set<std::string> old;
+  find_public_overlaps(all, old);
+  all[site] = {{"customers", refusal.at("customers")}};
+  std::set<std::string> found;
+  find_public_overlaps(all, found);
+  for (const std::string& each : old) found.erase(each);
+  refuse_if_any(found, "it would collide with another site");
+}
+
 }  // namespace perch::cli

@@ -20,4 +20,7 @@ Delivery address(const Target& target, const std::string& path);
 // Returns what else must be stored for --share-targets; see extranets.h.
 std::vector<Delivery> check_against_fleet(const Arguments& arguments, std::vector<Delivery>& deliveries);
 
+// Makes the comparison for which `site` has asked in that `refusal`, or throws a Failure.
+void compare_public_prefixes(const Target& target, const std::string& site, const Json& refusal);
+
 }  // namespace perch::cli

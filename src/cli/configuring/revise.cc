@@ -39,6 +39,8 @@ void print_outcome(const Json& answer, bool dry_run) {
     for (const std::string name : answer.value(outcome, Json::array()))
       fmt::print("customer {} {}{}\n", name, would, outcome);
   }
+  for (const std::string name : answer.value("lost_tokens", Json::array()))
+    fmt::print("tokens of {} {}revoked, as it keeps none of its circuits\n", name, would);
   const size_t deleted = answer.value("deleted", Json::array()).size();
   fmt::print("{} created, {} changed, {}{} unchanged; {}\n", answer.at("created").size(),
              answer.at("changed").size(), deleted == 0 ? "" : fmt::format("{} deleted, ", deleted),
@@ -52,8 +54,17 @@ Json submit(Client& client, const Arguments& arguments, const std::string& path,
   std::random_device random;
   query["request_id"] = fmt::format("{:08x}{:08x}", random(), random());
   if (!arguments.comment.empty()) query["comment"] = arguments.comment;
+  if (arguments.keep_tokens) query["keep_tokens"] = "true";
   if (arguments.confirm_within_s != 0)
     query["confirm_within_s"] = fmt::format("{:.0f}", arguments.confirm_within_s);
+  try {
+    return client.post(path, body, arguments.dry_run, query);
+  } catch (const Failure& failure) {
+    if (failure.code != "uncompared") throw;
+    if (!arguments.unchecked)
+      compare_public_prefixes(arguments.api, client.site().name, Json::parse(failure.details));
+  }
+  query["compared"] = "true";
   return client.post(path, std::move(body), arguments.dry_run, std::move(query));
 }
 
@@ -62,7 +73,7 @@ Json submit_file(Client& client, const Arguments& arguments, const std::string& 
   try {
     return submit(client, arguments, path, file.body(), std::move(query));
   } catch (const Failure& failure) {
-    if (failure.cause != Cause::bad_input || failure.path == "comment") throw;
+    if (failure.cause != Cause::bad_input || failure.path == "comment" || failure.details.empty()) throw;
     file.refuse(config::line_of(file.text, failure.path), failure.message);
   }
 }
@@ -206,7 +217,7 @@ std::string summary_of(const Json& revision) {
 
 // Where `perch rollback` goes if it is given no number. If the latest revision is a rollback, that may be an
 // earlier try of this one, or the leader's at the end of a trial.
-uint64_t before_latest(const Json& revisions, const std::string& site_option) {
+uint64_t before_latest(const Json& revisions, const std::string& caller, const std::string& site_option) {
   const Json& latest = revisions.back();
   const uint64_t before = latest.at("revision").get<uint64_t>() - 1;
   if (latest.at("action") == "rollback" && latest.value("confirmation", "") != "awaited") {
@@ -215,6 +226,13 @@ uint64_t before_latest(const Json& revisions, const std::string& site_option) {
         "the latest revision, {} by {}, is already a rollback ({}); to bring back what it undid, run: perch "
         "{}rollback {}",
         before + 1, text_at(latest, "author"), text_at(latest, "comment"), site_option, before);
+  }
+  if (latest.at("author") != caller) {
+    give_up(Cause::failed,
+            "the latest revision, {0}, is by {1} ({2}), and nothing was changed; see `perch {3}history {0}`, "
+            "and to "
+            "undo it all the same, run: perch {3}rollback {4}",
+            before + 1, text_at(latest, "author"), summary_of(latest), site_option, before);
   }
   return before;
 }
@@ -263,13 +281,27 @@ void rollback(const Arguments& arguments) {
   Client client(arguments.api);
   const Json history = client.get("/v1/history");
   if (history.at("revisions").empty()) give_up(Cause::failed, "nothing has been stored yet");
-  const uint64_t to = arguments.revision ? *arguments.revision
-                                         : before_latest(history.at("revisions"), site_option(arguments.api));
+  const uint64_t to = arguments.revision
+                          ? *arguments.revision
+                          : before_latest(history.at("revisions"), text_at(client.get("/v1/whoami"), "name"),
+                                          site_option(arguments.api));
   Arguments noted = arguments;
   if (noted.comment.empty()) noted.comment = fmt::format("to revision {}", to);
   const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
   const Json request{{"to", to}, {"based_on", history.at("revision")}};
   report(client, arguments, submit(client, noted, "/v1/rollback", request.dump(), query), nullptr);
+}
+
+void rename_tenant(const Arguments& arguments) {
+  if (!security::is_name(arguments.name)) give_up(Cause::bad_input, "a tenant is {}", security::kNameRule);
+  Client client(arguments.api);
+  Arguments noted = arguments;
+  if (noted.comment.empty()) noted.comment = fmt::format("{} to {}", arguments.name, arguments.new_name);
+  const Query query = arguments.dry_run ? Query{{"diff", "true"}} : Query{};
+  const std::string path = fmt::format("/v1/tenants/{}/rename", arguments.name);
+  const config::Document nothing_else;
+  report(client, arguments, submit(client, noted, path, Json{{"to", arguments.new_name}}.dump(), query),
+         &nothing_else);
 }
 
 void confirm(const Arguments& arguments) {

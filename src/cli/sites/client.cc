@@ -269,7 +269,7 @@ Client::Attempt Client::try_once(const Request& request) const {
                       : status == 503                ? Cause::refused
                                                      : Cause::outcome_unknown;
   return {.failure = {cause, error.value("message", fmt::format("unexpected answer, HTTP {}", status)),
-                      error.value("path", ""), error.value("code", "")}};
+                      error.value("path", ""), error.value("code", ""), error.dump()}};
 }
 
 }  // namespace perch::cli

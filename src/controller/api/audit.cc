@@ -92,6 +92,7 @@ std::string summary_of(const RevisionRecord& revision) {
       summary +=
           fmt::format(" {}={}", verb, fmt::join(names.first(std::min(names.size(), kMaxTextBytes)), ","));
   };
+  add("lost_tokens", revision.lost_tokens);
   add("deleted", revision.deleted);
   add("created", revision.created);
   add("changed", revision.changed);

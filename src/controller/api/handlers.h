@@ -36,6 +36,7 @@ Answer delete_customer(const Call& call);
 Answer list_revisions(const Call& call);
 Answer get_revision(const Call& call);
 Answer rollback(const Call& call);
+Answer rename_tenant(const Call& call);
 Answer confirm(const Call& call);
 Answer get_backup(const Call& call);
 Answer restore(const Call& call);

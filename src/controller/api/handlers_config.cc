@@ -7,7 +7,9 @@
 #include "controller/api/handlers.h"
 #include "controller/api/history_views.h"
 #include "controller/api/views.h"
+#include "controller/catalog/renaming.h"
 #include "controller/catalog/rollback.h"
+#include "security/identity.h"
 
 namespace perch::controller {
 namespace {
@@ -22,7 +24,8 @@ Signature signature_of(const Call& call, const char* action) {
   Signature signature{action, call.request.caller.name, call.leader.options.wall_clock(),
                       call.argument("comment"), call.argument("request_id")};
   if (!signature.request_id.empty())
-    signature.request_digest = digest_of(call.request, {"ticket", "dry_run", "diff", "comment", "force"});
+    signature.request_digest =
+        digest_of(call.request, {"ticket", "dry_run", "diff", "comment", "force", "compared"});
   return signature;
 }
 
@@ -31,7 +34,8 @@ using Flags = std::initializer_list<std::string_view>;
 // A misspelt dry_run must not be taken for a real one.
 std::optional<Response> check_arguments(const Call& call, Flags own_flags = {}) {
   for (const auto& [key, value] : call.request.query) {
-    if (key == "dry_run" || key == "diff" || std::ranges::count(own_flags, key) != 0) {
+    if (key == "dry_run" || key == "diff" || key == "keep_tokens" || key == "compared" ||
+        std::ranges::count(own_flags, key) != 0) {
       if (value != "true" && value != "false") return invalid({key, "must be true or false"});
     } else if (key == "comment" || key == "request_id") {
       if (!config::is_one_line(value, kMaxNoteBytes))
@@ -53,27 +57,31 @@ Response invalid_in(std::string document, config::Problem problem) {
           }};
 }
 
-// The path of a problem in a rollback is in a document that nobody has seen.
-Response cannot_roll_back(const Edit& edit, config::Problem problem) {
+// The path of a problem in a rollback or a renaming is in a document that nobody has seen.
+Response conflict_by_name(const Edit& edit, config::Problem problem) {
   size_t index = 0;
   if (std::sscanf(problem.path.c_str(), "customers[%zu]", &index) == 1) {
     problem.path.replace(0, problem.path.find(']') + 1, edit.document->customers.at(index).name);
   }
-  return conflict(to_string(problem) + "; if this undoes several, roll back one revision at a time");
+  if (edit.is_rollback) problem.message += "; if this undoes several, roll back one revision at a time";
+  return conflict(to_string(problem));
 }
 
 Answer submit(const Call& call, Edit edit, const char* action,
               const std::function<void(Applied&)>& once_stored = {}) {
   edit.dry_run |= call.flag("dry_run");
+  edit.keeps_tokens = call.flag("keep_tokens");
   if (const auto within = config::parse_number(call.argument("confirm_within_s"), kMaxConfirmWithinS)) {
     edit.confirm_within = std::chrono::seconds(*within);
   }
   edit.only_compares = call.flag("dry_run") && call.flag("diff") && !edit.confirm_within;
-  // The way back from a trial stays open, and `perch` keeps other sites off what a trial has given up.
-  if (!edit.only_compares && !(edit.is_rollback && call.leader.catalog.history().open_trial())) {
-    const auto claims = call.leader.public_claims.check(*edit.document, call.cell().now() - call.waited);
+  // What a trial has given up is among the site's identities still, so its way back stays open.
+  const bool ends_trial = edit.is_rollback && edit.replaces && call.leader.catalog.history().open_trial();
+  if (!edit.only_compares && !edit.renames_tenant && !ends_trial) {
+    const auto claims = call.leader.public_claims.check(*edit.document, call.flag("compared"),
+                                                        call.cell().now() - call.waited);
     if (!claims) return std::nullopt;
-    if (!*claims) return conflict(claims->error().message);
+    if (!*claims) return claims->error();
   }
   auto applied = store_edit(call, edit, action);
   if (applied) {
@@ -93,7 +101,8 @@ Answer submit(const Call& call, Edit edit, const char* action,
   if (kind == Rejection::Kind::overtaken) return overtaken(problem.message);
   if (kind != Rejection::Kind::invalid) return conflict(to_string(problem));
   if (problem.path == "request_id") return invalid(problem);
-  return edit.is_rollback ? cannot_roll_back(edit, problem) : invalid_in(call.request.body, problem);
+  return edit.is_rollback || edit.renames_tenant ? conflict_by_name(edit, problem)
+                                                 : invalid_in(call.request.body, problem);
 }
 
 Answer submit_deletion(const Call& call, Edit edit) {
@@ -204,6 +213,11 @@ Result<Applied, Rejection> store_edit(const Call& call, Edit edit, const char* a
 
 Answer unless_config_is_lost(const Call& call, Answer (*handler)(const Call&)) {
   const Cell& cell = call.cell();
+  // A restore can come sooner than the gates, which know the epochs of its customers.
+  const auto is_unheard = [&](const auto& entry) { return may_run_unheard(entry.second, cell); };
+  if (cell.era.is_gathering && call.request.method == "GET" &&
+      cell.now() < cell.leads_since + kNodesCallWithin && std::ranges::any_of(cell.customers, is_unheard))
+    return std::nullopt;
   if (!cell.is_blank()) return handler(call);
   if (awaits_restore(cell)) return config_is_lost();
   // Only its nodes can tell a leader on empty disks that its site is not new.
@@ -321,6 +335,20 @@ Answer rollback(const Call& call) {
   }
   auto edit = rollback_to(catalog.history(), **to);
   return edit ? submit(call, std::move(*edit), "rollback") : conflict(edit.error().message);
+}
+
+Answer rename_tenant(const Call& call) {
+  if (auto refusal = check_arguments(call)) return refusal;
+  const auto body = object_in(call.request, {"to"});
+  if (!body) return body.error();
+  const Json to = body->value("to", Json());
+  if (!to.is_string() || !security::is_name(to.get<std::string>()))
+    return invalid({"to", fmt::format("must be {}", security::kNameRule)});
+  if (const RevisionRecord* done = call.leader.catalog.history().made_by(signature_of(call, "rename-tenant")))
+    return ok(outcome_view(*done));
+  if (awaits_restore(call.cell())) return config_is_lost();
+  auto edit = renaming_of(call.cell(), call.names[0], to);
+  return edit ? submit(call, std::move(*edit), "rename-tenant") : not_found(edit.error().message);
 }
 
 Answer confirm(const Call& call) {

@@ -24,6 +24,7 @@ Json change_view(const char* kind, const std::string& name,
 Json outcome_view(const RevisionRecord& record) {
   Json view{{"revision", raw(record.revision)}, {"site", record.site},       {"created", record.created},
             {"changed", record.changed},        {"deleted", record.deleted}, {"unchanged", record.unchanged}};
+  if (!record.lost_tokens.empty()) view["lost_tokens"] = record.lost_tokens;
   constexpr std::array kTrials{"", "awaited", "confirmed", "rolled_back"};
   if (record.trial != Trial::none && raw(record.trial) < kTrials.size())
     view["confirmation"] = kTrials[raw(record.trial)];

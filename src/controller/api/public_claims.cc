@@ -1,11 +1,8 @@
 #include "controller/api/public_claims.h"
 
-#include <spdlog/spdlog.h>
-
 #include "bgp/tenant_mark.h"
 #include "config/internet.h"
 #include "config/text.h"
-#include "controller/api/responses.h"
 
 namespace perch::controller {
 namespace {
@@ -16,13 +13,15 @@ constexpr unsigned kRowsInAPage = 500;
 
 using Wish = std::pair<Prefix, const config::Customer*>;
 
-// What a customer has already stays its own, whatever its tenant is now called.
-std::map<Family, std::vector<Wish>> new_prefixes(const config::Document& document, Cell& cell) {
-  std::map<Family, std::vector<Wish>> wishes;
+using Wishes = std::map<Family, std::vector<Wish>>;
+
+Wishes new_prefixes(const config::Document& document, Cell& cell) {
+  Wishes wishes;
   for (const config::Customer& customer : document.customers) {
     for (const Prefix& prefix : customer.public_prefixes) {
       const Customer* stored = cell.find(customer.name);
-      if (stored == nullptr || !config::is_public(stored->config(), prefix))
+      if (stored == nullptr || stored->config().tenant_or_name() != customer.tenant_or_name() ||
+          !config::is_public(stored->config(), prefix))
         wishes[prefix.family()].emplace_back(prefix.network(), &customer);
     }
   }
@@ -37,6 +36,32 @@ Prefix space_of(const std::vector<Wish>& wishes) {
   return space.network();
 }
 
+// Any reflector may lead to another site.
+std::optional<Response> ask_for_comparison(const config::Site* site, const Wishes& wishes) {
+  const auto leads_out = [](const config::BorderPeer& peer) {
+    return peer.role != config::PeerRole::internet;
+  };
+  if (wishes.empty() || site == nullptr || !site->borders ||
+      std::ranges::none_of(site->borders->peers, leads_out))
+    return std::nullopt;
+  Json details{{"customers", Json::array()}, {"joined_borders", Json::array()}};
+  for (const auto& [family, of_family] : wishes) {
+    for (const auto& [prefix, customer] : of_family) {
+      details["customers"].push_back({{"name", customer->name},
+                                      {"tenant", customer->tenant_or_name()},
+                                      {"public_prefixes", {to_string(prefix)}}});
+    }
+  }
+  for (const config::BorderPeer& peer : site->borders->peers) {
+    if (peer.role == config::PeerRole::site) details["joined_borders"].push_back(to_string(peer.address));
+  }
+  return uncompared(
+      fmt::format("this site cannot tell that no other has {}, as a holder that is down claims nothing; use "
+                  "`perch`, or compare with each other site's /v1/identities and add compared=true",
+                  wishes.begin()->second.front().first),
+      std::move(details));
+}
+
 std::string text_in(const Json& object, const char* key) {
   const auto found = object.find(key);
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
@@ -44,23 +69,26 @@ std::string text_in(const Json& object, const char* key) {
 
 }  // namespace
 
-std::optional<Result<>> PublicClaims::check(const config::Document& document, Time arrived_at) {
+std::optional<PublicClaims::Verdict> PublicClaims::check(const config::Document& document, bool is_compared,
+                                                         Time arrived_at) {
   surveys_.remove_if([&](const auto& survey) { return survey->began_at + kKeptFor < cell_.now(); });
   bool is_complete = true;
-  for (const auto& [family, wishes] : new_prefixes(document, cell_)) {
+  const Wishes all = new_prefixes(document, cell_);
+  for (const auto& [family, wishes] : all) {
     const Survey& survey = survey_of(space_of(wishes), arrived_at);
     if (survey.open_questions > 0 && cell_.now() < survey.began_at + kLongestSurvey) {
       is_complete = false;
       continue;
     }
     for (const auto& [prefix, customer] : wishes) {
-      if (Result<> verdict = judge(survey, prefix, *customer); !verdict) return verdict;
+      if (const Result<> free = judge(survey, prefix, *customer); !free)
+        return Verdict(conflict(free.error().message));
     }
-    if (survey.open_questions > 0)
-      spdlog::warn("event=public_prefixes_unchecked within={} cause=\"a border is slow to answer\"",
-                   survey.space);
   }
-  return is_complete ? std::optional(Result<>(Ok{})) : std::nullopt;
+  if (!is_complete) return std::nullopt;
+  const config::Site* site = document.site ? &*document.site : cell_.site.get();
+  const auto refusal = is_compared ? std::nullopt : ask_for_comparison(site, all);
+  return refusal ? Verdict(*refusal) : Verdict(Ok{});
 }
 
 const PublicClaims::Survey& PublicClaims::survey_of(const Prefix& space, Time since) {

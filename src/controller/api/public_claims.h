@@ -1,13 +1,17 @@
 #pragma once
 
-// Keeps a customer from being given a public prefix that another tenant has in another site. Sites
-// share no config, but they do share routes: a border holds all claims (config::kClaimTarget).
+// Keeps a customer from being given a public prefix that another tenant has in another site. Sites share no
+// config, but they do share routes: a border holds all claims (config::kClaimTarget).
 //
-// A site needs no other, so a change goes ahead on what the borders know, even if they cannot be asked.
+// A claim says no, but its absence does not say yes: the holder may be down or cut off, or be about to get
+// the prefix back by a rollback. Only the other sites' controllers know, and only a client can ask them. So a
+// site that has a backbone also needs the client's word that it has. See
+// journal/public-prefixes-need-a-yes.md.
 
 #include <list>
 
 #include "controller/api/queries.h"
+#include "controller/api/responses.h"
 
 namespace perch::controller {
 
@@ -15,8 +19,10 @@ class PublicClaims {
  public:
   PublicClaims(Cell& cell, Queries& queries) : cell_(cell), queries_(queries) {}
 
-  // Nothing, to be asked again. It goes only by answers to questions that were put after `arrived_at`.
-  std::optional<Result<>> check(const config::Document& document, Time arrived_at);
+  // Fails with the refusal, or is nothing, to be asked again. It goes only by answers to questions that were
+  // put after `arrived_at`.
+  using Verdict = Result<Ok, Response>;
+  std::optional<Verdict> check(const config::Document& document, bool is_compared, Time arrived_at);
 
  private:
   struct Claim {

@@ -62,6 +62,9 @@ Response unauthenticated(std::string_view message) { return error(401, "unauthen
 Response forbidden(std::string_view message) { return error(403, "forbidden", message); }
 Response not_found(std::string_view message) { return error(404, "not_found", message); }
 Response conflict(std::string_view message) { return error(409, "conflict", message); }
+Response uncompared(std::string_view message, Json details) {
+  return error(409, "uncompared", message, std::move(details));
+}
 Response overtaken(std::string_view message) { return error(409, "overtaken", message); }
 Response ticket_required() {
   return error(428, "ticket_required",

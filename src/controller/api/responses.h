@@ -29,6 +29,7 @@ Response deferred(std::function<Json()> view);  // for what is slow to make, and
 Response invalid(const config::Problem& problem);
 Response not_found(std::string_view message);
 Response conflict(std::string_view message);
+Response uncompared(std::string_view message, Json details);  // see public_claims.h
 Response ticket_required();
 Response overtaken(std::string_view message);  // no try with this ticket will change anything from now on
 

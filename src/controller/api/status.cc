@@ -84,6 +84,7 @@ std::optional<Trouble> trouble_of(const Customer& customer, std::string_view sta
   if (is_out_of_sight(customer, cell.fleet, cell.now()))
     return Trouble{Kind::out_of_reach, {customer.running()->gate.node, customer.serving()->node}};
   if (state == "unplaced") return Trouble{.kind = Kind::unplaced, .cause = customer.obstacle};
+  if (!customer.latest()) return Trouble{.kind = Kind::out_of_reach, .cause = customer.obstacle};
   if (state == "recovering") return Trouble{Kind::recovering};
   if (state == "serving") {
     if (customer.revision_in_effect() < customer.committed.revision &&

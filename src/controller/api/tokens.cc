@@ -189,6 +189,19 @@ Result<bool> Tokens::revoke(const std::string& name) {
   return true;
 }
 
+std::set<CustomerId> Tokens::revoke_those_of(const std::set<CustomerId>& customers, bool dry_run) {
+  std::set<CustomerId> holders;
+  for (auto next = records_.begin(); next != records_.end();) {
+    const auto token = next++;
+    const Principal& holder = token->second.holder;
+    if (token->second.revoked || holder.access != Access::customer || !customers.contains(holder.customer))
+      continue;
+    holders.insert(holder.customer);
+    if (!dry_run) end(token);
+  }
+  return holders;
+}
+
 const TokenRecord* Tokens::reinstate(const std::string& name) {
   const auto token = find_live(name);
   if (token == records_.end()) return nullptr;

@@ -52,6 +52,9 @@ class Tokens {
   // Whether there was one.
   Result<bool> revoke(const std::string& name);
 
+  // As Catalog::RevokeTokens.
+  std::set<CustomerId> revoke_those_of(const std::set<CustomerId>& customers, bool dry_run);
+
   // Ends a suspension. Null if there is no such token.
   const TokenRecord* reinstate(const std::string& name);
 

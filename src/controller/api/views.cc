@@ -7,6 +7,7 @@
 #include "controller/api/evpn_views.h"
 #include "controller/api/table_problems.h"
 #include "controller/api/untested.h"
+#include "controller/catalog/eras.h"
 #include "controller/planning/placement.h"
 
 namespace perch::controller {
@@ -113,7 +114,7 @@ std::set<std::string> awaited_nodes(const Customer& customer) {
 
 std::string_view state_of(const Customer& customer, const Cell& cell) {
   const Fleet& fleet = cell.fleet;
-  if (!customer.latest()) return "unplaced";
+  if (!customer.latest()) return may_run_unheard(customer, cell) ? "unknown" : "unplaced";
   if (is_served(customer, fleet)) return customer.recovering() ? "recovering" : "serving";
   if (is_out_of_sight(customer, fleet, cell.now())) {
     const bool are_heard = fleet.is_heard(*customer.serving()) && fleet.is_heard(customer.running()->gate);

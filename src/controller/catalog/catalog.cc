@@ -102,8 +102,9 @@ std::optional<Problem> inherit(CustomerRecord& record, const Customer* before, b
 
 }  // namespace
 
-Catalog::Catalog(Cell& cell, const Stored& stored)
+Catalog::Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens)
     : cell_(cell),
+      revoke_tokens_(std::move(revoke_tokens)),
       revision_(stored.catalog.revision),
       last_id_(stored.catalog.last_id),
       vacated_(cell, stored.vacated),
@@ -130,12 +131,18 @@ std::vector<CustomerEdit> Catalog::Plan::customer_edits() const {
 // Of a border's sandbox, only the address is the operator's to choose.
 Problem Catalog::Change::locate(Problem problem) const {
   if (index == kBorder) problem.path = "addresses";
+  if (is_sale()) {
+    problem.message += fmt::format(
+        " (another tenant makes {} a new customer; if {} has only changed its name, use `perch "
+        "rename-tenant`)",
+        replaced->name(), replaced->config().tenant_or_name());
+  }
   return problem.under(path_of(index));
 }
 
 Problem Catalog::Plan::locate(const TargetConflict& conflict) const {
   const auto is_it = [&](const Change& change) { return &change.record->config == conflict.customer; };
-  return conflict.problem.under(path_of(std::ranges::find_if(changes, is_it)->index));
+  return std::ranges::find_if(changes, is_it)->locate(conflict.problem);
 }
 
 Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
@@ -162,10 +169,12 @@ Result<Applied, Rejection> Catalog::apply(const Edit& edit) {
   if (auto rejection = check_free(edit, *plan)) return *rejection;
   const auto growth = size_.check(plan->customer_edits());
   if (!growth) return Rejection{growth.error()};
+  applied.record.lost_tokens = revoke_tokens(edit, *plan);
   if (edit.dry_run) return applied;
 
   size_.store(*growth);
   store(edit, *plan);
+  rename_holds(applied.record.renamings);
   applied.record.revision = revision_;
   applied.record.trial = edit.confirm_within ? Trial::open : Trial::none;
   history_.add(applied.record, applied.changes, edit.confirm_within.value_or(0s));
@@ -208,12 +217,13 @@ Result<Catalog::Plan, Problem> Catalog::plan_for(const Edit& edit) {
   }
   const Plan without_changes = plan;
   if (auto problem = find_changes(edit, {}, plan)) return *problem;
-  const auto heirs = edit.replaces ? find_heirs(edit, plan) : std::set<std::string>();
+  const auto heirs = edit.replaces ? find_heirs(plan) : std::set<std::string>();
   if (auto problem = heirs.empty() ? std::nullopt : find_changes(edit, heirs, plan = without_changes))
     return *problem;
   if (auto problem = plan_borders(edit, plan)) return *problem;
   if (auto problem = check_site(edit, plan)) return *problem;
   if (auto problem = check_shared(plan)) return *problem;
+  if (auto problem = check_services(edit, plan)) return *problem;
   // With no customers, only a border can be in the way: the one that a new one replaces.
   if (auto problem = edit.replaces || cell_.ids.empty() ? claim_in_place_of_the_present(plan)
                                                         : claim(plan.changes, *plan.site))
@@ -238,9 +248,11 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
   for (size_t i = 0; i < document.customers.size(); ++i) {
     Customer* before = cell_.find(document.customers[i].name);
     const Customer* replaced = nullptr;
-    if (edit.replaces && before &&
-        (heirs.contains(before->name()) || document.customers[i].identity != before->config().identity ||
-         claims_.check(document.customers[i], *plan.site)))
+    const config::Customer& wanted = document.customers[i];
+    if (before &&
+        (!is_same_party(edit, before->config(), wanted) ||
+         (edit.replaces && (heirs.contains(wanted.name) || wanted.identity != before->config().identity ||
+                            claims_.check(wanted, *plan.site)))))
       replaced = plan.deletions.emplace_back(std::exchange(before, nullptr));
     CustomerId id = before ? before->id : CustomerId{plan.keeps_ids ? backup->ids.at(i) : 0};
     if (id == CustomerId{}) {
@@ -254,14 +266,16 @@ std::optional<Problem> Catalog::find_changes(const Edit& edit, const std::set<st
                                                         .own_target = backup   ? backup->own_targets.at(i)
                                                                       : before ? before->stored->own_target
                                                                                : own_target(id, *plan.site),
-                                                        .config = document.customers[i]});
-    if (const auto problem = inherit(*record, before, backup.has_value())) return problem->under(path_of(i));
+                                                        .config = wanted});
+    Change change{id, i, before, record, replaced};
+    if (const auto problem = inherit(*record, before, backup.has_value())) return change.locate(*problem);
+    if (const auto problem = part_labels(change, backup.has_value())) return change.locate(*problem);
     config::fill_templates(record->config, plan.site->shared);
     if (before && record->config == with_templates(before->stored, *plan.site)->config) continue;
     // A rollback brings back what was once accepted, and that way must stay open.
     if (const auto problem = edit.is_rollback ? std::nullopt : check_alone(record->config))
       return problem->under(path_of(i));
-    plan.changes.push_back({id, i, before, record, replaced});
+    plan.changes.push_back(std::move(change));
   }
   return std::nullopt;
 }
@@ -362,6 +376,7 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
   Applied applied{
       {.revision = revision_, .signature = edit.signature, .unchanged = edit.document->customers.size()}};
   RevisionRecord& record = applied.record;
+  record.keeps_tokens = edit.keeps_tokens;
   if (plan.changes_site) {
     record.site = !plan.site ? "deleted" : cell_.site ? "changed" : "created";
     applied.changes.site = {cell_.site, plan.site};
@@ -374,6 +389,9 @@ Applied Catalog::describe(const Edit& edit, const Plan& plan) const {
     const Customer* earlier = change.before ? change.before : change.replaced;
     applied.changes.customers.push_back({earlier ? earlier->stored : nullptr, change.record});
     replaced.insert(change.replaced);
+    const std::string& tenant = change.record->config.tenant_or_name();
+    if (change.before && change.before->config().tenant_or_name() != tenant)
+      record.renamings.push_back({change.before->name(), change.before->config().tenant_or_name(), tenant});
   }
   for (const Customer* customer : plan.deletions) {
     if (customer->is_border()) continue;
@@ -433,9 +451,10 @@ std::optional<Rejection> Catalog::check_turn(const Edit& edit, const Plan& plan)
     if (change.before && is_later(change.before->stored->revision)) {
       return overtaken(fmt::format("customer {} was changed", name), change.before->stored->revision);
     }
-    if (!change.before && deleted.contains(name))
+    if (change.before || change.replaced) continue;
+    if (deleted.contains(name))
       return overtaken(fmt::format("customer {} was deleted", name), deleted.at(name));
-    if (!change.before && base < history_.deletions_since()) {
+    if (base < history_.deletions_since()) {
       return conflict(fmt::format(
           "customer {} may have been deleted since revision {}, on which this is based; if it is new, leave "
           "out based_on",
@@ -465,16 +484,10 @@ std::optional<Rejection> Catalog::check_free(const Edit& edit, const Plan& plan)
     takers.push_back({change.before ? &change.before->config() : nullptr, &next});
   }
   const bool returns = edit.document->backup.has_value();
-  std::set<std::string> deleted;
-  for (const auto& [id, record] : vacated_.records()) {
-    if (record.address && !returns) deleted.insert(record.customer);
-  }
-  if (const auto conflict = vacated_.former_users().check_as_former(takers, deleted))
+  if (const auto conflict = vacated_.former_users().check_as_former(takers))
     return Rejection{while_routes_may_live(plan.locate(*conflict)), Rejection::Kind::conflict};
   if (auto rejection = check_internet_is_free(edit, plan)) return rejection;
   for (const Change& change : plan.changes) {
-    if (const auto problem = check_tenant(edit, change))
-      return Rejection{change.locate(*problem), Rejection::Kind::conflict};
     if (const auto problem =
             change.before ? std::nullopt : vacated_.check_label(change.record->config, returns))
       return Rejection{change.locate(*problem), Rejection::Kind::conflict};
@@ -524,14 +537,17 @@ std::optional<Problem> Catalog::claim(std::vector<Change>& changes, const config
   }
   for (Change& change : changes) {
     if (problem || change.before) continue;
-    problem = claims_.complete(change.record->config.identity, change.id, site,
-                               std::bind_front(&Vacated::has_label, &vacated_));
+    problem = claims_.complete(
+        change.record->config.identity, change.id, site, [&](Ipv4Address address, config::Label label) {
+          return vacated_.has_label(address, label) || change.meets_replaced(address, label);
+        });
     if (problem) problem = change.locate(*problem);
     claims_.add(change.record->config);
   }
   for (const Change& change : std::span(changes).first(claimed)) {
     claims_.remove(change.record->config);
-    if (change.before) claims_.add(change.before->config());
+    if (const Customer* stored = change.before ? change.before : change.replaced)
+      claims_.add(stored->config());
   }
   return problem;
 }
@@ -551,7 +567,8 @@ void Catalog::store(const Edit& edit, Plan& plan) {
   for (Change& change : plan.changes) store(change);
   if (plan.changes_site) refill_templates();
   store_catalog(plan.changes_site);
-  edit.replaces || vacated_.holds_unknown() ? vacated_.hold_back_heirs() : vacated_.review_heirs();
+  const bool has_heirs = edit.replaces || std::ranges::any_of(plan.changes, &Change::replaced);
+  has_heirs || vacated_.holds_unknown() ? vacated_.hold_back_heirs() : vacated_.review_heirs();
 }
 
 void Catalog::skip_to(Revision revision, CustomerId last_id) {

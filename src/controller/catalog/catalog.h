@@ -3,6 +3,9 @@
 // The site's config and its customers': checks an edit against what is stored, and stores it whole, as one
 // revision. An apply, a deletion, a disable, a rollback and a restore are all edits. Whoever makes one need
 // check nothing: its secrets are restored here, and what is to be stored is validated here.
+//
+// The tenant is part of a customer's identity. An edit that gives it another deletes the customer and creates
+// a new one, unless that is known to be another name of the same party.
 
 #include "config/document.h"
 #include "controller/catalog/claims.h"
@@ -20,6 +23,8 @@ struct Edit {
   bool deletes_site = false;
   bool is_rollback = false;
   bool may_change_site = true;
+  bool renames_tenant = false;  // every tenant that it changes stays the same party
+  bool keeps_tokens = false;    // even of a customer that is left with none of its circuits
 
   // One customer may take what another has at present. It is then made anew, as is one whose identity
   // differs, and starts when the other's sandbox has let go.
@@ -49,7 +54,10 @@ struct Rejection {
 
 class Catalog {
  public:
-  Catalog(Cell& cell, const Stored& stored);
+  // Returns those of the customers that had any.
+  using RevokeTokens = std::function<std::set<CustomerId>(const std::set<CustomerId>&, bool dry_run)>;
+
+  Catalog(Cell& cell, const Stored& stored, RevokeTokens revoke_tokens);
 
   Result<Applied, Rejection> apply(const Edit& edit);
 
@@ -74,6 +82,8 @@ class Catalog {
     std::shared_ptr<CustomerRecord> record;
     const Customer* replaced = nullptr;  // of the same name, and among the deletions
 
+    [[nodiscard]] bool is_sale() const;  // it replaces another tenant's customer
+    [[nodiscard]] bool meets_replaced(Ipv4Address address, config::Label label) const;
     [[nodiscard]] config::Problem locate(config::Problem problem) const;
   };
 
@@ -93,6 +103,12 @@ class Catalog {
   Result<Plan, config::Problem> plan_for(const Edit& edit);
   std::optional<config::Problem> find_changes(const Edit& edit, const std::set<std::string>& heirs,
                                               Plan& plan) const;
+  // catalog_tenants.cc
+  [[nodiscard]] bool is_same_party(const Edit& edit, const config::Customer& before,
+                                   const config::Customer& after) const;
+  [[nodiscard]] static std::optional<config::Problem> part_labels(Change& change, bool returns);
+  std::vector<std::string> revoke_tokens(const Edit& edit, const Plan& plan);
+  void rename_holds(const std::vector<Renaming>& renamings);
   // catalog_borders.cc
   [[nodiscard]] Result<config::Site, config::Problem> complete_site(const Edit& edit) const;
   [[nodiscard]] bool has_room_for_borders(const config::Document& document) const;
@@ -105,13 +121,13 @@ class Catalog {
   };
   [[nodiscard]] std::vector<Giver> givers_in(const Plan& plan) const;  // all that may give something up
   [[nodiscard]] InternetHolds internet_given_up_in(const Plan& plan) const;
-  [[nodiscard]] std::set<std::string> find_heirs(const Edit& edit, const Plan& plan) const;
+  [[nodiscard]] std::set<std::string> find_heirs(const Plan& plan) const;
   [[nodiscard]] static bool adds_vni(const config::Customer& before, const config::Customer& after);
-  [[nodiscard]] std::optional<config::Problem> check_tenant(const Edit& edit, const Change& change) const;
   [[nodiscard]] std::optional<Rejection> check_internet_is_free(const Edit& edit, const Plan& plan) const;
   [[nodiscard]] std::optional<Rejection> check_new_internet_targets(const Plan& plan) const;
   // catalog_shared.cc
   [[nodiscard]] std::optional<config::Problem> check_shared(const Plan& plan) const;
+  [[nodiscard]] std::optional<config::Problem> check_services(const Edit& edit, const Plan& plan) const;
   void refill_templates();
   using Record = std::shared_ptr<const CustomerRecord>;
   static Record with_templates(const Record& stored, const config::Site& site);  // the same, if that is equal
@@ -135,6 +151,7 @@ class Catalog {
   void forget(CustomerId id);
 
   Cell& cell_;
+  RevokeTokens revoke_tokens_;
   Revision revision_;
   CustomerId last_id_;
   Claims claims_;

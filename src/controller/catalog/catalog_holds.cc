@@ -4,30 +4,6 @@
 #include "controller/catalog/catalog.h"
 
 namespace perch::controller {
-namespace {
-
-// Whether `next` has a circuit in service that `former` has not.
-bool gains_circuit(const config::Customer& former, const config::Customer& next) {
-  std::set<Vni> vnis;
-  for (const config::Circuit& circuit : former.circuits) {
-    if (!circuit.shutdown) vnis.insert(circuit.vni);
-  }
-  return std::ranges::any_of(next.circuits, [&](const config::Circuit& circuit) {
-    return !circuit.shutdown && !vnis.contains(circuit.vni);
-  });
-}
-
-// A sandbox keeps its label, and loses its routes only by and by. So the new tenant's circuit would meet the
-// VPN or the circuit that the former one had. A tenant that is only renamed, or merged, gains no circuit.
-bool passes_to_a_stranger(const config::Customer& before, const config::Customer& after) {
-  if (before.tenant_or_name() == after.tenant_or_name() || !gains_circuit(before, after)) return false;
-  const auto target = &config::SharedTarget::target;
-  return gains_circuit(/*former=*/after, /*next=*/before) ||
-         !std::ranges::includes(config::targets_used_by(after), config::targets_used_by(before), {}, target,
-                                target);
-}
-
-}  // namespace
 
 bool Catalog::adds_vni(const config::Customer& before, const config::Customer& after) {
   return std::ranges::any_of(after.circuits, [&](const config::Circuit& circuit) {
@@ -59,53 +35,27 @@ InternetHolds Catalog::internet_given_up_in(const Plan& plan) const {
   return holds;
 }
 
-std::set<std::string> Catalog::find_heirs(const Edit& edit, const Plan& plan) const {
+std::set<std::string> Catalog::find_heirs(const Plan& plan) const {
   const std::vector<CustomerEdit> edits = plan.customer_edits();
   std::set<std::string> heirs = target_users_.find_heirs(edits);
   const InternetHolds leaving = internet_given_up_in(plan);
   for (const CustomerEdit& each : edits) {
-    if (each.before != nullptr && each.after != nullptr && leaving.check(each, /*returns=*/true))
+    if (each.before != nullptr && each.after != nullptr && leaving.check(each))
       heirs.insert(each.after->name);
-  }
-  for (const Change& change : plan.changes) {
-    if (check_tenant(edit, change)) heirs.insert(change.record->config.name);
   }
   return heirs;
 }
 
-std::optional<config::Problem> Catalog::check_tenant(const Edit& edit, const Change& change) const {
-  // Undoing the latest revision brings back what ran a moment ago.
-  if (change.before == nullptr || (edit.is_rollback && edit.replaces)) return std::nullopt;
-  const config::Customer& before = change.before->config();
-  const config::Customer& after = change.record->config;
-  if (passes_to_a_stranger(before, after)) {
-    return config::Problem{"tenant",
-                           "cannot change while a circuit comes and another, or a route target, goes, "
-                           "as each tenant could get the other's packets; delete the customer first"};
-  }
-  // The same in two applies. A circuit that it has may always be enabled.
-  const auto held = vacated_.records().find(change.id);
-  if (held == vacated_.records().end() || !adds_vni(before, after)) return std::nullopt;
-  for (const config::Tenure& tenure : all_tenures_of(held->second)) {
-    if (tenure.targets.empty() || tenure.tenant == after.tenant_or_name()) continue;
-    return while_routes_may_live(
-        {"circuits", fmt::format("a new circuit could get the packets of tenant {}, whose VPN it has left",
-                                 tenure.tenant)});
-  }
-  return std::nullopt;
-}
-
 std::optional<Rejection> Catalog::check_internet_is_free(const Edit& edit, const Plan& plan) const {
-  const bool returns = edit.document->backup.has_value();
   const InternetHolds held = vacated_.internet_holds();
   const InternetHolds leaving = internet_given_up_in(plan);
   for (const Change& change : plan.changes) {
     const CustomerEdit taker{change.before != nullptr ? &change.before->config() : nullptr,
                              &change.record->config};
-    if (const auto problem = held.check(taker, returns))
+    if (const auto problem = held.check(taker))
       return Rejection{change.locate(*problem), Rejection::Kind::not_free_yet};
     if (edit.replaces && change.before == nullptr) continue;  // it is held back instead
-    if (auto problem = leaving.check(taker, returns)) {
+    if (auto problem = leaving.check(taker)) {
       problem->message += "; give it up in an apply of its own first";
       return Rejection{change.locate(*problem), Rejection::Kind::conflict};
     }

@@ -2,6 +2,7 @@
 
 #include "config/shared.h"
 #include "controller/catalog/catalog.h"
+#include "controller/catalog/partners_prefixes.h"
 
 namespace perch::controller {
 
@@ -17,6 +18,30 @@ std::optional<config::Problem> Catalog::check_shared(const Plan& plan) const {
     const Customer& customer = cell_.customers.at(id);
     if (edited.contains(&customer)) continue;
     if (const auto problem = checker.check(with_templates(customer.stored, *plan.site)->config))
+      return config::Problem{"site.shared",
+                             fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
+  }
+  return std::nullopt;
+}
+
+// A service that is stored or in a backup may stay as open as it is. Its policy may be one of the site's.
+std::optional<config::Problem> Catalog::check_services(const Edit& edit, const Plan& plan) const {
+  if (edit.document->backup) return std::nullopt;
+  const auto check = [&](const Customer* before, const config::Customer& after) {
+    auto problem = check_partners_prefixes(after, plan.site->shared);
+    if (problem && before != nullptr && check_partners_prefixes(before->config(), cell_.site->shared))
+      problem.reset();
+    return problem;
+  };
+  std::set<const Customer*> edited(plan.deletions.begin(), plan.deletions.end());
+  for (const Change& change : plan.changes) {
+    if (const auto problem = check(change.before, change.record->config)) return change.locate(*problem);
+    edited.insert(change.before);
+  }
+  if (!plan.changes_site) return std::nullopt;
+  for (const auto& [name, id] : cell_.ids) {
+    const Customer& customer = cell_.customers.at(id);
+    if (const auto problem = edited.contains(&customer) ? std::nullopt : check(&customer, customer.config()))
       return config::Problem{"site.shared",
                              fmt::format("does not suit customer {}: {}", name, to_string(*problem))};
   }

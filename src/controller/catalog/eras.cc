@@ -293,6 +293,12 @@ bool hears_no_awaited_gate(const Cell& cell) {
          std::ranges::none_of(era.awaited_gates, is_reporting);
 }
 
+bool may_run_unheard(const Customer& customer, const Cell& cell) {
+  const auto is_reporting = [&](const Process& gate) { return reporting_at(cell.fleet, gate) != nullptr; };
+  return cell.era.is_gathering && !customer.latest() && customer.id <= cell.era.last_earlier_id &&
+         !std::ranges::all_of(cell.era.awaited_gates, is_reporting);
+}
+
 const Node* reporting_at(const Fleet& fleet, const Process& process) {
   const Node* node = fleet.find(process.node);
   return node && node->process().endpoint == process.endpoint && fleet.up(node->process()) ? node : nullptr;

@@ -66,6 +66,9 @@ const Node* reporting_at(const Fleet& fleet, const Process& process);
 // Nothing yet shows that the lost writes did not begin an era of this number, and give out its customer ids.
 bool hears_no_awaited_gate(const Cell& cell);
 
+// It is back from a backup, and a gate that has yet to report may be serving it.
+bool may_run_unheard(const Customer& customer, const Cell& cell);
+
 // ---- Backups name the I/O nodes, since empty disks know of none
 
 std::vector<config::IoNode> io_nodes_for_backup(const EraRecord& era,

@@ -230,6 +230,17 @@ const RevisionRecord* History::with_request_id(const Signature& signature) const
   return nullptr;
 }
 
+bool History::was_renamed(const Renaming& whole) const {
+  std::string tenant = whole.to;
+  for (auto each = revisions_.rbegin(); each != revisions_.rend() && tenant != whole.from; ++each) {
+    const RevisionRecord& record = each->second;
+    if (std::ranges::count(record.created, whole.customer) != 0) return false;
+    const auto step = std::ranges::find(record.renamings, whole.customer, &Renaming::customer);
+    if (step != record.renamings.end() && step->to == tenant) tenant = step->from;
+  }
+  return tenant == whole.from;
+}
+
 std::map<std::string, Revision> History::deleted_after(Revision revision) const {
   std::map<std::string, Revision> deleted;
   for (auto later = deleted_.upper_bound(revision); later != deleted_.end(); ++later) {

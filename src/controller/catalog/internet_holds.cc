@@ -52,12 +52,11 @@ void InternetHolds::add_targets_that_leave(const config::Site* site, const confi
     targets_.emplace(target, "the backbone");
 }
 
-std::optional<config::Problem> InternetHolds::check(const CustomerEdit& edit, bool returns) const {
+std::optional<config::Problem> InternetHolds::check(const CustomerEdit& edit) const {
   const auto& [before, after] = edit;
-  const bool may_keep = before != nullptr && (returns || before->tenant_or_name() == after->tenant_or_name());
   for (size_t index = 0; index < after->public_prefixes.size(); ++index) {
     const Prefix& prefix = after->public_prefixes[index];
-    if (may_keep && config::is_public(*before, prefix)) continue;
+    if (before != nullptr && config::is_public(*before, prefix)) continue;
     for (const HeldPrefix& held : prefixes_) {
       if ((held.prefix.contains(prefix) || prefix.contains(held.prefix)) &&
           held.tenant != after->tenant_or_name()) {

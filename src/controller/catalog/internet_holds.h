@@ -28,9 +28,8 @@ class InternetHolds {
   // Other sites and PEs use them too, so they count though no customer here has Internet access.
   void add_targets_that_leave(const config::Site* site, const config::Site* next_site);
 
-  // Fails if the edit takes anything that is held against it. A new tenant takes the customer's prefixes
-  // anew, unless it `returns` by a restore or a rollback.
-  [[nodiscard]] std::optional<config::Problem> check(const CustomerEdit& edit, bool returns) const;
+  // Fails if the edit takes anything that is held against it.
+  [[nodiscard]] std::optional<config::Problem> check(const CustomerEdit& edit) const;
 
  private:
   struct HeldPrefix {

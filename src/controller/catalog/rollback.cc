@@ -30,6 +30,7 @@ void end_lapsed_trial(const Cell& cell, Catalog& catalog, int64_t unix_time_s) {
   const Time began_at = cell.now();
   auto edit = rollback_to(history, Revision{raw(trial->revision) - 1});
   if (!edit) return history.note_obstacle(edit.error().message, 0s);
+  edit->keeps_tokens = trial->keeps_tokens;
   edit->signature = {.action = "rollback",
                      .author = "perch",
                      .unix_time_s = unix_time_s,

@@ -38,6 +38,22 @@ std::map<ExtendedCommunity, EditedUsers> edited_users(std::span<const CustomerEd
   return by_target;
 }
 
+// Of the stored customers, by name, whether the edits delete it. Those that they leave alone are missing.
+std::map<std::string_view, bool> fates_in(std::span<const CustomerEdit> edits) {
+  std::map<std::string_view, bool> fates;
+  for (const auto& [before, after] : edits) {
+    if (before) fates[before->name] = after == nullptr;
+  }
+  return fates;
+}
+
+// One that is deleted gives the target up even if a namesake takes it.
+bool leaves(const std::map<std::string_view, bool>& fates, const std::string& name,
+            const EditedUsers& edited) {
+  const auto fate = fates.find(name);
+  return fate != fates.end() && (fate->second || !edited.all.contains(name));
+}
+
 struct MissingConsent {
   std::string from;
   std::string to;
@@ -46,16 +62,13 @@ struct MissingConsent {
 
 // Each distinct list is tried once, as the thousands of spokes of a hub have the same one.
 std::optional<MissingConsent> find_missing_consent(const Users& givers, const Users& receivers) {
-  using NamesByTenant = std::map<std::string_view, std::vector<const std::string*>>;
-  std::map<With, NamesByTenant> givers_by_list;
-  for (const auto& [name, user] : givers) givers_by_list[user.with][user.tenant].push_back(&name);
+  std::map<With, std::map<std::string_view, const std::string*>> givers_by_list;
+  for (const auto& [name, user] : givers) givers_by_list[user.with].emplace(user.tenant, &name);
   for (const auto& [with, by_tenant] : givers_by_list) {
     for (const auto& [receiver, user] : receivers) {
       if (config::names_customer(with, user.tenant)) continue;
-      for (const auto& [tenant, names] : by_tenant) {
-        const std::string& giver = *names.front() != receiver ? *names.front() : *names.back();
-        if ((giver != receiver || user.is_new) && tenant != user.tenant)
-          return {{giver, receiver, user.tenant}};
+      for (const auto& [tenant, giver] : by_tenant) {
+        if (tenant != user.tenant) return {{*giver, receiver, user.tenant}};
       }
     }
   }
@@ -115,19 +128,14 @@ std::optional<std::string> TargetUsers::any_user_of(ExtendedCommunity target) co
 
 std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> edits,
                                                  bool new_ones_wait) const {
-  std::set<std::string_view> replaced;
-  for (const CustomerEdit& edit : edits) {
-    if (edit.before) replaced.insert(edit.before->name);
-  }
+  const auto fates = fates_in(edits);
   for (const auto& [target, edited] : edited_users(edits, new_ones_wait)) {
     if (edited.changed.empty()) continue;
     Users staying = edited.all;
     Users leaving;
     if (const auto stored = users_.find(target); stored != users_.end()) {
-      for (const auto& user : stored->second) {
-        if (!edited.all.contains(user.first))
-          (replaced.contains(user.first) ? leaving : staying).insert(user);
-      }
+      for (const auto& user : stored->second)
+        (leaves(fates, user.first, edited) ? leaving : staying).insert(user);
     }
     if (auto conflict = find_conflict(edits, target, edited.changed, staying, "is used")) return conflict;
     if (auto conflict = find_conflict(edits, target, edited.joining, leaving, "is still used"))
@@ -137,17 +145,14 @@ std::optional<TargetConflict> TargetUsers::check(std::span<const CustomerEdit> e
 }
 
 std::set<std::string> TargetUsers::find_heirs(std::span<const CustomerEdit> edits) const {
-  std::set<std::string_view> replaced;
-  for (const CustomerEdit& edit : edits) {
-    if (edit.before) replaced.insert(edit.before->name);
-  }
+  const auto fates = fates_in(edits);
   std::set<std::string> heirs;
   for (const auto& [target, edited] : edited_users(edits, /*new_ones_wait=*/true)) {
     const auto stored = users_.find(target);
     if (edited.joining.empty() || stored == users_.end()) continue;
     Users leaving;
     for (const auto& user : stored->second) {
-      if (replaced.contains(user.first) && !edited.all.contains(user.first)) leaving.insert(user);
+      if (leaves(fates, user.first, edited)) leaving.insert(user);
     }
     for (const auto& user : edited.joining) {
       if (find_missing_consent(leaving, {user}) || find_missing_consent({user}, leaving))
@@ -157,12 +162,10 @@ std::set<std::string> TargetUsers::find_heirs(std::span<const CustomerEdit> edit
   return heirs;
 }
 
-std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits,
-                                                           const std::set<std::string>& renewed) const {
-  for (auto& [target, edited] : edited_users(edits)) {
+std::optional<TargetConflict> TargetUsers::check_as_former(std::span<const CustomerEdit> edits) const {
+  for (const auto& [target, edited] : edited_users(edits)) {
     const auto former = users_.find(target);
     if (former == users_.end()) continue;
-    for (auto& [name, user] : edited.joining) user.is_new = renewed.contains(name);
     if (auto conflict = find_conflict(edits, target, edited.joining, former->second, "was used"))
       return conflict;
   }

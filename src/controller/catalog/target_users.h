@@ -28,7 +28,6 @@ class TargetUsers {
   struct User {
     std::string tenant;
     std::vector<std::string> with;
-    bool is_new = false;  // and so not the former user that had its name
   };
   using Users = std::map<std::string, User>;  // of one target, by name
 
@@ -49,9 +48,7 @@ class TargetUsers {
   [[nodiscard]] std::set<std::string> find_heirs(std::span<const CustomerEdit> edits) const;
 
   // The same as check(), for an index of former users, who count only against customers that take a target.
-  // A former user with one of the `renewed` names is another customer than the one that has it now.
-  [[nodiscard]] std::optional<TargetConflict> check_as_former(
-      std::span<const CustomerEdit> edits, const std::set<std::string>& renewed = {}) const;
+  [[nodiscard]] std::optional<TargetConflict> check_as_former(std::span<const CustomerEdit> edits) const;
 
  private:
   std::map<config::ExtendedCommunity, Users> users_;

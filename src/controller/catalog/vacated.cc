@@ -40,16 +40,12 @@ void add_missing(std::vector<T>& list, const std::vector<T>& more) {
   }
 }
 
-// Each thing stays with the tenant that the customer had when it last gave that up.
 void hold(VacatedRecord& record, const config::Customer& customer,
           const std::vector<config::SharedTarget>& targets, const config::Tenure& internet) {
-  if (!record.targets.empty() && record.tenant_or_name() != customer.tenant_or_name())
-    add_missing(tenure_of(record, record.tenant_or_name()).targets, std::exchange(record.targets, {}));
   record.customer = customer.name;
   record.tenant = customer.tenant;
   for (const config::SharedTarget& use : targets) {
     const auto is_it = [&](const config::SharedTarget& earlier) { return earlier.target == use.target; };
-    for (config::Tenure& tenure : record.tenures) std::erase_if(tenure.targets, is_it);
     std::erase_if(record.targets, is_it);
     record.targets.push_back(use);
   }
@@ -57,6 +53,18 @@ void hold(VacatedRecord& record, const config::Customer& customer,
   config::Tenure& tenure = tenure_of(record, internet.tenant);
   add_missing(tenure.public_prefixes, internet.public_prefixes);
   add_missing(tenure.internet_targets, internet.internet_targets);
+}
+
+// Returns whether it names that tenant.
+bool rename_in(VacatedRecord& record, const std::string& from, const std::string& to) {
+  bool is_named = record.tenant_or_name() == from;
+  if (is_named) record.tenant = to;
+  for (config::Tenure& tenure : record.tenures) {
+    if (tenure.tenant != from) continue;
+    tenure.tenant = to;
+    is_named = true;
+  }
+  return is_named;
 }
 
 // Returns whether it had any.
@@ -168,6 +176,22 @@ void Vacated::note(const Customer& customer, const config::Customer* next, const
   cell_.ledger.put(keys::vacated(customer.id), record);
 }
 
+void Vacated::rename(CustomerId id, const std::string& from, const std::string& to) {
+  const auto found = records_.find(id);
+  if (found != records_.end() && rename_in(found->second, from, to))
+    cell_.ledger.put(keys::vacated(id), found->second);
+}
+
+void Vacated::rename(const std::map<std::string, std::string>& tenants) {
+  for (auto* records : {&records_, &retired_}) {
+    for (auto& [id, record] : *records) {
+      const auto tenant = tenants.find(record.tenant_or_name());
+      if (record.address && tenant != tenants.end() && rename_in(record, tenant->first, tenant->second))
+        cell_.ledger.put(keys::vacated(id), record);
+    }
+  }
+}
+
 Result<> Vacated::check(const config::Customer& customer, CustomerId id) const {
   const auto holds = [&](CustomerId former) {
     const auto record = records_.find(former);
@@ -234,7 +258,7 @@ void Vacated::review_heirs() {
     if (const auto problem = check_label(heir.config(), /*returns=*/true)) return problem->message;
     if (heir.record.term) return "";
     const std::array edits{CustomerEdit{nullptr, &heir.config()}};
-    if (const auto problem = internet.check(edits.front(), /*returns=*/true)) return problem->message;
+    if (const auto problem = internet.check(edits.front())) return problem->message;
     auto conflict = former.check_as_former(edits);
     // It ran with these targets beside all that had been given up until then.
     if (conflict && heir.id > cell_.era.last_earlier_id &&
@@ -377,10 +401,7 @@ std::optional<config::Problem> Vacated::check_label(const config::Customer& cust
   const config::Label label = customer.identity.label.value();
   for (const CustomerId id : holders_of(customer.identity.address.value(), label)) {
     const VacatedRecord& record = (retired_.contains(id) ? retired_ : records_).at(id);
-    // A backup may be from before its tenant was renamed.
-    const bool is_its_own =
-        record.tenant_or_name() == customer.tenant_or_name() || (returns && record.customer == customer.name);
-    if (is_its_own || (returns && record.is_retired)) continue;
+    if (record.tenant_or_name() == customer.tenant_or_name() || (returns && record.is_retired)) continue;
     const std::string why_not = returns ? fmt::format(
                                               "whose packets may still be sent there; wait until {} s after "
                                               "that customer's sandbox has let it go",

@@ -34,6 +34,10 @@ class Vacated {
   void note(const Customer& customer, const config::Customer* next, const config::Site* next_site,
             Revision revision);
 
+  // A tenant has a new name: in what one customer has given up, or in what all deleted ones have.
+  void rename(CustomerId id, const std::string& from, const std::string& to);
+  void rename(const std::map<std::string, std::string>& tenants);
+
   // Fails if `customer` wants something that is not free yet.
   Result<> check(const config::Customer& customer, CustomerId id) const;
 
@@ -59,7 +63,7 @@ class Vacated {
   }
 
   // Keeps each customer that has never had a term from starting while it uses anything that is not free yet.
-  // Only an Edit that `replaces` stores such a customer, or any while unknown labels are held. One that
+  // Only an edit that replaces another stores such a customer, or any while unknown labels are held. One that
   // predates the era gets no new term either.
   void hold_back_heirs();
   void review_heirs();

@@ -161,7 +161,7 @@ struct VacatedRecord {
   std::optional<config::Label> label;         // likewise, together with the address
   std::string tenant;                         // empty stands for `customer`
   bool is_retired = false;                    // only the label is left, which no other tenant is given
-  std::vector<config::Tenure> tenures;        // its Internet access, and its earlier tenants' targets
+  std::vector<config::Tenure> tenures;        // its Internet access; from 0.2.1, earlier tenants' targets too
   bool hosts_have_let_go = false;             // of a deleted customer
   std::optional<MacAddress> mac;  // of one behind EVPN, whose gates have announced it below `mac_sequence`
   Epoch mac_sequence{};
@@ -190,6 +190,16 @@ struct Signature {
   [[nodiscard]] Format since(const void* field) const {
     return field == &request_digest ? kTenantFormat : Format{};
   }
+  bool operator==(const Signature&) const = default;
+};
+
+// A customer's tenant has got another name, and is the same party.
+struct Renaming {
+  std::string customer;
+  std::string from;
+  std::string to;
+
+  bool operator==(const Renaming&) const = default;
 };
 
 struct RevisionRecord {
@@ -201,6 +211,13 @@ struct RevisionRecord {
   std::vector<std::string> deleted;
   uint64_t unchanged = 0;
   Trial trial = Trial::none;
+  std::vector<Renaming> renamings;
+  std::vector<std::string> lost_tokens;  // the customers whose tokens it has revoked
+  bool keeps_tokens = false;             // and so does the rollback that ends its trial
+
+  [[nodiscard]] Format since(const void* field) const {
+    return field >= &renamings ? kTenantFormat : Format{};
+  }
 };
 
 // What a revision replaced. Null is for what did not exist.
