@@ -44,8 +44,15 @@ void prepare_for_customer(const Rewrite& rewrite, const config::Set& edit, Attri
   if (rewrite.graceful_shutdown) attributes.add(routing::kGracefulShutdown);
 }
 
-void prepare_for_backbone(const Rewrite& rewrite, const config::Set& edit, Attributes& attributes) {
-  attributes.apply(edit);
+// Other PEs give way only by the low preference that we give a line that is being drained, a silent router's
+// route and a floating static one. So a policy may lower that, but not raise it.
+void prepare_for_backbone(const Rewrite& rewrite, const routing::Offer& offer) {
+  Attributes& attributes = offer.attributes;
+  const bool is_last_resort =
+      attributes.has(routing::kGracefulShutdown) || offer.learned_by == routing::Protocol::static_route;
+  const std::optional<uint32_t> highest = is_last_resort ? attributes.local_pref : std::nullopt;
+  attributes.apply(offer.edit);
+  if (highest) attributes.local_pref = std::min(attributes.local_pref, highest);
   remove_unknown(rewrite.backbone_filter, attributes);
   if (!attributes.local_pref) attributes.local_pref = routing::kDefaultLocalPref;
   for (const config::ExtendedCommunity target : rewrite.targets) attributes.add(target);
@@ -115,7 +122,7 @@ std::string why_too_large(const Rewrite& rewrite, const Attributes& attributes, 
 std::string render_or_refuse(const Rewrite& rewrite, const routing::Offer& offer, Buffer& out) {
   if (const char* reason = why_withheld(rewrite, offer)) return reason;
   if (rewrite.internal) {
-    prepare_for_backbone(rewrite, offer.edit, offer.attributes);
+    prepare_for_backbone(rewrite, offer);
   } else {
     prepare_for_customer(rewrite, offer.edit, offer.attributes);
   }

@@ -65,7 +65,6 @@ ExportReport Table::explain_export(PeerId peer, const Prefix& prefix) const {
   if (view.site_of_origin && attributes.has(*view.site_of_origin))
     return {"it carries this peer's site of origin"};
   ExportReport report = through_policy(view, prefix, paths.source_of(offer).protocol, std::move(attributes));
-  if (report.offer && paths.is_of_silent_router(offer)) report.offer->edit.local_pref.reset();
   report.cost = view.policy.route_cost(paths.imported_weight(offer)) + view.policy.prefix_cost();
   return report;
 }

@@ -284,8 +284,7 @@ bool Paths::carries_all(Entry entry, std::span<const ExtendedCommunity> targets)
 bool Paths::same_offer(PathId a, PathId b) const {
   if (a == b || a == kNoPath || b == kNoPath) return a == b;
   return (*this)[a].received == (*this)[b].received && (*this)[a].edit == (*this)[b].edit &&
-         source_of(a).peer == source_of(b).peer && source_of(a).protocol == source_of(b).protocol &&
-         is_of_silent_router(a) == is_of_silent_router(b);
+         source_of(a).peer == source_of(b).peer && source_of(a).protocol == source_of(b).protocol;
 }
 
 bool Paths::dismantle() {

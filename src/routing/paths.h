@@ -362,12 +362,6 @@ class Paths {
   // are asked for, as packets ask.
   [[nodiscard]] bool carries_all(Entry entry, std::span<const ExtendedCommunity> targets);
 
-  // Such a path has a local preference of 0, which no export policy raises.
-  [[nodiscard]] bool is_of_silent_router(PathId path) const {
-    return (*this)[path].verdict.kind == Verdict::Kind::silent_next_hop &&
-           source_of(path).protocol == Protocol::ebgp;
-  }
-
   // No peer could tell the two apart.
   [[nodiscard]] bool same_offer(PathId a, PathId b) const;
 

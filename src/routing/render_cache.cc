@@ -73,9 +73,7 @@ void RenderCache::render(const Lookup& lookup, Attributes& attributes, const Pol
   const Protocol learned_by = lookup.paths.source_of(lookup.path).protocol;
   Buffer& scratch = slots().scratch;
   scratch.clear();
-  config::Set edit = view.policy.edit(matched);
-  if (lookup.paths.is_of_silent_router(lookup.path)) edit.local_pref.reset();
-  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, edit}, scratch);
+  lookup.render(view.rewrite, {lookup.family, learned_by, attributes, view.policy.edit(matched)}, scratch);
   into.bytes.assign(scratch.begin(), scratch.end());
   into.rendered_for = matched;
 }
