@@ -53,11 +53,13 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [a-borders-share-of-its-host](a-borders-share-of-its-host.md) | A host gives a border as much of its long work as all its customers together, for each of replay, copying and routing. |
 | [a-borders-table](a-borders-table.md) | Each RD's routes are a log in which every peer has a cursor, so a border keeps no Adj-RIB-Out and no queue of announcements. |
 | [a-faster-drain](a-faster-drain.md) | A table's pools are copied in the order in which they lie in memory, and copies are bounded by a window that they share, not by a fixed pace. |
+| [a-limit-for-each-pe](a-limit-for-each-pe.md) | A customer with partners gives each other PE the whole of `limits.routes`, and `limits.memory_mb` bounds their sum. |
 | [a-pe-for-each-customer](a-pe-for-each-customer.md) | Each sandbox is a PE with an address of its own, so a move tells the backbone nothing. Reflectors pay with a session for each. |
 | [adj-rib-out](adj-rib-out.md) | What each peer was sent is derived from a log of changes, not stored. |
 | [backbone-filter](backbone-filter.md) | Reflectors are sent only what Perch knows, within limits that no config can raise to where a reflector breaks. Routes of other VPNs are discarded. |
 | [borders-in-a-site](borders-in-a-site.md) | A sandbox's sessions to its site's two borders cross the core circuit as its packets do, signed with TCP-MD5. The controller makes the borders from the site's config, and treats them as customers in all but name. |
 | [colliding-rds](colliding-rds.md) | An RD that is handed out holds the sandbox's address, and a sandbox leaves a hand-written one that a stranger has too. |
+| [echoes](echoes.md) | An echo is known at import, by our AS or by the sandbox's own mark. It never competes, and under `max_prefix` it is not kept. |
 | [first-feed](first-feed.md) | A peer that connects late is sent the table in the order of attributes, from a temporary index. Changes do not wait for that. |
 | [floating-statics](floating-statics.md) | A static route has a distance, which travels over the backbone as a local preference. A new BFD session counts as up for its first 5 s. |
 | [idle-sandbox](idle-sandbox.md) | To fit in 64 kB, a sandbox keeps its config in serialised form, and its short-lived buffers apart from the objects that stay. |
@@ -68,6 +70,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [passing-a-table](passing-a-table.md) | Changed prefixes are logged in the form that BGP sends, so that passing them to 28 peers is mostly copying. |
 | [shared-targets](shared-targets.md) | Customers on one route target name each other for that target, and a target that is given up is held for 120 s. |
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
+| [take-away-first](take-away-first.md) | What a revision adds stays dark until all that it or an earlier one removed has left the sandbox and its gate. The sandbox needs to know nothing of sales or tenants for that. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
 | [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. In both, the right answer is not in Perch's input. |
 
@@ -276,7 +279,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PE4 | [`perch apply` let a customer pass to another tenant with a target that its old tenant uses in another site](bug-new-tenant-collides-between-sites.md) | fixed |
 | PG1 | [A customer that was deleted just after a restore left its route target and label free at once](bug-restored-customer-leaves-no-hold.md) | fixed |
 | S4 | [An election before a restore gave two owners, or reset every customer](bug-election-before-a-restore.md) | fixed |
+| SX1, SX10 | [A sale that keeps the customer, or its undoing, leaked routes and packets](bug-sale-leaks-in-place.md) | fixed |
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
+| SX3 | [A partner that was no longer imported could send for 120 s](bug-removed-partner-still-sends.md) | fixed |
+| SX9 | [A service's sandbox answered a one-way partner's packets to a stranger](bug-one-way-partner-reaches-a-stranger.md) | fixed |
 | SX10 | [Undoing a sale sent the seller's router the buyer's routes](bug-undone-sale-leaks.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
@@ -468,6 +474,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](bug-no-owner-and-no-withdrawal.md) | open |
 | RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
+| SX8 | [A partner with many routes lost them all for another's smaller leak](bug-partner-pays-for-a-leak.md) | fixed |
+| SX8b | [A partner loses its routes if another has all but filled a shared service's memory](bug-partner-pays-for-memory.md) | open |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |
 | VD1, VD2 | [A busy border on a host that is short of memory gets no new shadow](bug-busy-border-gets-no-shadow.md) | open |
 | W1 | [A customer that crashes its hosts kills two more if they are slow to come back](bug-blame-comes-late.md) | fixed |
@@ -685,6 +693,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
 | PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
+| PX3 | [An export policy undid graceful shutdown, and a floating route's low preference](bug-export-policy-undoes-graceful-shutdown.md) | fixed |
 | PX5 | [Under Linux's custom multipath hash, flows stayed on a dead next hop](bug-custom-multipath-hash.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
@@ -712,7 +721,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC1, RV1, RV4, RV17 | [A replacement wrote the paths that it had so far over the gate's last routes](bug-replacement-overwrites-last-routes.md) | fixed |
 | RC5 | [Large communities that begin with 0 vanish between a customer's offices, and nothing says so](bug-large-community.md) | fixed |
 | RC6 | [Stopping a gate in an orderly way during a recovery blackholes the last routes, though killing it does not](bug-stopping-gate-drops-last-routes.md) | fixed |
-| RF2 | [One border's loss can cut off branches that reach each other through a head office, for a second or two](bug-lost-border-pauses-transit.md) | open |
+| RF2 | [One border's loss can cut off branches that reach each other through a head office, for a second or two](bug-lost-border-pauses-transit.md) | fixed |
 | RF3 | [Turning RPKI on withdrew valid routes, if it had been turned off after its data expired](bug-rpki-remembers-expired-data.md) | fixed |
 | RT1, RT7 | [Floating routes at two PEs flapped for ever, or never gave way to the Internet](bug-floating-routes-flap-or-never-yield.md) | fixed |
 | RT2 | [Routes beyond `max_prefix` are advertised, and cut another office off](bug-prefix-limit-leaks.md) | fixed |
@@ -720,7 +729,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RT4 | [A router found dead kept its traffic if the backup was at another PE](bug-silent-router-beats-a-far-backup.md) | fixed |
 | RT5 | [A next hop that can send but not receive keeps its traffic](bug-deaf-next-hop-stays-alive.md) | fixed |
 | RT6 | [A revision's export rules are applied to routes imported under the last one](bug-half-applied-revision.md) | fixed |
-| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | open |
+| RT8 | [A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow](bug-own-routes-trip-the-prefix-limit.md) | fixed |
 | RT9 | [Any walk of a table dropped the packets that it passed on between PEs](bug-walk-stops-transit.md) | fixed |
 | RT10 | [`local_as` on one of an office's two lines hides an AS loop](bug-local-as-hides-a-loop.md) | fixed |
 | RV2 | [If one peer of the borders is down, a second restart 90 s after the first withdraws all of the site's routes from the backbone](bug-second-restart-of-the-borders.md) | fixed |
@@ -737,6 +746,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
 | RW1 | [A dead route can outlast 120 s, if its sender is lost while it tells a peer that was cut off or is slow](bug-sender-lost-while-it-tells-a-peer.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
+| SX5, SX6 | [A first table, or a refresh, could have another revision's tags](bug-first-table-has-old-tags.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -749,8 +759,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | VA5 | [A gateway on 0.2.0 whose policy removes all communities announces 192.0.0.8/32 to its upstream](bug-earlier-gateway-announces-the-dummy-route.md) | fixed |
 | VB1 | [Two applies in quick succession can briefly send routes that each revision forbids](bug-two-revisions-leak-routes.md) | fixed |
 | VB2 | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at another PE](bug-echo-of-a-silent-route-flaps.md) | fixed |
-| VB2b | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) | open |
-| VE4 | [A silent router's route is withdrawn for a moment if a neighbour with `allowas_in` has echoed it at another PE](bug-old-echo-beats-a-silent-route.md) | open |
+| VB2b | [A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE](bug-echo-beats-a-silent-router-at-its-own-pe.md) | fixed |
+| VE4 | [A silent router's route is withdrawn for a moment if a neighbour with `allowas_in` has echoed it at another PE](bug-old-echo-beats-a-silent-route.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
 | W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |

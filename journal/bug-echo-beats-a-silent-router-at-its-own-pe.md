@@ -1,6 +1,6 @@
 # A silent router's route flaps if a neighbour with `allowas_in` echoes it at the same PE
 
-Bug VB2b. Open. Effect: routing.
+Bug VB2b. Fixed. Effect: routing.
 
 **Found by** a reading of [the fix for VB2](bug-echo-of-a-silent-route-flaps.md).
 
@@ -8,8 +8,6 @@ Bug VB2b. Open. Effect: routing.
 
 **Cause.** At its own PE a silent router's route loses to every other path, before local preferences are compared. By reading, 0.2.0 does the same.
 
-**What was considered.** Without that step, a backup that is being drained could lose to a dead router. The choice of the best path does not know which paths have our AS. No fix was tried.
-
-**Until it is fixed.** Have a router whose neighbour entry has `allowas_in` announce none of the routes that it learns from Perch.
+**Fix.** An echo is [known by its mark](echoes.md), and filtered as a loop.
 
 **Test.** `HasARouteThatBeatsItsOwnEchoAtItsOwnPe` in `tests/bgp/bfd_in_restart_test.cc`.

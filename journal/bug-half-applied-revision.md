@@ -15,6 +15,8 @@ Bug RT6. Fixed. Effect: routing.
 **What it does not cover.** By reading, a session that comes up during the walk is sent its first table at once, old tags included. And where both views send a route, it can have the old view's edits of the new tag until the sweep comes.
 [Two applies in quick succession](bug-two-revisions-leak-routes.md) needed a fix of their own.
 
+[One rule](take-away-first.md) has since replaced this fix, and covers those cases.
+
 **Test.** `tests/interop/test_half_applied_revision.py`.
 
 **Cost.** A sweep that runs during a walk puts each path through the import policy once more, and is no faster than the walk.

@@ -1,6 +1,6 @@
 # One border's loss can cut off branches that reach each other through a head office, for a second or two
 
-Bug RF2. Open. Effect: routing.
+Bug RF2. Fixed. Effect: routing.
 
 **Found by** an independent test of recent fixes, RF2.
 
@@ -9,9 +9,6 @@ Bug RF2. Open. Effect: routing.
 **Cause.** `Table::configure` sets `laps_owed` for the flushes that the config will ask for. If it asks for none, as a customer's first config does, that stays set.
 The next flush, however late, then counts as revising, and `allows_transit` is false while a reflector's routes are flushed.
 
-**Considered, not tried.** Clearing `laps_owed` once a config has started no walk. That is safe only if no flush of that config can begin later, which has not been shown.
-If one could, a former partner's packets would be passed on, which is worse than the pause.
+**Fix.** A config's walk is [counted apart](take-away-first.md), and is over at the first slice that finds none under way. A config removes or flushes its peers in the input that brings it, so no flush of its can begin later.
 
-**Until it is fixed.** It ends by itself, when the lost border's routes have been flushed. It does not happen if the head office's table has been walked since its last config, as after a `perch clear` of its router.
-
-**Test.** `tests/interop/test_lost_border_stops_transit.py`.
+**Test.** `AreSentOnWhileALostReflectorsRoutesAreFlushed` in `tests/forwarding/strangers_test.cc`, and `tests/interop/test_lost_border_stops_transit.py`.

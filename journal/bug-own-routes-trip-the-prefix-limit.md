@@ -1,6 +1,6 @@
 # A router that sends Perch's routes back is shut out by `max_prefix` when other offices grow
 
-Bug RT8. Open. Effect: routing.
+Bug RT8. Fixed. Effect: routing.
 
 **Found by** an independent test of routing, RT8.
 
@@ -19,8 +19,6 @@ That passed this bug's test. But an independent test of the routing fixes found 
 | VE2 | Such a router leaked 9,000 looped routes, with `limits.routes` at 10,000. Another router then announced 2,000 good ones, and it was that one's session that was closed. | Looped routes had no bound of their own, and `limits` closes the session that sent the last UPDATE. |
 | VE3 | FRR echoed 330 routes, with `max_prefix: 100`. The way back to 0.2.0 reset its session and held it down. | 0.2.0 counts the looped routes that it is handed. |
 
-So another attempt needs a bound on each router's looped routes, a check whenever a verdict changes, and a way back.
+**Fix.** A neighbour with `max_prefix` has [its loops discarded](echoes.md), which leaves none of those three anything to go wrong with.
 
-**Until it is fixed.** Have the router send no route with the site's AS in its path; on FRR, `neighbor ... solo`. Or allow for the whole VPN in its `max_prefix`.
-
-**Test.** `tests/interop/test_own_routes_trip_the_prefix_limit.py`. `tests/interop/test_looped_routes_meet_the_prefix_limit.py` has the cases of VE1 and VE2.
+**Test.** `tests/bgp/echoes_test.cc` and `tests/interop/test_own_routes_trip_the_prefix_limit.py`. `tests/interop/test_looped_routes_meet_the_prefix_limit.py` has the cases of VE1 and VE2.

@@ -15,6 +15,8 @@ We first always took the largest, which [was worse in two ways](bug-wrong-partne
 To leave filtered routes uncounted would have passed the case, but they take memory, and accepted routes do the same harm. A customer without partners still closes the session,
 as the manual has it: only its own tenant can cause that.
 
+[A limit for each PE](a-limit-for-each-pe.md) has since replaced this choice among partners.
+
 **Test.** `tests/bgp/shed_pes_test.cc` and `tests/interop/test_partners_routes_cut_a_shared_service.py`.
 
 **Cost.** While the leak lasts, the borders send the service all its routes once a minute. Meanwhile a host of 0.2.0 cannot take that customer.

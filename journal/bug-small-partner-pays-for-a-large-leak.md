@@ -11,6 +11,8 @@ Bug FW2. Fixed. Effect: outage.
 **Fix.** The choice [waits until one session is over by itself](bug-table-that-fits-is-discarded.md). If another PE then goes on to fill the table, smaller ones that went before it are asked for again at once.
 Such a partner still lacks its routes until they have come.
 
-**Test.** `tests/bgp/shed_pes_test.cc`: `AsksAgainForAPartnerThatWasDiscardedBeforeALeakHadOutgrownIt`; `tests/interop/test_small_partner_pays_for_a_large_leak.py`.
+[A limit for each PE](a-limit-for-each-pe.md) has since replaced this choice among partners.
+
+**Test.** `tests/bgp/shed_pes_test.cc`: `NeverDiscardsAPartnerThatALeakHasYetToOutgrow`; `tests/interop/test_small_partner_pays_for_a_large_leak.py`.
 
 **Cost.** One more ROUTE-REFRESH in that case, and one new saved field.

@@ -11,6 +11,8 @@ Bug FW3. Fixed. Effect: outage.
 **Fix.** A PE with wanted routes is discarded only if one session is over the limit by itself. A smaller excess stands for 2 s, since the rest of a leak may follow, and then the session with fewer routes is closed.
 A PE with no wanted route yet is still discarded at once, and an excess of memory cannot wait.
 
-**Test.** `tests/bgp/shed_pes_test.cc`: `GivesUpTheSessionThatIsBehindIfTheOtherHasRoomForAll` and `KeepsTheWantedRoutesOfAMostlyFilteredPeIfOneSessionHasRoom`; `tests/interop/test_table_that_fits_is_discarded.py`.
+[A limit for each PE](a-limit-for-each-pe.md) has since replaced this choice among partners.
+
+**Test.** `tests/bgp/shed_pes_test.cc`: `KeepsEveryPartnerThatIsWithinTheLimitByItself` and `KeepsTheWantedRoutesOfAMostlyFilteredPe`; `tests/interop/test_table_that_fits_is_discarded.py`.
 
 **Cost.** For those 2 s each session to the backbone may hold up to `limits.routes`, and a host of the last release cannot take the customer. One new saved field.

@@ -12,6 +12,8 @@ Bug VB1. Fixed. Effect: routing.
 
 **What it does not cover.** By reading: a revision that is undone while the peer is being refreshed, and more than eight unfinished sweeps.
 
+[One rule](take-away-first.md) has since replaced this fix, and covers those cases.
+
 **Test.** `SendsNoRouteBackToItsSiteThroughTwoRevisions` in `tests/routing/table_test.cc`, and `tests/interop/test_two_revisions.py`.
 
 **Cost.** Each change ahead of a revision's sweep goes through the import policy once more for each peer.

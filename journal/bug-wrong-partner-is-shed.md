@@ -10,4 +10,6 @@ Bug XE1, XE3. Fixed. Effect: outage.
 
 **Fix.** A router that goes over is closed, as before. A PE whose routes are wanted loses them only if the last session to the backbone would be closed otherwise.
 
-**Test.** `ClosesItsOwnRouterIfThatLeaks` and `DiscardsAFilteredLeakThoughAnotherPartnerHasMoreRoutes` in `tests/bgp/shed_pes_test.cc`.
+[A limit for each PE](a-limit-for-each-pe.md) has since replaced this choice among partners.
+
+**Test.** `ClosesItsOwnRouterIfThatLeaks` and `DiscardsAFilteredLeak` in `tests/bgp/shed_pes_test.cc`.

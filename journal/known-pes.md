@@ -18,7 +18,7 @@ A sandbox checked only a tunnel's label, and labels count up from 17. So whoever
 | **The next hop of any imported route** | Chosen. It needs no config in a VPN whose members import each other. The gate already holds each sandbox to its own source address. |
 
 - **Best or not,** as a backup PE sends too. **Not filtered,** or the import policy could not shut a PE out. `Table::remote_pes()` was at hand, but counts filtered paths.
-- **For 120 s after the last route,** as a PE that restarts, or has lost its reflectors, goes on forwarding for that long. So a former partner keeps its access for 120 s too.
+- **For 120 s after the last route,** as a PE that restarts, or has lost its reflectors, goes on forwarding for that long. A PE that the config ceases to import [has no such grace](take-away-first.md).
 - **Each entry holds its expiry,** and the packet's time is compared with it. A timer would never fire in a stand-in, which gets no inputs.
 - **The set is part of the routing table,** so shadows, reserves and the targets of moves have it with no code of their own. A replacement with no copy knows only the configured PEs until a reflector has sent it routes.
 - **Reflectors and `vpn.tunnel_sources`** are a second array, of masks. One-way VPNs need the key; nothing in their routes tells them from an attack.

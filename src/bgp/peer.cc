@@ -55,6 +55,10 @@ void Peer::configure(PeerContext& context, const PeerConfig& config) {
     refused_next_hop_ |= was_multihop && !is_multihop && received_routes(context.table) > 0;
     renumber(context);
   }
+  // Some of the loops that were discarded may be none now.
+  if (before.neighbour().max_prefix && config.neighbour().allowas_in > before.neighbour().allowas_in &&
+      session_.established() != nullptr)
+    ask_for_routes_again(context);
   enforce_max_prefix(context);
   update_export(context, before);
 }

@@ -42,7 +42,8 @@ struct PeerContext {
   bool eventful = false;            // set by a peer when something has happened that may concern the others
   bool has_unowned_excess = false;  // set by a peer that has added to an excess which is not its own
   bool has_shed = false;            // a PE has joined `shed_pes`, and nobody may read until the table knows
-  Time dead_routes_since = kNever;  // set by a border; see Notice::dead_routes
+  std::optional<Ipv4Address> last_pe;   // whose routes were the last to be taken in
+  Time dead_routes_since = kNever;      // set by a border; see Notice::dead_routes
   bool has_missed_dead_routes = false;  // they went before it had sent us its table
 
   [[nodiscard]] Usage usage() const { return {table, budget}; }
@@ -81,8 +82,8 @@ class Peer {
   [[nodiscard]] std::optional<Time> last_heard_if_told() const;
   void restart(PeerContext& context);
   void resume(Time now, Duration outage);
-  // Puts right what another release made of its routes. `floating` has the floating static routes' prefixes.
-  void reprocess_routes(PeerContext& context, std::span<const Prefix> floating);  // peer_output.cc
+  // Puts right what the last release made of its routes.
+  void reprocess_routes(PeerContext& context);  // peer_output.cc
   void on_bfd_down(PeerContext& context, bool by_packet);
   void on_bfd_up(Time now) { session_.on_bfd_up(now); }
   // It has stopped answering ARP or neighbour discovery.
@@ -104,6 +105,7 @@ class Peer {
   Effort read(PeerContext& context, size_t budget);
   // Whether an UPDATE of its took the customer over a limit, since this was last asked.
   bool take_overstep() { return std::exchange(overstepped_, false); }
+  void enforce_max_prefix(PeerContext& context);
   void stop_for_limit(PeerContext& context);
   void answer_for_excess(PeerContext& context);     // stops, unless a PE is shed in its place
   void ask_for_routes_again(PeerContext& context);  // if it is established
@@ -188,7 +190,6 @@ class Peer {
   void expire_aged_pes(PeerContext& context);
   void renumber(PeerContext& context);
   void on_helper_event(PeerContext& context, RestartHelper::Event event);
-  void enforce_max_prefix(PeerContext& context);
   // It has broken a `max_prefix` that has no retry.
   [[nodiscard]] bool awaits_new_config() const { return session_.idle_until() == kNever; }
   [[nodiscard]] bool awaits_flush(const routing::Table& table) const;

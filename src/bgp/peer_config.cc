@@ -76,13 +76,16 @@ config::Neighbour PeerConfig::neighbour() const {
 }
 
 std::optional<config::ExtendedCommunity> PeerConfig::loop_mark() const {
-  if (is_reflector() || !config_->has_several_local_asns()) return std::nullopt;
+  if (is_reflector() || (!config_->has_several_local_asns() && neighbour().allowas_in == 0))
+    return std::nullopt;
   const Ipv4Address own = router().customer.identity.address.value_or(Ipv4Address{});
   return config::ExtendedCommunity{uint64_t{0x0103} << 48 | uint64_t{own.value} << 16};  // origin:ADDRESS:0
 }
 
 bool PeerConfig::sends_loop_mark() const {
-  return loop_mark() && neighbour().local_as.value_or(router().site.asn) != router().site.asn;
+  const config::Neighbour neighbour = this->neighbour();
+  return loop_mark() &&
+         (neighbour.allowas_in != 0 || neighbour.local_as.value_or(router().site.asn) != router().site.asn);
 }
 
 SessionSettings PeerConfig::session_settings(const IpAddress& remote) const {
@@ -145,7 +148,7 @@ routing::ImportRules PeerConfig::import_rules(const routing::Table& table) const
                              .graceful_shutdown = neighbour.graceful_shutdown,
                              .blackhole = neighbour.blackhole,
                              .site_of_origin = neighbour.site_of_origin,
-                             .loop_mark = {loop_mark()}};
+                             .loop_mark = {loop_mark(), neighbour.max_prefix.has_value()}};
   if (neighbour.local_as) rules.own_asns.push_back(*neighbour.local_as);
   add_edge_checks(rules, router(), neighbour);
   return rules;

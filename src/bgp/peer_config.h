@@ -36,9 +36,9 @@ class PeerConfig {
   [[nodiscard]] bool limits_prefixes() const { return prefix_limit_ != kNoLimit; }
   [[nodiscard]] uint32_t prefix_limit() const { return prefix_limit_; }
 
-  // A route that has left under one line's `local_as` passes the other lines' check of its AS path. That
-  // number may also be a real network's, so they know the route by this Route Origin community (RFC 4360, 5)
-  // instead. There is none if all lines show the same AS.
+  // An echo of our own route passes the check of its AS path if the line has `allowas_in`, or if it left
+  // under another line's `local_as`. That number may also be a real network's, so the echo is known by this
+  // Route Origin community (RFC 4360, 5) instead. A line that is open to neither has none.
   [[nodiscard]] std::optional<config::ExtendedCommunity> loop_mark() const;
   [[nodiscard]] bool sends_loop_mark() const;
 

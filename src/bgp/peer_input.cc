@@ -60,6 +60,20 @@ routing::Unusable why_unusable(const Update& update, const VpnTag& tag, bool has
   return raw(tag.label) < config::kMinLabel ? Unusable::reserved_label : Unusable::no;
 }
 
+// The copies of a reflector that the config has removed do not count.
+bool is_over_its_limit(const PeerContext& context, Ipv4Address address) {
+  if (context.table.is_taking_away()) return false;
+  const routing::RemotePes& pes = context.table.remote_pes();
+  const auto pe = pes.find(address);
+  return pe != pes.end() && pe->second.paths > context.budget.paths_of_a_pe;
+}
+
+// For an excess that no UPDATE of this slice has made.
+std::optional<Ipv4Address> largest_of(const routing::RemotePes& pes) {
+  const auto largest = std::ranges::max_element(pes, {}, [](const auto& each) { return each.second.paths; });
+  return largest != pes.end() ? std::optional(largest->first) : std::nullopt;
+}
+
 }  // namespace
 
 Peer::Effort Peer::read(PeerContext& context, size_t budget) {
@@ -77,11 +91,17 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
     const bool settling = context.table.has_work();
     if (usage.is_over_by_queues() || (settling && usage.is_over())) break;
     if (settling && awaits_flush(context.table)) break;
+    if (settling && !is_reflector() && context.table.awaits_revision(id_)) break;
+    context.last_pe.reset();
     if (!session_.read(lent)) break;
     const size_t parsed = (unread_before - unread_bytes(session_)) / kBytesForAPrefix;
     effort = {std::max(listener.prefixes_read() + messages * kMessageCost, parsed), listener.prefixes_read()};
     enforce_max_prefix(context);
     if (session_.established() == nullptr) break;
+    if (const auto pe = context.last_pe; pe && is_over_its_limit(context, *pe)) {
+      answer_for_excess(context);
+      break;
+    }
     const Usage before = std::exchange(usage, context.usage());
     if (!usage.has_overstepped_since(before)) continue;
     // Memory is measured between slices, and can have jumped past the limit by another peer's doing.
@@ -90,7 +110,7 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
       context.has_unowned_excess = true;
       break;
     }
-    if (settling) {
+    if (settling && !context.last_pe) {
       overstepped_ = true;  // Speaker::enforce_limits() will judge
     } else {
       answer_for_excess(context);
@@ -103,13 +123,11 @@ Peer::Effort Peer::read(PeerContext& context, size_t budget) {
 void Peer::answer_for_excess(PeerContext& context) {
   const bool may_shed = is_reflector() && config::has_partners(config_.router().customer.vpn) &&
                         !context.usage().is_over_by_host();
-  using enum ShedPes::Remedy;
-  ShedPes& shed_pes = context.shed_pes;
-  const ShedPes::Remedy remedy =
-      may_shed ? shed_pes.answer(context.now, context.table, context.budget, received_routes(context.table))
-               : close;
-  if (remedy == close) stop_for_limit(context);
-  context.has_shed |= remedy == shed;
+  const auto pe = !may_shed         ? std::nullopt
+                  : context.last_pe ? context.last_pe
+                                    : largest_of(context.table.remote_pes());
+  if (!pe || !context.shed_pes.add(context.now, *pe)) return stop_for_limit(context);
+  context.has_shed = true;
 }
 
 void Peer::stop_for_limit(PeerContext& context) {
@@ -216,6 +234,8 @@ void Peer::announce(PeerContext& context, const Channel& channel, const Update& 
   via.next_hop.is_internet = marks.next_hop.is_internet;
   if (session_.settings().multihop != 0) via.indirect = next_hop;
   const bool is_kept = !context.table.discards(id_, via, update.attributes);
+  if (is_kept && next_hop && context.budget.backbone_routes == BackboneRoutes::by_pe && is_reflector())
+    context.last_pe = next_hop->v4();
   routes.nlri.for_each_run([&](VpnTag tag, std::span<const Prefix> prefixes) {
     via.rd = tag.rd;
     via.next_hop.label = tag.label;
@@ -300,10 +320,17 @@ void Peer::on_helper_event(PeerContext& context, RestartHelper::Event event) {
 // Stale routes count, but a router that has restarted may have changed its prefixes in good faith. So they go
 // before the session does.
 void Peer::enforce_max_prefix(PeerContext& context) {
-  if (!config_.limits_prefixes() || received_routes(context.table) <= config_.prefix_limit()) return;
+  const routing::Table& table = context.table;
+  // The walk may have loops to discard, so filtered routes are counted once it has ended.
+  const auto is_within_limit = [&] {
+    const uint32_t accepted =
+        table.counts(id_, Family::ipv4).accepted + table.counts(id_, Family::ipv6).accepted;
+    return (table.is_taking_away() ? accepted : received_routes(table)) <= config_.prefix_limit();
+  };
+  if (!config_.limits_prefixes() || is_within_limit()) return;
   helper_.stale.flush_stale(routes(context));
   context.eventful = true;
-  if (received_routes(context.table) <= config_.prefix_limit()) return;
+  if (is_within_limit()) return;
   const uint32_t retry_s = config_.neighbour().max_prefix->retry_s;
   stop(context, prefix_limit(session_.settings().families, config_.prefix_limit()),
        retry_s == 0 ? kNever : context.now + std::chrono::seconds(retry_s));

@@ -122,39 +122,15 @@ Peer::Effort Peer::send_updates(PeerContext& context, size_t limit, const Public
   return {kPullCost + std::max(worth, context.table.has_updates(id_) ? limit : 0), prefixes};
 }
 
-// A neighbour is left alone unless the choice of a path or of our next hop can have differed, or its routes
-// lack the loop mark.
-void Peer::reprocess_routes(PeerContext& context, std::span<const Prefix> floating) {
+// That release let an export policy raise our low preferences, kept all loops, and marked fewer routes.
+void Peer::reprocess_routes(PeerContext& context) {
   if (retired()) return;
-  // It is on no circuit, so this only runs its routes through the import rules.
-  if (is_reflector()) context.table.renumber(id_, {});
-  if (config_.loop_mark()) context.table.set_import_rules(id_, import_rules(context));
-  // A gateway has discarded the routes that name TenantMark::kAnyTenant.
-  if (const Channel* channel = session_.established();
-      channel != nullptr && channel->received().route_refresh && is_sent_only_public_routes())
-    ask_for_routes_again(context);
+  const bool has_mark = !is_reflector() && config_.loop_mark();
+  context.table.set_import_rules(id_, import_rules(context));
+  if (has_mark) context.table.renumber(id_, {});  // which runs its routes through rules that look the same
   if (!exporting_) return;
-  if (config_.sends_loop_mark()) {
-    context.table.set_export_view(id_, config_.export_view(context.table, *session_.established()));
-    refreshes_ = {true, true};
-  }
-  const auto is_loopback = [](const Prefix& own) { return own.length == address_bits(own.family()); };
-  if (!is_reflector() && floating.empty() && std::ranges::none_of(config_.addresses(), is_loopback)) return;
-  refreshes_ = {true, true};
-
-  // Each build chooses the best paths of its copy anew. So the peer may hold a floating route that the table
-  // believes it was never sent, and no refresh would withdraw that.
-  Channel& channel = *session_.established();
-  Buffer messages;
-  for (const Prefix& prefix : floating) {
-    const AfiSafi kind = is_reflector() ? vpn(prefix.family()) : unicast(prefix.family());
-    if (!channel.families().has(kind) || explain(prefix, context.table).attributes) continue;
-    const Buffer packed = routing::packed({&prefix, 1});
-    UpdateWriter(messages, kind, {}, {advertised_rd()}).withdraw(packed);
-    if (config_.is_border())
-      public_routes_.write(config_.router(), {prefix.family(), {}, packed, 1}, {}, messages);
-  }
-  if (!messages.empty()) channel.write(context.now, messages);
+  context.table.set_export_view(id_, config_.export_view(context.table, *session_.established()));
+  if (is_reflector() && !config_.router().customer.vpn.export_policy.empty()) refreshes_ = {true, true};
 }
 
 const PublicRoutes* Peer::public_routes() const {

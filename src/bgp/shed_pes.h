@@ -1,8 +1,9 @@
 #pragma once
 
 // The routes of all a customer's partners come over the same sessions, so to close one for the customer's
-// limit would let one tenant cut off the others. Instead one PE fares as its own session
-// would: its routes are discarded, and asked for again later.
+// limit would let one tenant cut off the others. Instead each PE fares as its own session would: it has the
+// limit on routes to itself, and if it breaks a limit, its routes are discarded and asked for again later.
+// journal/a-limit-for-each-pe.md has the reasons.
 
 #include "bgp/usage.h"
 
@@ -17,22 +18,8 @@ struct ShedPes {
   std::vector<Ipv4Address> addresses;  // in order
   Time retry_at = kNever;
 
-  std::vector<uint32_t> paths;  // that each of those had then
-  // An excess that would fit with one session less stands until then, as the rest of a leak may be on its
-  // way.
-  Time excess_stands_until = kNever;
-
-  // For a session to the backbone that has gone over, and has so many routes.
-  enum class Remedy : uint8_t { shed, wait, close };
-  Remedy answer(Time now, const routing::Table& table, const Budget& budget, uint32_t routes_of_session);
-
-  // True once after a PE has left `addresses` early. That is within one slice of work, so it is not saved.
-  bool take_pardon() { return std::exchange(has_pardoned_, false); }
-
- private:
-  bool add(Time now, const routing::RemotePes::value_type& pe, uint64_t all_paths);
-
-  bool has_pardoned_ = false;
+  // False if it has been shed already, or too many have.
+  bool add(Time now, Ipv4Address pe);
 };
 
 }  // namespace perch::bgp

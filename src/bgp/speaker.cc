@@ -115,8 +115,7 @@ void Speaker::configure(Time now, std::shared_ptr<const config::Packed> config) 
   const config::Limits& old_limits = before->outline().customer.limits;
   has_unowned_excess_ |= limits.routes < old_limits.routes || limits.memory_mb < old_limits.memory_mb;
   has_unowned_excess_ |=
-      backbone_routes_of(config_->outline().customer) < backbone_routes_of(before->outline().customer) &&
-      context.usage().is_over();
+      backbone_routes_of(config_->outline().customer) < backbone_routes_of(before->outline().customer);
   if (!shed_pes_.addresses.empty() &&
       (limits != old_limits || !config::has_partners(config_->outline().customer.vpn)))
     shed_pes_.retry_at = now;

@@ -152,8 +152,8 @@ class Speaker {
 
  private:
   // Sessions outlive an upgrade, and so does what the last release made of their routes. Raise this when the
-  // same config comes to filter, choose or mark routes otherwise. Release 0.2.0 saves none.
-  static constexpr uint8_t kRouteHandling = 1;
+  // same config comes to filter, choose or mark routes otherwise.
+  static constexpr uint8_t kRouteHandling = 2;
 
   // What is asked about a peer too often to go and look.
   struct Glance {
@@ -164,11 +164,12 @@ class Speaker {
 
   template <class Archive>
   void saved_fields(Archive& archive) {
+    std::vector<uint32_t> unused_counts;  // these two hold the places of the last release's fields
+    Time unused_time = kNever;
     archive(peers_, refusals_, recovery_, random_, beat_offset_, revision_, configured_at_, review_at_,
             next_reader_, next_writer_, next_polled_, running_, has_unowned_excess_, readers_awaited_until_,
             size_when_host_filled_, silent_pes_, restarted_pes_, internet_gateways_, monitor_, history_,
-            awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, shed_pes_.paths,
-            shed_pes_.excess_stands_until);
+            awaits_next_hops_, shed_pes_.addresses, shed_pes_.retry_at, unused_counts, unused_time);
     archive.advisory(has_doubted_pes_, route_handling_);
     archive.require(size_when_host_filled_.value_or(0) < uint64_t{1} << 48);
   }
@@ -200,7 +201,6 @@ class Speaker {
   void work_on_table();
   bool shed_slow_readers(PeerContext& context);
   void enforce_limits(PeerContext& context);
-  void end_standing_excess(PeerContext& context);
   void review_shed_pes(PeerContext& context);
   [[nodiscard]] bool must_send_first(const PeerContext& context) const;
 

@@ -20,7 +20,7 @@ uint64_t growth_on_a_full_host(uint64_t bytes) { return (256 << 10) + bytes / 32
 
 BackboneRoutes backbone_routes_of(const config::Customer& customer) {
   if (customer.internet == config::Internet::gateway) return BackboneRoutes::not_at_all;
-  return config::has_partners(customer.vpn) ? BackboneRoutes::apart : BackboneRoutes::with_routers;
+  return config::has_partners(customer.vpn) ? BackboneRoutes::by_pe : BackboneRoutes::with_routers;
 }
 
 void Speaker::set_host_full(bool full) {
@@ -46,6 +46,11 @@ Budget Speaker::budget() const {
   const uint64_t limit = uint64_t{limits.memory_mb} << 20;
   Budget budget{limits.routes, limit, limit / kFreeQueueShare, other_memory_bytes_};
   budget.backbone_routes = backbone_routes_of(config_->outline().customer);
+  if (budget.backbone_routes == BackboneRoutes::by_pe) {
+    const config::Site& site = config_->outline().site;
+    budget.paths_of_a_pe =
+        budget.routes * (site.reflectors.size() + (site.borders ? site.borders->addresses.size() : 0));
+  }
   if (!size_when_host_filled_) return budget;
   const uint64_t growth = growth_on_a_full_host(*size_when_host_filled_);
   const int64_t ceiling = static_cast<int64_t>(*size_when_host_filled_ + growth) + other_memory_bytes_;
@@ -97,6 +102,13 @@ void Speaker::enforce_limits(PeerContext& context) {
       return peer.answer_for_excess(context);
   }
   if (!has_unowned_excess_ || peers_.empty()) return;
+  if (context.budget.backbone_routes == BackboneRoutes::by_pe) {
+    if (table_.is_taking_away()) return;
+    for (const auto& [address, pe] : table_.remote_pes()) {
+      if (pe.paths > context.budget.paths_of_a_pe) context.has_shed |= shed_pes_.add(context.now, address);
+    }
+    if (context.has_shed) return;
+  }
   const auto share_of = [&](const Peer& peer) -> uint64_t {
     const uint32_t routes =
         peer.retired() || !usage.is_over_for(peer.is_reflector()) ? 0 : peer.received_routes(table_);
@@ -105,44 +117,19 @@ void Speaker::enforce_limits(PeerContext& context) {
   Peer& largest = *std::ranges::max_element(peers_, {}, share_of);
   has_unowned_excess_ = usage.is_over() && share_of(largest) != 0;
   if (has_unowned_excess_) largest.answer_for_excess(context);
-  if (shed_pes_.excess_stands_until != kNever && usage.has_room_for(0)) has_unowned_excess_ = false;
-}
-
-// The session that is down or behind goes, as the other has all that it has.
-void Speaker::end_standing_excess(PeerContext& context) {
-  if (context.now < shed_pes_.excess_stands_until || context.has_shed || table_.has_work()) return;
-  shed_pes_.excess_stands_until = kNever;
-  // The routers' excess, if a lower limit has left them one, has waited too.
-  has_unowned_excess_ |= context.usage().is_over_for(/*backbone=*/false);
-  if (table_.backbone_routes() <= context.budget.routes) return;
-  const auto worth = [&](const Peer& peer) {
-    return std::pair(peer.session().established() != nullptr, peer.received_routes(table_));
-  };
-  Peer* least = nullptr;
-  int sessions = 0;
-  for (Peer& peer : peers_) {
-    if (!peer.is_reflector() || peer.retired() || peer.received_routes(table_) == 0) continue;
-    ++sessions;
-    if (least == nullptr || worth(peer) < worth(*least)) least = &peer;
-  }
-  if (sessions > 1) least->stop_for_limit(context);
-  has_unowned_excess_ = true;
 }
 
 void Speaker::review_shed_pes(PeerContext& context) {
-  end_standing_excess(context);
   const bool retries = context.now >= shed_pes_.retry_at;
   if (!std::exchange(context.has_shed, false) && !retries) return;
-  const bool asks_again = shed_pes_.take_pardon() || retries;
   if (retries) {
     shed_pes_.addresses.clear();
-    shed_pes_.paths.clear();
     shed_pes_.retry_at = kNever;
   }
   review_backbone_imports(context.now);
   for (Peer& peer : peers_) {
     if (!peer.is_reflector() || peer.session().established() == nullptr) continue;
-    if (asks_again) peer.ask_for_routes_again(context);
+    if (retries) peer.ask_for_routes_again(context);
     if (!retries && monitor_) monitor_->start_afresh(peer);  // no UPDATE tells the collector which have gone
   }
 }

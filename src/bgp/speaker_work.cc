@@ -35,30 +35,22 @@ const PublicRoutes& sibling_of(const Peer& peer, const Peers& peers) {
   return kNone;
 }
 
-// Those that compete with two other paths or more. Against one, every release chooses alike.
-std::vector<Prefix> contested_floating_routes(const config::Packed& config, const routing::Table& table) {
-  std::vector<Prefix> prefixes;
-  for (const config::StaticRoute& route : config.static_routes()) {
-    if (route.distance <= config::kEbgpDistance) continue;
-    const routing::RoutePage page = table.read(route.prefix, 1);
-    if (!page.routes.empty() && page.routes.front().paths.size() > 2) prefixes.push_back(route.prefix);
-  }
-  return prefixes;
-}
-
 }  // namespace
 
 uint32_t Speaker::work(Time now, uint32_t backbone_allowance, SegmentSink& out) {
   PeerContext context = context_at(now);
   if (has_outdated_routes()) {
-    const std::vector<Prefix> floating = contested_floating_routes(*config_, table_);
-    for (Peer& peer : peers_) peer.reprocess_routes(context, floating);
+    for (Peer& peer : peers_) peer.reprocess_routes(context);
     route_handling_ = kRouteHandling;
   }
   review_borders(context, config_->outline().site, peers_);
   const bool is_shedding = shed_slow_readers(context);
   const bool changes_wait = must_send_first(context);
+  const bool was_taking_away = table_.is_taking_away();
   is_shedding || changes_wait ? table_.tidy() : work_on_table();
+  if (was_taking_away && !table_.is_taking_away()) {
+    for (Peer& peer : peers_) peer.enforce_max_prefix(context);
+  }
   enforce_limits(context);
   if (!changes_wait && !is_behind_with_sending(backbone_allowance)) read(context);
   if (context.has_unowned_excess) {
@@ -145,7 +137,6 @@ void Speaker::review(PeerContext& context) {
   review_shed_pes(context);
   has_doubted_pes_ = std::ranges::any_of(peers_, &Peer::has_doubted_pes);
   review_at_ = std::min(recovery_.next_deadline(now), shed_pes_.retry_at);
-  if (now < shed_pes_.excess_stands_until) review_at_ = std::min(review_at_, shed_pes_.excess_stands_until);
   if (now < readers_awaited_until_) review_at_ = std::min(review_at_, readers_awaited_until_);
   if (const Time due = review_borders(context, config_->outline().site, peers_); now < due)
     review_at_ = std::min(review_at_, due);

@@ -9,7 +9,7 @@ namespace perch::bgp {
 // How routes from the backbone count toward the limit on routes, the strictest way first.
 enum class BackboneRoutes : uint8_t {
   with_routers,  // they are of the customer's own tenant
-  apart,         // its partners must not use up the room of its routers, so each side has the whole limit
+  by_pe,         // nobody may use up another tenant's room, so each PE has the whole limit; see shed_pes.h
   not_at_all,    // an Internet gateway's, which the customers' public prefixes bound
 };
 BackboneRoutes backbone_routes_of(const config::Customer& customer);
@@ -21,6 +21,7 @@ struct Budget {
   int64_t other_memory_bytes = 0;  // what the sandbox has allocated beyond Table::memory_bytes()
   bool is_cut_by_host = false;     // `memory_bytes` is what a full host allows, and not the customer's limit
   BackboneRoutes backbone_routes = BackboneRoutes::with_routers;
+  uint64_t paths_of_a_pe = UINT64_MAX;  // each session to the backbone brings a copy of its routes
 };
 
 class Usage {
@@ -32,7 +33,7 @@ class Usage {
         queued_bytes_(table.queued_bytes()) {
     if (budget.backbone_routes != BackboneRoutes::with_routers) {
       of_routers_ -= table.backbone_routes();
-      of_backbone_ = budget.backbone_routes == BackboneRoutes::apart ? table.backbone_routes() : 0;
+      of_backbone_ = 0;
     }
     const auto free = static_cast<int64_t>(std::min(queued_bytes_, budget.free_queue_bytes));
     memory_bytes_ =

@@ -112,6 +112,13 @@ bool Circuits::configure(const config::Router& config) {
          std::ranges::all_of(customer.circuits, set);
 }
 
+void Circuits::set_dark(std::vector<Vni> dark) {
+  if (dark == dark_) return;
+  dark_ = std::move(dark);
+  for (const auto& [vni, entry] : entries_)
+    publish(account_.at<CircuitRecord>(entry.record).is_dark, std::ranges::binary_search(dark_, vni));
+}
+
 bool Circuits::add_acls(const config::Customer& customer, Acls& acls) {
   for (const config::Circuit& circuit : customer.circuits)
     acls.insert({{circuit.acl_in, 0}, {circuit.acl_out, 0}});
@@ -163,8 +170,11 @@ bool Circuits::set_circuit(const config::Circuit& circuit, const Acls& acls) {
   Entry& entry = entries_[circuit.vni];
   if (entry.record == 0) {
     entry.traffic = fib_.add_traffic();
-    entry.record = account_.add(CircuitRecord{
-        .vni = raw(circuit.vni), .vrf = vrf_, .traffic = entry.traffic, .is_core = circuit.vni == core_vni_});
+    entry.record = account_.add(CircuitRecord{.vni = raw(circuit.vni),
+                                              .vrf = vrf_,
+                                              .traffic = entry.traffic,
+                                              .is_core = circuit.vni == core_vni_,
+                                              .is_dark = std::ranges::binary_search(dark_, circuit.vni)});
   }
   CircuitRecord& record = account_.at<CircuitRecord>(entry.record);
   if (entry.switches != circuit.switches) {

@@ -19,6 +19,9 @@ class Circuits {
   // False if the memory has run out, and only a part has been applied.
   [[nodiscard]] bool configure(const config::Router& config);
 
+  // In order. It holds for the circuits of later configs too.
+  void set_dark(std::vector<Vni> dark);
+
   // Frees the circuits and ACLs that configure() has removed, once no table leads to them.
   void free_removed();
 
@@ -60,6 +63,7 @@ class Circuits {
   Ref vrf_;
   absl::btree_map<Vni, Entry> entries_;
   std::vector<Entry> removed_;
+  std::vector<Vni> dark_;
   std::vector<Counts> last_counts_;  // of circuits that have been freed
   uint64_t used_lanes_ = 0;          // all that have been VrfRecord::counting_lanes
   std::vector<Ref> acls_;

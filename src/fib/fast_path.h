@@ -206,6 +206,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
   if (get_mac(ethernet) != p.own_mac || p.source_mac == p.own_mac || (p.source_mac >> 40 & 1) != 0 ||
       (type != kEtherIpv4 && type != kEtherIpv6) || !may_forward(memory, vrf, p.stage, p.now))
     return Verdict::punt;
+  if (once(in.is_dark) != 0) return Verdict::punt;
   if (!is_from_usual_switch(in, p) && find(memory, in.switches, ipv4_key(p.via)) == 0) return Verdict::punt;
 
   p.is_ipv6 = type == kEtherIpv6;
@@ -397,6 +398,7 @@ PERCH_FIB_INLINE Verdict route(const Memory& memory, Packet& p) {
   // Whatever is wrong with a table, it leads neither to another customer's circuit, nor bare to the core.
   if (circuit == 0 || out.vrf != p.vrf || out.is_core != p.is_to_backbone)
     return refuse(memory, p, Drop::no_route);
+  if (once(out.is_dark) != 0) return punt_toward(memory, p, circuit);
 
   Ref neighbour = p.hop.ref();
   if (kind == Hop::connected)

@@ -153,6 +153,7 @@ struct alignas(64) CircuitRecord {
   u8 is_bundled;
   u8 is_policed_in;
   u8 is_policed_out;
+  u8 is_dark;  // the table may have what a config before this circuit allowed, so its packets are punted
 
   // Most frames come from one or two routers. These spare them a search of the switches and of the stations.
   u32 usual_switches[2];

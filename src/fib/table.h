@@ -54,6 +54,11 @@ class Table {
   }
 
   [[nodiscard]] bool is_last_route(Ref group) const;
+  // What remove_last_routes() has named, and sweep() may have yet to reach.
+  [[nodiscard]] bool is_forbidden(Family family, const KeyPrefix& prefix, Ref group) const;
+  [[nodiscard]] bool is_removing_pes() const {
+    return forbidden_.has_pes && reviewing_ <= Reviewing::last_pes;
+  }
 
   // As in Vrf.
   [[nodiscard]] Update read_last_entries(Time now, Bookmark& at);
@@ -90,7 +95,6 @@ class Table {
   [[nodiscard]] bool is_awaited(Hop hop) const;
   [[nodiscard]] bool outranks(Ref present, Ref group) const;
   [[nodiscard]] bool must_defer(Family family, const KeyPrefix& prefix, Ref group) const;
-  [[nodiscard]] bool is_forbidden(Family family, const KeyPrefix& prefix, Ref group) const;
   void set_awaited(const Awaited& awaited);
   void write_or_defer(Family family, const KeyPrefix& prefix, Ref group);
   void review_from(Reviewing part);

@@ -172,11 +172,13 @@ Lookup Vrf::look_up(Time now, const IpAddress& address, Ipv4Address sender) cons
                 .tunnel_source = sender.value,
                 .vrf = circuits_.vrf()};
   const bool is_from_backbone = sender != Ipv4Address{};
-  found.knows_sender = is_from_backbone && is_known_pe(memory, record_, packet);
+  found.knows_sender = is_from_backbone && !table_->is_removing_pes() && is_known_pe(memory, record_, packet);
   packet.route = longest_match(memory, routes_of(memory, packet), packet.destination, kKeyBits);
   if (packet.route.value == 0) return found;
   Hop hops{memory.at<GroupRecord>(packet.route.value).best};
   if (is_from_backbone && hops.kind() == Hop::backbone) hops = route_from_backbone(memory, packet, hops);
+  const KeyPrefix route = KeyPrefix::of(packet.destination, packet.route.length);
+  if (table_->is_forbidden(address.family, route, packet.route.value)) return found;
   found.next_hops = to_next_hops(memory, hops);
   if (found.next_hops.empty()) return found;
   found.prefix = Prefix{address, static_cast<uint8_t>(packet.route.length)}.network();

@@ -57,6 +57,8 @@ class Vrf {
 
   // Whether the table is recent enough. False at first.
   void set_usable(bool is_usable);
+  // The circuits whose packets are punted all the same, in order. Name a new one before configure() does.
+  void set_dark(std::vector<Vni> circuits) { circuits_.set_dark(std::move(circuits)); }
   // Whether kernel programs may forward too, or the I/O node must see every frame. False at first.
   void allow_kernel(bool is_allowed);
   void set_lease(const Lease& lease);

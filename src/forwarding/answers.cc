@@ -91,6 +91,7 @@ Passage::Outcome Passage::answer(const wire::IpHeader& header, const wire::IcmpM
   std::optional<wire::Hop> hop = wire::Hop{frame_.port, interfaces_.mac(), sender_};
   if (tunnelled_) {
     if (const Outcome drop = route_back(header, message, exit)) return drop;
+    if (forwarder_.table_.is_dark(exit.interface->vni)) return Drop::no_route;
     // Or a packet from the Internet with a forged source would have its answer sent into the VPN.
     if (is_from_internet_ && !exit.is_to_internet()) return Drop::not_public;
     if (!exit.takes_packets_from(header.source, interfaces_)) return Drop::not_public;

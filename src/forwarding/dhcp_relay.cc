@@ -104,6 +104,7 @@ bool Passage::may_come_from(const IpAddress& server) const {
     if (!lead_to_backbone(way_back)) return false;
     const std::string tenant = routes.tenant_at_pe(server, tunnel_source_);
     return (!tenant.empty() && tenant == routes.tenant_at_pe(server, way_back.front().address.v4())) ||
+           is_one_way_pe(now_, tunnel_source_, interfaces_, table) ||
            std::ranges::equal(next_hops_back(server), way_back);
   }
   if (const Interface* attached = interfaces_.facing(server)) return attached == in_;
@@ -138,6 +139,8 @@ Passage::Outcome Passage::relay_to_client(const wire::IpHeader& header, Bytes re
 
 Passage::Outcome Passage::send_dhcp(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                     uint16_t port, Bytes message) {
+  if (forwarder_.table_.is_dark(in_->vni) || forwarder_.table_.is_dark(exit.interface->vni))
+    return Drop::unknown_circuit;
   const size_t datagram_size = wire::kUdpHeaderBytes + message.size();
   const size_t size = wire::ip_header_bytes(header.family()) + datagram_size;
   if (size > exit.mtu()) return Drop::too_big;

@@ -170,7 +170,8 @@ inline void Express::choose_exits(std::span<Shortcut> shortcuts) const {
     const auto next_hops = tunnelled && lead_to_backbone(route.next_hops)
                                ? route_from_backbone(interfaces, route, shortcut)
                                : route.next_hops;
-    if (choose_exit(interfaces, neighbours, next_hops, route.destination, shortcut.hash, shortcut.exit)) {
+    if (choose_exit(interfaces, neighbours, next_hops, route.destination, shortcut.hash, shortcut.exit) ||
+        forwarder.table_.is_dark(shortcut.vni) || forwarder.table_.is_dark(shortcut.exit.interface->vni)) {
       shortcut.forwarder = nullptr;
     } else {
       forwarder.prefetch(*shortcut.exit.interface);

@@ -25,6 +25,7 @@ std::span<const routing::NextHop> avoid_leaving_gateway(const routing::Table& ta
 }  // namespace
 
 Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
+  if (forwarder_.table_.is_dark(in_->vni)) return Drop::unknown_circuit;
   if (const Outcome drop = admit(packet)) return drop;
   enter(Stage::ttl);
   if (packet.ttl <= 1) return refuse(packet, Drop::ttl_expired, wire::kTimeExceeded);
@@ -34,6 +35,7 @@ Passage::Outcome Passage::transit(const wire::IpPacket& packet) {
   if (trace_ != nullptr) [[unlikely]]
     trace_exit(exit);
   if (no_way) return no_way == Drop::no_route ? refuse(packet, *no_way, wire::kNoRoute) : no_way;
+  if (forwarder_.table_.is_dark(exit.interface->vni)) return Drop::no_route;
   if (!exit.takes_packets_from(packet.source, interfaces_)) return Drop::not_public;
   if (is_for_tunnel_port(packet, interfaces_)) {
     enter(Stage::tunnel_port);
@@ -147,15 +149,17 @@ std::span<const routing::NextHop> Passage::next_hops_back(const IpAddress& sourc
   if (sender != best.end()) return {sender, 1};
   // answer() keeps these to the Internet, where any gateway will do.
   if (is_from_internet_) return best;
-  // In a one-way VPN no route leads to the sender, and the config vouches for it.
-  if (interfaces_.is_configured_pe(tunnel_source_) && !table.known_pes().contains(now_, tunnel_source_))
+  // No route shows whose PE that is. Only with one tenant and one target each way are all of one VPN, as a
+  // split hub's two halves are to its spoke.
+  const config::Vpn& vpn = config.outline().customer.vpn;
+  if (is_one_way_pe(now_, tunnel_source_, interfaces_, table) && !may_know_strangers(config) &&
+      vpn.import_targets.size() <= 1 && vpn.export_targets.size() <= 1)
     return best;
   const auto onward = lookup_from_backbone(table, config, source, tunnel_source_).next_hops;
   if (lead_to_backbone(onward)) return onward;
   if (const auto back = at_sender(); !back.empty() || may_know_strangers(config)) return back;
   // The sender exports one of our import targets, and imports one of our export targets. So a route that has
   // all of either kind is of the sender's own VPN.
-  const config::Vpn& vpn = config.outline().customer.vpn;
   const routing::FibReader routes(table, config.route_targets());
   const bool is_imported = table.known_pes().expiry_of(tunnel_source_) == kNever && table.allows_transit();
   if (is_imported &&

@@ -16,6 +16,12 @@ inline bool is_known_pe(Time now, Ipv4Address source, const Interfaces& interfac
   return interfaces.is_configured_pe(source) || table.known_pes().contains(now, source);
 }
 
+// The config vouches for it, and no route leads to it.
+inline bool is_one_way_pe(Time now, Ipv4Address source, const Interfaces& interfaces,
+                          const routing::Table& table) {
+  return interfaces.is_configured_pe(source) && !table.known_pes().contains(now, source);
+}
+
 // Whether the address may be reached from the Internet, and may send to it (RFC 2827).
 inline bool is_public(const IpAddress& address, const Interfaces& interfaces) {
   return config::is_public(interfaces.config().outline().customer, address);

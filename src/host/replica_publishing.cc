@@ -27,7 +27,7 @@ Time Replica::publish(Time now, bool hears_gate) {
   const forwarding::FibSource entries = sandbox()->fib_source(now);
   const sandbox::Summary summary = sandbox()->summary();
   const Revision revision =
-      entries.table.has_work() ? summary.revision : sandbox()->config().outline().revision;
+      entries.table.is_taking_away() ? summary.revision : sandbox()->config().outline().revision;
   const TableSource source{.entries = entries,
                            .history = holding_.fib_history(),
                            .head = holding_.journal().head(),

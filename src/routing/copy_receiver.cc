@@ -367,7 +367,8 @@ class TableReceiver::Stream {
     if (source.peer == kNoPeer) return;
     table_->next_hops.count_paths(source, received);
     table_->routes += received;
-    table_->count_next_hop(source.via, received, accepted);
+    if (table_->count_next_hop(source.via, received, accepted))
+      table_->known_pes.withdraw(source.via.next_hop.address.v4());
   }
 
   void set_backlog(const Prefix& prefix, uint64_t value) {

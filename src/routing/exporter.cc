@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "routing/backlog.h"
+#include "routing/revision.h"
 #include "routing/stretches.h"
 #include "routing/upkeep.h"
 
@@ -19,48 +20,30 @@ constexpr Cost kReconcileCost = 60;
 
 constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 
-// Whether the present import rules would tag the path otherwise, or filter it.
-bool has_outdated_edit(TableState& table, const Prefix& prefix, PathId path) {
-  const PeerId peer = table.paths.source_of(path).peer;
-  if (peer == kNoPeer || !table.peer(peer).configured || !table.paths[path].verdict.accepted()) return false;
-  const Held<PathId> anew = import_anew(table, prefix, path);
-  return *anew != kNoPath &&
-         (table.paths[*anew].edit != table.paths[path].edit || !table.paths[*anew].verdict.accepted());
-}
-
-// Whether a new import policy or site of origin has yet to reach one of the paths. It will within one lap.
-bool awaits_new_edit(TableState& table, const Prefix& prefix, Entry entry) {
-  return std::ranges::any_of(table.paths.paths_of(entry), [&](PathId path) {
-    const PeerId peer = table.paths.source_of(path).peer;
-    return peer != kNoPeer && table.peer(peer).revisit && has_outdated_edit(table, prefix, path);
-  });
-}
-
-// Whether the sweep brings in a revision, and is no mere refresh. The views are equal if one revision has
-// undone another, whose tags the table may still have.
-bool is_revision(const Stretch& held, const Stretch& due, Family family) {
-  return &held != &due && held.view->families[family] &&
-         (held.resend == ByFamily<bool>() || held.view != due.view);
-}
-
 }  // namespace
 
-// One revision may change both a tag that import sets and the export rule that matches it. A path with the
-// new tag must not be judged by the old view. So where the views disagree on sending it at all, the peer
-// keeps what it has until the sweep comes. Neither view can judge the tag of a revision between the two. The
-// withdrawal of a prefix never waits.
+// Ahead of a sweep the peer has the view of an earlier config, which must not judge what a later one has
+// brought: a tag, or a route that it would send under the old targets. So a path goes out there only if it is
+// the present offer, and the latest view would send just the same. The withdrawal of a prefix never waits.
 bool Exporter::awaits_sweep(const Prefix& prefix, PathId path) {
   const Stretch& held = stretch_of(prefix);
-  const Stretch& due = out_.stretches.front();
-  if (!is_revision(held, due, prefix.family())) return false;
-  return attributes({held, path}, prefix).empty() != attributes({due, path}, prefix).empty() ||
-         (seen_by(table_, id_, path) != kNoPath && has_outdated_edit(table_, prefix, path));
+  if (&held == &latest() || !held.view->families[prefix.family()] || seen_by(table_, id_, path) == kNoPath)
+    return false;
+  const Entry entry(table_.entries.get(prefix));
+  return !table_.paths.same_offer(path, table_.paths.offer_of(entry)) || awaits_import(prefix, entry) ||
+         is_outdated({held, path}, prefix);
 }
 
-// Nor may the sweep judge a path with the old tag by the new view.
+// Nor may any view judge a path that a config has taken away, or tags otherwise.
 bool Exporter::awaits_import(const Prefix& prefix, Entry entry) {
-  return table_.upkeep && is_revision(out_.stretches[1], out_.stretches[0], prefix.family()) &&
-         awaits_new_edit(table_, prefix, entry);
+  return is_taking_away(table_) && (!table_.unwritten_routes.empty() || awaits_walk(table_, prefix, entry));
+}
+
+bool Exporter::is_outdated(Sight sight, const Prefix& prefix) {
+  if (sight.stretch.view == latest().view) return false;
+  const Bytes earlier = attributes(sight, prefix);
+  held_.assign(earlier.begin(), earlier.end());
+  return text_of(held_) != text_of(attributes({latest(), sight.path}, prefix));
 }
 
 Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit)
@@ -77,7 +60,7 @@ Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink si
 
 void Exporter::run() {
   const size_t limit = std::max<size_t>(limit_.prefixes, 1);
-  if (is_due_a_feed()) turn_sweep_into_feed();
+  if (is_due_a_feed() && !is_taking_away(table_)) turn_sweep_into_feed();
   if (!is_walking()) out_.overtaken_by = 0;
   backlog_.empty() && !is_walk_overdue() ? read_log(limit) : spill_log();
   if (out_.cursor == table_.log.end() && !should_stop()) {
@@ -89,7 +72,7 @@ void Exporter::run() {
     while (out_.sweeping() && share > 0 && !must_stop()) share -= std::min(share, sweep(share));
     if (has_fed_all_buckets()) {
       if (backlog_.empty() || out_.backlog_from == Prefix{}) end_feed(table_, id_);
-    } else if (feed_ != nullptr && !out_.sweeping() && !must_stop()) {
+    } else if (feed_ != nullptr && !out_.sweeping() && !must_stop() && !is_taking_away(table_)) {
       feed(limit);
     }
   }
@@ -194,6 +177,7 @@ void Exporter::drain_backlog(size_t limit) {
 size_t Exporter::sweep(size_t limit) {
   const Stretch& due = out_.stretches[0];
   const Stretch& held = out_.stretches[1];
+  if (held.sends_nothing() && is_taking_away(table_)) return limit;
   const Prefix from = held.start;
   const Family family = from.family();
 
@@ -202,7 +186,7 @@ size_t Exporter::sweep(size_t limit) {
   if (family == Family::ipv4 && (!end || end->family() != family)) end = first_prefix(Family::ipv6);
 
   size_t work = 1;
-  if (held.resend[family] || held.view != due.view || (table_.upkeep && is_revision(held, due, family))) {
+  if (held.resend[family] || held.view != due.view || is_taking_away(table_)) {
     // The table need not have a default route for the peer to be owed one.
     if (from.length == 0) {
       const Entry entry(table_.entries.get(from));
@@ -274,7 +258,13 @@ void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {
   const auto seen = backlog_.empty() ? std::nullopt : take_from_backlog(table_, id_, prefix);
   if (seen) overtake_feed(table_, id_, prefix, kNoPath, offer);
   if (feed_ != nullptr && !has_fed(table_, *feed_, prefix, offer)) return;
-  reconcile(prefix, {held, seen ? **seen : offer}, {out_.stretches[0], offer}, held.resend[prefix.family()]);
+  const Sight had{held, seen ? **seen : offer};
+  const Sight due{out_.stretches[0], offer};
+  // With too many sweeps to start another, even this one's view is an earlier config's.
+  if (!out_.waiting || !is_outdated(due, prefix))
+    return reconcile(prefix, had, due, held.resend[prefix.family()]);
+  reconcile(prefix, had, {due.stretch, kNoPath}, false);
+  defer(table_, id_, prefix, {.after = offer, .family = prefix.family()});
 }
 
 void Exporter::reconcile(const Prefix& prefix, Sight held, Sight due, bool resend) {

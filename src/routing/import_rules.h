@@ -17,21 +17,24 @@ struct ExpiredNextHops {
   }
 };
 
-// On the routes that we send under a `local_as`. A release that overlooks it looks only at the AS path.
+// How our own routes are told when a router sends them back. A release that overlooks it looks only at the AS
+// path.
 struct LoopMark {
-  std::optional<ExtendedCommunity> community;
+  std::optional<ExtendedCommunity>
+      community;          // on those that we send under a `local_as` or with `allowas_in`
+  bool discards = false;  // loops are not kept, so that they count toward no `max_prefix`
 
   bool operator==(const LoopMark&) const = default;
 
   template <class Archive>
   void fields(Archive& archive) {
-    archive.advisory(community);
+    archive.advisory(community, discards);
   }
 };
 
 // How a peer's routes are taken in. Routes that fail are kept, as filtered, so that a change of rules needs
-// nothing from the peer. The exception is a route of another VPN or tenant, which is discarded (RFC
-// 4364, 4.3.2).
+// nothing from the peer. The exceptions are a route of another VPN or tenant, which is discarded (RFC
+// 4364, 4.3.2), and a loop from a peer whose prefixes are limited.
 struct ImportRules {
   Policy policy;
   std::vector<Asn> own_asns;  // a path that has one of these more than `allowas_in` times is a loop
@@ -53,18 +56,13 @@ struct ImportRules {
   std::optional<Asn> public_origin;         // what the Internet sees in place of a path of private AS numbers
   std::vector<Ipv4Address> shed_next_hops;  // in order; routes by these PEs are discarded too
   ExpiredNextHops expired_next_hops;        // in order; stale routes by these are flushed
-  LoopMark loop_mark;                       // counts as one of `own_asns`, once
+  LoopMark loop_mark;
 
   [[nodiscard]] bool validates_origins() const { return origin_validation != config::OriginValidation::off; }
-  [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const {
-    const auto imports_by = [&](ExtendedCommunity target) {
-      return attributes.has(target) && tenancy->admits(*via.tenant_mark, target);
-    };
-    if (!shed_next_hops.empty() && via.next_hop.address.family == Family::ipv4 &&
-        std::ranges::binary_search(shed_next_hops, via.next_hop.address.v4()))
-      return true;
-    return targets && std::ranges::none_of(*targets, imports_by);
-  }
+  [[nodiscard]] bool is_loop(const Attributes& attributes) const;
+  // Whether a route that carries these is of the customer's VPN.
+  [[nodiscard]] bool imports(std::span<const ExtendedCommunity> carried, const TenantMark& mark) const;
+  [[nodiscard]] bool discards(const Via& via, const Attributes& attributes) const;
   bool operator==(const ImportRules&) const = default;
 };
 

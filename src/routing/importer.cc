@@ -44,20 +44,13 @@ std::optional<Verdict::Kind> Importer::verdict_before_policy() const {
   if (via.unusable != Unusable::no) return Verdict::Kind::unusable;
   if (rules_.reachable_pes && !rules_.reachable_pes->contains(via.next_hop.address))
     return Verdict::Kind::unreachable_next_hop;  // RFC 4271, 9.1.2.1
-  if (has_as_loop()) return Verdict::Kind::as_loop;
+  if (rules_.is_loop(attributes_)) return Verdict::Kind::as_loop;
   if (rules_.first_as && attributes_.as_path.neighbour() != rules_.first_as)
     return Verdict::Kind::wrong_first_as;
   if (may_be_invalid_ && rules_.origin_validation == config::OriginValidation::reject_invalid)
     return Verdict::Kind::invalid_origin;
   if (has_next_hop_in(rules_.lost_next_hops)) return Verdict::Kind::lost_next_hop;
   return std::nullopt;
-}
-
-bool Importer::has_as_loop() const {
-  const std::optional<ExtendedCommunity>& mark = rules_.loop_mark.community;
-  size_t own = mark && attributes_.has(*mark) ? 1 : 0;
-  for (const Asn asn : rules_.own_asns) own = std::max(own, attributes_.as_path.count(asn));
-  return own > rules_.allowas_in;
 }
 
 bool Importer::has_next_hop_in(const std::vector<Ipv4Address>& pes) const {

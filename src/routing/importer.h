@@ -32,7 +32,6 @@ class Importer {
   };
 
   [[nodiscard]] std::optional<Verdict::Kind> verdict_before_policy() const;
-  [[nodiscard]] bool has_as_loop() const;
   [[nodiscard]] bool has_next_hop_in(const std::vector<Ipv4Address>& pes) const;
   PathId decide(const Prefix& prefix);
   PathId path_for_presence();

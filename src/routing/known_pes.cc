@@ -21,15 +21,29 @@ Cost KnownPes::add(Ipv4Address address) {
   const bool grows = is_new && slots_for(size_ + 1) > slots_.size();
   if (grows) rehash(1);
   if (is_new) ++size_;
+  admissions_.erase(address);
   slots_[slot_of(address)] = {address, is_leaving(address), kNever};
   return grows ? slots_.size() * kCostToRehashASlot : 0;
 }
 
-void KnownPes::withdraw(Ipv4Address address) {
+void KnownPes::withdraw(Ipv4Address address, std::optional<Admission> admission) {
   Slot& slot = slots_[slot_of(address)];
   PERCH_CHECK(slot.is_used());
   slot.expiry = now_ + kGraceAfterWithdrawal;
   slot.is_leaving = true;
+  if (admission) admissions_[address] = *std::move(admission);
+}
+
+std::vector<Ipv4Address> KnownPes::revoke_unless(const std::function<bool(const Admission&)>& stands) {
+  std::vector<Ipv4Address> revoked;
+  for (Slot& slot : slots_) {
+    if (slot.expiry == kNever || slot.expiry <= now_) continue;
+    const auto admission = admissions_.find(slot.address);
+    if (admission != admissions_.end() && stands(admission->second)) continue;
+    slot.expiry = Time{} + 1ns;  // long past, and yet in use
+    revoked.push_back(slot.address);
+  }
+  return revoked;
 }
 
 std::optional<Family> KnownPes::leaving_family(Ipv4Address address) const {
@@ -47,6 +61,7 @@ bool KnownPes::set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6) {
 }
 
 void KnownPes::rehash(uint32_t more) {
+  std::erase_if(admissions_, [this](const auto& each) { return !contains(now_, each.first); });
   std::erase_if(slots_, [this](const Slot& slot) { return slot.expiry <= now_; });
   size_ = static_cast<uint32_t>(slots_.size());
   const std::vector<Slot> kept = std::exchange(slots_, std::vector<Slot>(slots_for(size_ + more)));

@@ -4,13 +4,25 @@
 // every imported route, best or not. It is one array, a hash table with linear probing, and each entry holds
 // its own expiry, so a copy that gets no more inputs still closes on time. See journal/known-pes.md.
 
+#include <functional>
+#include <map>
+
 #include "base/address.h"
 #include "base/cost.h"
 #include "base/prefetch.h"
 #include "base/random.h"
 #include "base/retention.h"
+#include "routing/shared.h"
+#include "routing/tenancy.h"
 
 namespace perch::routing {
+
+// Why a PE's last route was imported, so that a later config can judge the PE without it.
+struct Admission {
+  std::vector<config::ExtendedCommunity> targets;  // that the route carried
+  Shared<TenantMark> tenant_mark;
+  uint64_t policy = 0;  // the digest of the one that accepted it
+};
 
 class KnownPes {
  public:
@@ -34,24 +46,29 @@ class KnownPes {
   void set_time(Time now);
   // The PE has an imported route. Returns what the insertion cost.
   Cost add(Ipv4Address address);
-  // The PE's last imported route has gone.
-  void withdraw(Ipv4Address address);
+  // The PE's last imported route has gone. It has no admission if the config no longer accepts that route.
+  void withdraw(Ipv4Address address, std::optional<Admission> admission = {});
+  // Ends the grace of each PE whose admission does not stand. Returns those.
+  std::vector<Ipv4Address> revoke_unless(const std::function<bool(const Admission&)>& stands);
   // A PE that has no imported route always is. Returns whether that is a change.
   bool set_leaving(Ipv4Address address, bool in_ipv4, bool in_ipv6);
 
   [[nodiscard]] size_t allocated_bytes() const {
-    return allocated_size_of(slots_) + allocated_size_of(leaving_families_);
+    return allocated_size_of(slots_) + allocated_size_of(leaving_families_) +
+           kAdmissionBytes * admissions_.size();
   }
 
   template <class Archive>
   void fields(Archive& a) {
     a(slots_, size_, now_, sweep_at_);
-    a.advisory(leaving_families_);
+    a.advisory(leaving_families_, admissions_);
     a.require(slots_.size() == slots_for(size_) && std::ranges::count_if(slots_, &Slot::is_used) == size_);
     a.require(Time{} <= now_ && now_ < kNever - kGraceAfterWithdrawal);
   }
 
  private:
+  static constexpr size_t kAdmissionBytes = 128;  // roughly
+
   struct Slot {
     Ipv4Address address;
     bool is_leaving = true;
@@ -89,6 +106,7 @@ class KnownPes {
   Time now_{};
   Time sweep_at_{};
   std::vector<LeavingFamily> leaving_families_;
+  std::map<Ipv4Address, Admission> admissions_;  // of PEs in their grace
 };
 
 }  // namespace perch::routing

@@ -87,6 +87,8 @@ struct Ledger {
   bool has_had_rpki_data = false;
   bool has_present_offers = true;    // or release 0.2.1 would advertise floating routes again
   bool walk_keeps_partners = false;  // no change of which PEs' routes are imported awaits the walk
+  uint8_t revision_laps = 0;         // like `laps_owed`, but for the last config alone; see revision.h
+  std::vector<Vni> dark_circuits;    // in order
 
   Peer& peer(PeerId id) { return peers[raw(id)]; }
 
@@ -103,7 +105,7 @@ struct Ledger {
     archive(peers, policies, local_prefixes, unwritten_routes, max_paths, upkeep, laps_owed, untidy,
             has_old_policies, known_pes, next_hops, rechecks, revalidation);
     archive.advisory(border_pair, true_upkeep, has_doubted_origins, has_had_rpki_data, has_present_offers,
-                     walk_keeps_partners);
+                     walk_keeps_partners, revision_laps, dark_circuits);
   }
 
   // Only the digests of the policies are saved. `known` has each under its digest in the build that saved.

@@ -44,6 +44,8 @@ struct Stretch {
   Shared<ExportView> view;
   uint64_t digest = 0;  // of what in the view affects rendering
 
+  [[nodiscard]] bool sends_nothing() const { return view->families == ByFamily<bool>(); }
+
   template <class Archive>
   void fields(Archive& a) {
     a(start, resend);  // the Ledger saves the view
@@ -70,6 +72,10 @@ struct Outbound {
 
   [[nodiscard]] bool active() const { return !stretches.empty(); }
   [[nodiscard]] bool sweeping() const { return stretches.size() > 1; }
+  // Its first sweep or feed has moved.
+  [[nodiscard]] bool has_begun() const {
+    return active() && !(sweeping() && stretches[1].start == Prefix{} && stretches[1].sends_nothing());
+  }
 };
 
 struct Peer {

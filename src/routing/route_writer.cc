@@ -1,6 +1,7 @@
 #include "routing/route_writer.h"
 
 #include "routing/backlog.h"
+#include "routing/revision.h"
 #include "routing/vpn_space.h"
 
 namespace perch::routing {
@@ -90,7 +91,7 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   if (to.empty()) table_.entries.erase(prefix);
   table_.paths.retain(to);
   table_.paths.release(from);
-  count(from, to, prefix.family());
+  count(prefix, from, to);
   table_.note_change(kRoutes, prefix, !from.empty(), !to.empty());
   table_.feeds.order.on_change(table_.paths, prefix, step_.before, step_.after);
   if (step_.is_news) log(prefix);
@@ -98,12 +99,13 @@ void RouteWriter::take_step(const Prefix& prefix, uint64_t& cell) {
   if (step_.changes_vpn_space) request_recheck(table_, prefix);
 }
 
-// Two lists differ in a few neighbouring paths as a rule, and only those are counted.
-void RouteWriter::count(Entry from, Entry to, Family family) {
+// Two lists differ in a few neighbouring paths as a rule, and only those are counted. The new ones go first,
+// so that a PE whose only route is replaced is never without one.
+void RouteWriter::count(const Prefix& prefix, Entry from, Entry to) {
   const Paths& paths = table_.paths;
   if (!from.is_list() || !to.is_list()) {
-    paths.for_each_path(from, [&](PathId id) { count(id, family, -1); });
-    paths.for_each_path(to, [&](PathId id) { count(id, family, 1); });
+    paths.for_each_path(to, [&](PathId id) { count(prefix, id, 1); });
+    paths.for_each_path(from, [&](PathId id) { count(prefix, id, -1); });
     return;
   }
   std::span<const PathId> gone = paths[from.list()].paths;
@@ -116,21 +118,22 @@ void RouteWriter::count(Entry from, Entry to, Family family) {
   gone = {gone.begin(), last_gone.base()};
   added = {added.begin(), last_added.base()};
   table_.spent += kListedPathCost / 6 * (gone.size() + added.size());
-  for (const PathId id : gone) count(id, family, -1);
-  for (const PathId id : added) count(id, family, 1);
+  for (const PathId id : added) count(prefix, id, 1);
+  for (const PathId id : gone) count(prefix, id, -1);
 }
 
-void RouteWriter::count(PathId id, Family family, int sign) {
+void RouteWriter::count(const Prefix& prefix, PathId id, int sign) {
   const Path& path = table_.paths[id];
   const Source& source = table_.paths[path.source];
   if (source.peer == kNoPeer) return;
   table_.next_hops.count_paths(source, sign);
-  Tally& tally = table_.peer(source.peer).in[family].tally_of(source.generation);
+  Tally& tally = table_.peer(source.peer).in[prefix.family()].tally_of(source.generation);
   tally.received += sign;
   const int accepted = path.verdict.accepted() ? sign : 0;
   tally.accepted += accepted;
   table_.routes += sign;
-  table_.count_next_hop(source.via, sign, accepted);
+  if (table_.count_next_hop(source.via, sign, accepted))
+    table_.known_pes.withdraw(source.via.next_hop.address.v4(), admission_of(table_, prefix, id));
 }
 
 void RouteWriter::log(const Prefix& prefix) {

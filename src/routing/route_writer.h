@@ -33,8 +33,8 @@ class RouteWriter {
   void plan(Entry from, Held<Entry> to);
   Held<Entry> with_path(Entry entry, PathName name, PathId path);
   void take_step(const Prefix& prefix, uint64_t& cell);
-  void count(Entry from, Entry to, Family family);
-  void count(PathId id, Family family, int sign);
+  void count(const Prefix& prefix, Entry from, Entry to);
+  void count(const Prefix& prefix, PathId id, int sign);
   void log(const Prefix& prefix);
   void publish_change();
 

@@ -38,7 +38,8 @@ struct TableState : Ledger {
   }
 
   // The next hop has gained so many paths, and so many accepted ones; or lost them, if negative.
-  void count_next_hop(const Via& via, int64_t received, int64_t accepted);
+  // Returns whether it has lost its last accepted one, and so must be withdrawn from `known_pes`.
+  [[nodiscard]] bool count_next_hop(const Via& via, int64_t received, int64_t accepted);
   void count_policies();
   bool dismantle();
 };

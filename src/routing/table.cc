@@ -7,6 +7,7 @@
 #include "routing/importer.h"
 #include "routing/local_routes.h"
 #include "routing/origin_validation.h"
+#include "routing/revision.h"
 #include "routing/route_writer.h"
 #include "routing/stretches.h"
 #include "routing/upkeep.h"
@@ -94,8 +95,22 @@ void Table::configure(const config::Customer& customer) {
   // Their next hops follow the static routes.
   if (std::ranges::any_of(customer.neighbours, &config::Neighbour::multihop) && state_->routes > 0)
     request_revisit(*state_);
-  state_->laps_owed = kLapsToBeSure;  // for the flushes that this config will ask for
+  state_->laps_owed = state_->revision_laps = kLapsToBeSure;  // for the flushes that this config will ask for
   set_local_routes(*state_, customer);
+}
+
+void Table::darken(Vni circuit) {
+  std::vector<Vni>& dark = state_->dark_circuits;
+  const auto place = std::ranges::lower_bound(dark, circuit);
+  if (is_taking_away() && (place == dark.end() || *place != circuit)) dark.insert(place, circuit);
+}
+
+bool Table::is_dark(Vni circuit) const { return std::ranges::binary_search(state_->dark_circuits, circuit); }
+
+bool Table::is_taking_away() const { return routing::is_taking_away(*state_); }
+
+bool Table::awaits_revision(PeerId peer) const {
+  return is_taking_away() && !state_->peer(peer).out.has_begun();
 }
 
 Policy Table::policy(std::string_view name) const {
@@ -110,6 +125,7 @@ PeerId Table::add_peer(const IpAddress& address, Protocol protocol, ImportRules 
   const size_t index = std::ranges::find_if(peers, is_vacant) - peers.begin();
   PERCH_CHECK(index < raw(kNoPeer));
   if (index == peers.size()) peers.emplace_back();
+  if (protocol == Protocol::ibgp) revoke_former_pes(*state_, rules);
   peers[index] = {
       .configured = true, .protocol = protocol, .address = address, .rules = state_->share(std::move(rules))};
   return PeerId(index);
@@ -202,6 +218,7 @@ void Table::set_import_rules(PeerId id, ImportRules rules) {
   Peer& peer = state_->peer(id);
   if (*peer.rules == rules) return;
   const bool keeps_partners = peer.protocol == Protocol::ebgp || admit_same_partners(*peer.rules, rules);
+  if (!keeps_partners) revoke_former_pes(*state_, rules);
   peer.rules = state_->share(std::move(rules));
   if (peer.in.ipv4.held() == 0 && peer.in.ipv6.held() == 0) return;
   peer.revisit = true;
@@ -383,11 +400,15 @@ bool Table::is_freeing_backlogs() const {
 void Table::work() {
   tidy();
   if (is_congested()) return;
-  if (!state_->unwritten_routes.empty()) return write_local_routes(*state_);
-  if (state_->border_pair.has_work()) state_->border_pair.release_slice(*state_);
-  if (state_->rechecks.has_work()) run_rechecks(*state_);
-  if (state_->upkeep) run_upkeep(*state_);
-  if (!is_congested()) run_revalidation(*state_);
+  if (!state_->unwritten_routes.empty()) {
+    write_local_routes(*state_);
+  } else {
+    if (state_->border_pair.has_work()) state_->border_pair.release_slice(*state_);
+    if (state_->rechecks.has_work()) run_rechecks(*state_);
+    if (state_->upkeep) run_upkeep(*state_);
+    if (!is_congested()) run_revalidation(*state_);
+  }
+  if (state_->revision_laps > 0 && !is_taking_away()) end_revision(*state_);
 }
 
 void Table::tidy() {
@@ -401,21 +422,22 @@ void Table::tidy() {
   if (!state_->untidy && state_->has_old_policies) state_->count_policies();
 }
 
-void TableState::count_next_hop(const Via& via, int64_t received, int64_t accepted) {
-  if (via.next_hop.kind != NextHop::Kind::backbone || received == 0) return;
+bool TableState::count_next_hop(const Via& via, int64_t received, int64_t accepted) {
+  if (via.next_hop.kind != NextHop::Kind::backbone || received == 0) return false;
   backbone_routes += received;
-  if (via.unusable != Unusable::no && via.unusable != kStandInMark) return;
+  if (via.unusable != Unusable::no && via.unusable != kStandInMark) return false;
   const Ipv4Address address = via.next_hop.address.v4();
   const auto place = remote_pes.try_emplace(address).first;
   RemotePe& pe = place->second;
   const std::pair had(pe.paths != 0, pe.accepted_paths != 0);
   if (accepted > 0 && pe.accepted_paths == 0) spent += known_pes.add(address);
   pe.accepted_paths = static_cast<uint32_t>(pe.accepted_paths + accepted);
-  if (accepted < 0 && pe.accepted_paths == 0) known_pes.withdraw(address);
+  const bool has_lost_last = accepted < 0 && pe.accepted_paths == 0;
   pe.paths = static_cast<uint32_t>(pe.paths + received);
   if (via.is_sandbox) pe.sandbox_paths = static_cast<uint32_t>(pe.sandbox_paths + received);
   if (fib_log != nullptr && had != std::pair(pe.paths != 0, pe.accepted_paths != 0)) fib_log->add_pe(address);
   if (pe.paths == 0) remote_pes.erase(place);
+  return has_lost_last;
 }
 
 void TableState::count_policies() {
@@ -484,7 +506,7 @@ Match Table::lookup_from_backbone(const IpAddress& destination, Ipv4Address send
 // A former partner has our label until our withdrawal reaches it, and we its routes until they are revised.
 bool Table::allows_transit() const {
   if (!state_->upkeep || !is_revising()) return true;
-  return state_->walk_keeps_partners && !flushes_a_reflector(*state_);
+  return state_->walk_keeps_partners && !(is_taking_away() && flushes_a_reflector(*state_));
 }
 
 void Table::set_fib_log(FibLog* log) { state_->fib_log = log; }

@@ -56,6 +56,16 @@ class Table {
   void configure(const config::Customer& customer);
   [[nodiscard]] Policy policy(std::string_view name) const;  // an unknown name rejects every route
 
+  // --- Take away first, then give; see revision.h
+
+  // Some route or PE that a config has removed may still be there. work() ends that by itself.
+  [[nodiscard]] bool is_taking_away() const;
+  // The circuit is new in the config, whose peers have been given their rules. It is dark for that long.
+  void darken(Vni circuit);
+  [[nodiscard]] bool is_dark(Vni circuit) const;
+  // The peer's session has been sent nothing yet, and will not be for that long.
+  [[nodiscard]] bool awaits_revision(PeerId peer) const;
+
   // The time of the calls that follow, by which known_pes() dates withdrawals.
   void set_time(Time now);
 

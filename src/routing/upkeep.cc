@@ -3,6 +3,7 @@
 #include "routing/importer.h"
 #include "routing/local_routes.h"
 #include "routing/origin_validation.h"
+#include "routing/revision.h"
 #include "routing/route_writer.h"
 #include "routing/vpn_space.h"
 
@@ -143,6 +144,7 @@ void finish(TableState& table) {
 // A peer whose session keeps flapping keeps the walk going, but must not keep a revisit from ending.
 void pass_end(TableState& table) {
   table.upkeep->wraps = false;
+  if (table.revision_laps > 0 && --table.revision_laps == 0) end_revision(table);
   if (table.laps_owed > 1) {
     --table.laps_owed;
   } else {
@@ -151,6 +153,17 @@ void pass_end(TableState& table) {
 }
 
 }  // namespace
+
+bool awaits_walk(TableState& table, const Prefix& prefix, Entry entry) {
+  return std::ranges::any_of(table.paths.paths_of(entry), [&](PathId path) {
+    if (!table.paths[path].verdict.accepted()) return false;
+    const Care care = care_for(table, path, prefix.family());
+    if (care != Care::revisit) return care == Care::flush;
+    const Held<PathId> anew = import_anew(table, prefix, path);
+    return *anew == kNoPath || table.paths[*anew].edit != table.paths[path].edit ||
+           !table.paths[*anew].verdict.accepted();
+  });
+}
 
 Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id) {
   Paths& paths = table.paths;

@@ -17,6 +17,10 @@ void mark_revised(TableState& table);
 // The path as it would be if it came in now, and were not held back; none if it is not to be kept.
 Held<PathId> import_anew(TableState& table, const Prefix& prefix, PathId id);
 
+// Whether the walk, which must be under way, has yet to remove one of the accepted paths, or to tag it
+// otherwise.
+bool awaits_walk(TableState& table, const Prefix& prefix, Entry entry);
+
 void request_flush(TableState& table);
 void request_revisit(TableState& table);
 

@@ -103,6 +103,9 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     speaker_.poll_retired_peers(now_, *this);  // their circuits may be about to go
     former_first_hops_.clear();
     links_.configure(now_, change.config);
+    for (const config::Packed::Circuit& circuit : change.config->circuits()) {
+      if (former_interfaces->find(circuit.vni) == nullptr) plane_.table_.darken(circuit.vni);
+    }
     forwarding::send_final_advertisements(*former_interfaces, *links_.interfaces(), *this);
     keeps_last_words_ = false;
     digest_last_frame();

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -82,6 +81,7 @@ TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtAnotherPe) {
   other.settle();
   routing::Attributes echo = other.ce(1).route(kPrefix).attributes;
   echo.as_path.prepend(65002);
+  echo.extended_communities.clear();  // with our mark it would be no candidate at all
   other.ce(1).announce(kPrefix, echo);
   other.settle();
   EXPECT_EQ(other.peer(other.ce(1))["accepted"], 1);
@@ -89,7 +89,6 @@ TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtAnotherPe) {
 }
 
 TEST(PeerThatIgnoresArp, HasARouteThatBeatsItsOwnEchoAtItsOwnPe) {
-  const KnownBug bug("VB2b", "the echo has won");
   constexpr auto kPrefix = "20.0.1.0/24";
   Sim sim;
   sim.neighbour(1).allowas_in = 1;

@@ -243,7 +243,7 @@ TEST(Routes, SentUnderALocalAsAreNotTakenBackOnAnotherLine) {
   sim.reconfigure();
   sim.ce(2).announce(kPrefix, echo_of(sim.ce(1).route(kPrefix), 65003));
   sim.settle();
-  EXPECT_EQ(sim.peer(sim.ce(2))["accepted"], 1);
+  EXPECT_EQ(sim.peer(sim.ce(2))["accepted"], 0) << "it could only displace the route that it echoes";
 }
 
 TEST(Routes, HaveNoLoopMarkIfAllLinesShowTheSameAs) {

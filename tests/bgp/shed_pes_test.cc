@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "sim.h"
 
 namespace perch::bgp::testing {
@@ -44,11 +45,22 @@ class SharedService : public ::testing::Test, protected Sim {
   }
 };
 
-TEST_F(SharedService, DiscardsAFilteredLeakThoughAnotherPartnerHasMoreRoutes) {
-  const std::vector<Prefix> prefixes = many_prefixes(55);
-  announce_from(kBank, {prefixes.begin(), prefixes.begin() + 30});
-  announce_from(kFlorist, {prefixes.begin() + 30, prefixes.end()}, /*are_filtered=*/true);
+// Whoever came first, and whichever is larger.
+TEST_F(SharedService, KeepsEveryPartnerThatIsWithinTheLimitByItself) {
+  const std::vector<Prefix> prefixes = many_prefixes(105);
+  announce_from(kBank, {prefixes.begin(), prefixes.begin() + 60});
+  announce_from(kFlorist, {prefixes.begin() + 60, prefixes.end()});
+  run_for(3s);
+  EXPECT_EQ(ce(0).routes.size(), 106U);
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
+TEST_F(SharedService, DiscardsAFilteredLeak) {
+  const std::vector<Prefix> prefixes = many_prefixes(200);
+  announce_from(kBank, {prefixes.begin(), prefixes.begin() + 99});
+  announce_from(kFlorist, {prefixes.begin() + 99, prefixes.end()}, /*are_filtered=*/true);
   expect_only_the_florist_to_pay();
+  EXPECT_EQ(ce(0).withdrawn, 0U);
   EXPECT_EQ(speaker().resets(), 0U);
 }
 
@@ -83,7 +95,7 @@ TEST_F(SharedService, ClosesItsOwnRouterIfThatLeaks) {
 }
 
 TEST_F(SharedService, AsksForThemAgainAfterAMinute) {
-  announce_from(kFlorist, many_prefixes(98), /*are_filtered=*/true);
+  announce_from(kFlorist, many_prefixes(101), /*are_filtered=*/true);
   run_for(55s);
   EXPECT_TRUE(reflector(0).refreshes.empty());
   run_for(5s);
@@ -93,31 +105,58 @@ TEST_F(SharedService, AsksForThemAgainAfterAMinute) {
   EXPECT_FALSE(speaker().session_states().refused);
 }
 
-TEST_F(SharedService, GivesUpTheSessionThatIsBehindIfTheOtherHasRoomForAll) {
-  const std::vector<Prefix> prefixes = many_prefixes(75);
-  announce_from(kFlorist, {prefixes.begin(), prefixes.begin() + 30});
-  announce_from(kFlorist, {prefixes.begin() + 30, prefixes.end()}, /*are_filtered=*/false, {0});
-  run_for(3s);
-  EXPECT_EQ(table().routes(), 76U);
-  EXPECT_EQ(speaker().resets(), 1U);
-}
-
-TEST_F(SharedService, KeepsTheWantedRoutesOfAMostlyFilteredPeIfOneSessionHasRoom) {
+TEST_F(SharedService, KeepsTheWantedRoutesOfAMostlyFilteredPe) {
   announce_from(kBank, many_prefixes(75), /*are_filtered=*/true);
   ce(1).announce("203.0.113.0/24");
   run_for(3s);
   EXPECT_TRUE(ce(0).has(kBanksPrefix));
-  EXPECT_EQ(table().routes(), 77U);
+  EXPECT_EQ(speaker().resets(), 0U);
 }
 
-TEST_F(SharedService, AsksAgainForAPartnerThatWasDiscardedBeforeALeakHadOutgrownIt) {
+TEST_F(SharedService, NeverDiscardsAPartnerThatALeakHasYetToOutgrow) {
   const std::vector<Prefix> prefixes = many_prefixes(200);
   announce_from(kBank, {prefixes.begin(), prefixes.begin() + 45});
-  announce_from(kFlorist, {prefixes.begin() + 45, prefixes.begin() + 105}, /*are_filtered=*/false, {0});
-  announce_from(kFlorist, {prefixes.begin() + 105, prefixes.end()}, /*are_filtered=*/false, {0});
-  ASSERT_FALSE(reflector(0).refreshes.empty());
-  announce_from(kBank, {prefix(kBanksPrefix)});
+  announce_from(kFlorist, {prefixes.begin() + 45, prefixes.begin() + 105});
+  announce_from(kFlorist, {prefixes.begin() + 105, prefixes.end()});
   expect_only_the_florist_to_pay();
+  EXPECT_EQ(ce(0).routes.size(), 46U);
+  EXPECT_TRUE(reflector(0).refreshes.empty());
+}
+
+TEST_F(SharedService, DiscardsOnlyThePeThatALoweredLimitLeavesOverIt) {
+  announce_from(kFlorist, many_prefixes(50));
+  config.customer.limits.routes = 40;
+  reconfigure();
+  run_for(1s);
+  expect_only_the_florist_to_pay();
+  EXPECT_EQ(speaker().resets(), 0U);
+}
+
+class SharedMemory : public SharedService {
+ protected:
+  // The bank's routes take about two thirds of the memory.
+  SharedMemory() {
+    config.customer.limits = {.routes = 1'000'000, .memory_mb = 1};
+    reconfigure();
+    announce_from(kBank, many_prefixes(40'000));
+    run_for(2s);
+  }
+};
+
+TEST_F(SharedMemory, IsGivenBackByThePeThatOverfillsIt) {
+  announce_from(kFlorist, many_prefixes(35'000, 100'000));
+  run_for(2s);
+  expect_only_the_florist_to_pay();
+  EXPECT_EQ(ce(0).routes.size(), 40'001U);
+}
+
+TEST_F(SharedMemory, CostsNoPartnerItsRoutesIfALeakStopsJustShortOfIt) {
+  const KnownBug bug("SX8b", "the bank pays");
+  for (uint32_t first = 100'000; table().memory_bytes() < (1 << 20) - 8'000; first += 200)
+    announce_from(kFlorist, many_prefixes(200, first));
+  announce_from(kBank, many_prefixes(1000, 40'000));
+  run_for(2s);
+  EXPECT_TRUE(ce(0).has(kBanksPrefix)) << "the bank pays";
 }
 
 TEST_F(SharedService, AsksForThemAgainWhenItsLimitIsRaised) {

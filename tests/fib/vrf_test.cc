@@ -261,6 +261,17 @@ TEST_F(Tables, PuntOnlyASampleOfAFloodThatCannotBeForwarded) {
       << "a stream to a dead host does not keep others from being asked for";
 }
 
+TEST_F(Tables, PuntThePacketsOfADarkCircuitBothWays) {
+  const std::string lit = fate("10.2.0.1");
+  ASSERT_TRUE(lit.starts_with("vni"));
+  for (const config::Circuit& circuit : config.customer.circuits) {
+    vrf->set_dark({circuit.vni});
+    EXPECT_EQ(fate("10.2.0.1"), "punt");
+  }
+  vrf->set_dark({});
+  EXPECT_EQ(fate("10.2.0.1"), lit);
+}
+
 TEST_F(Tables, PuntOnePesLongPacketDuringAnothersFlood) {
   config.customer.vpn.tunnel_sources = {prefix("203.0.113.0/24")};
   ASSERT_TRUE(vrf->configure(config));

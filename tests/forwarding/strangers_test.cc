@@ -133,6 +133,14 @@ TEST_F(Strangers, AreSentOnWhileARoutersRoutesAreFlushedButNotAReflectors) {
   EXPECT_THAT(from_acme("10.33.0.1"), is_refused());
 }
 
+TEST_F(Strangers, AreSentOnWhileALostReflectorsRoutesAreFlushed) {
+  announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
+  edge.table.configure(config.customer);
+  edge.table.work();
+  edge.table.flush(reflector, Family::ipv4);
+  EXPECT_THAT(from_acme("10.33.0.1"), MatchesRegex(".* at 203.0.113.33, udp .*"));
+}
+
 TEST_F(Strangers, AreSentOnDuringAWalkThatEndsNoPartnership) {
   announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
   const auto is_sent_on = MatchesRegex(".* at 203.0.113.33, udp .*");
@@ -174,6 +182,28 @@ TEST_F(Strangers, GetNoAnswersToEachOthersPackets) {
 
   announce(kAcme, "10.16.0.0/12", {kAcmes});
   EXPECT_THAT(from_acme("10.77.0.1", "10.22.0.1"), MatchesRegex(".* at 203.0.113.11, icmp .*"));
+}
+
+TEST_F(Strangers, GetNoAnswersToThePacketsOfAPartnerThatOffersNoRoute) {
+  constexpr auto kFlorist = "203.0.113.55";
+  config.customer.vpn.tunnel_sources = {prefix("203.0.113.55/32")};
+  const auto answers = [&] {
+    edge.configure(config);
+    EXPECT_THAT(send(kCore, labelled(kFlorist, "100.64.0.10", 100, udp({"10.55.0.1", "10.1.0.1"}))),
+                MatchesRegex("west to 192.0.2.2: udp .*"));
+    std::string sent;
+    for (const Buffer& packet : {icmp("10.22.0.1", "192.0.2.1", wire::kEchoRequest),
+                                 udp({.from = "10.22.0.1", .to = "10.1.0.1", .ttl = 1})})
+      sent += send(kCore, labelled(kFlorist, "100.64.0.10", 100, packet));
+    return sent;
+  };
+  config::Vpn& vpn = config.customer.vpn;
+  vpn.import_targets = {kBanks};
+  EXPECT_EQ(answers(), "");
+  vpn.export_targets = {kAcmes};
+  EXPECT_THAT(answers(), MatchesRegex(".* at 203.0.113.22, icmp .*")) << "it is a split hub's spoke";
+  vpn.shared_targets = {{kBanks, {"*"}}};
+  EXPECT_EQ(answers(), "");
 }
 
 TEST_F(Strangers, OnTheInternetTakeNoPrivatePacketsByAShortPrefix) {

@@ -48,4 +48,6 @@ def test_a_leak_costs_no_other_router_its_session(world, path):
         announce_many(head, 2000)
         time.sleep(4)
         assert head.customer.peer(head)["resets"] == 0, "the innocent router's session was closed"
-        assert head.customer.peer(link)["resets"] > 0
+        leaker = head.customer.peer(link)
+        assert leaker["received"] <= 1, "the leak takes room"
+        assert (leaker["resets"] == 0) == (SITE_AS in path)

@@ -12,7 +12,6 @@ ROUTES = 300_000
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("RF2", "packets between the branches were lost")
 @pytest.mark.parametrize("has_flushed", [False, True], ids=["first_flush_since_a_config", "control_later_flush"])
 def test_one_border_is_enough(world, has_flushed):
     with closing(Network(world, hosts=4)) as net:

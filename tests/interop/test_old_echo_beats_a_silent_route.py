@@ -14,7 +14,6 @@ pytestmark = pytest.mark.long
 
 @pytest.mark.skipif(Frr.needs_root and not REAL_ROOT, reason="FRR needs root")
 @pytest.mark.parametrize("allowas_in", [1, 0], ids=["echo", "control"])
-@pytest.mark.known_bug("VE4", "a working route was withdrawn")
 def test_a_silent_routers_route_is_not_withdrawn(world, allowas_in):
     with closing(Network(world)) as net:
         main, branch = (net.add(name, lan, tenant="acme", vpn=vpn(1))

@@ -12,8 +12,7 @@ from world import REAL_ROOT, eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.parametrize("daemon", [
-    pytest.param(Frr, marks=pytest.mark.known_bug("RT8", "the session was closed")), Bird], ids=["frr", "control_bird"])
+@pytest.mark.parametrize("daemon", [Frr, Bird], ids=["frr", "control_bird"])
 def test_anothers_growth_does_not_close_the_session(world, daemon):
     if daemon.needs_root and not REAL_ROOT:
         pytest.skip(f"{daemon.name} needs root")

@@ -1,6 +1,6 @@
 """A branch has `limits.routes: 1000`, and its VPN has a partner. Its head office grows from 300 routes to 750.
 
-They come from both borders, so one session must go. The other has room for all of them.
+They come from both borders, and the two copies together are over the limit.
 """
 
 import time

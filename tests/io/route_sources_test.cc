@@ -99,6 +99,25 @@ class ChangeInARecovery : public testing::Test {
   RouteSources sources;
 };
 
+using NewCircuitAtTheGate = ChangeInARecovery;
+
+TEST_F(NewCircuitAtTheGate, IsDarkUntilTheTableIsThroughAllThatWasTakenAwayBeforeIt) {
+  const auto add_circuit = [&](uint32_t vni) {
+    customer.circuits.push_back({.vni = Vni{vni}});
+    config.revision = Revision{raw(config.revision) + 1};
+    sources.configure(config);
+  };
+  add_circuit(902);
+  EXPECT_TRUE(sources.dark_circuits(Revision{1}).empty());
+  customer.vpn.import_targets = {kOtherTarget};
+  add_circuit(903);
+  add_circuit(904);
+  EXPECT_EQ(sources.dark_circuits(Revision{2}), (std::vector{Vni{903}, Vni{904}}));
+  EXPECT_TRUE(sources.dark_circuits(Revision{3}).empty());
+  EXPECT_EQ(sources.dark_circuits(Revision{}).size(), customer.circuits.size())
+      << "it never saw those configs";
+}
+
 TEST_F(ChangeInARecovery, ThatOnlyAddsTakesNothing) {
   customer.description = "new";
   customer.vpn.import_targets.push_back(kOtherTarget);

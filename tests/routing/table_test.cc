@@ -60,6 +60,7 @@ TEST_F(TableTest, SendsNoRouteBackToItsSiteThroughTwoRevisions) {
         const PeerId reader = add_peer();
         AdjRibOut sent;
         const auto revise = [&](uint64_t number, int steps) {
+          table.configure({});
           table.set_import_rules(sender, {.policy = Policy::accept_all(), .site_of_origin = site(number)});
           ExportView view = view_of(Policy::accept_all());
           view.site_of_origin = site(number);

@@ -27,6 +27,11 @@ Bytes as_policed(Bytes frame, const fib::Packet& packet, Buffer& room) {
   return room;
 }
 
+void link_to_vrf(Customer& customer) {
+  customer.vrf->set_dark(customer.table.dark_circuits());
+  customer.attachment.link_to(*customer.vrf);
+}
+
 }  // namespace
 
 void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, const wire::Frame& frame) {
@@ -91,6 +96,7 @@ void TableForwarder::add(Time now, Customer& customer, const Circuit& circuit, c
 
 void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& config) {
   customer.table.configure(config);
+  if (customer.vrf) customer.vrf->set_dark(customer.table.dark_circuits());
   if (!customer.vrf) {
     customer.vrf = fib::Vrf::create(fib, config);
   } else if (!customer.vrf->configure(config)) {
@@ -100,7 +106,7 @@ void configure_vrf(fib::Fib& fib, Customer& customer, const config::Router& conf
   }
   customer.table.refused.reset();
   if (customer.vrf) {
-    customer.attachment.link_to(*customer.vrf);
+    link_to_vrf(customer);
   } else {
     spdlog::warn("event=fib_full customer={} used_bytes={}", raw(customer.id), fib.used_bytes());
     customer.table.refused = std::make_unique<ReceivedTable::Refused>(
@@ -116,7 +122,7 @@ bool retry_vrf(fib::Fib& fib, Customer& customer) {
   customer.vrf = fib::Vrf::create(fib, refused->config);
   if (!customer.vrf) return false;
   refused.reset();
-  customer.attachment.link_to(*customer.vrf);
+  link_to_vrf(customer);
   customer.lease->follow_vrf(customer.gate);
   return true;
 }

@@ -78,6 +78,7 @@ struct ReceivedTable {
   Epoch term{};                     // the latest that this node was seen to run
 
   [[nodiscard]] bool is_complete() const { return version.complete != Position{}; }
+  [[nodiscard]] std::vector<Vni> dark_circuits() const { return route_sources.dark_circuits(revision); }
   [[nodiscard]] bool is_copying() const { return stream && stream->copy; }
 
   void configure(const config::Router& config) {

@@ -281,6 +281,23 @@ void RouteSources::configure(const config::Router& config) {
   }
   sources_ = std::move(sources);
   policies_ = std::move(policies);
+
+  const auto known = std::exchange(circuits_, {});
+  circuits_.reserve(config.customer.circuits.size());
+  for (const config::Circuit& circuit : config.customer.circuits) {
+    const auto old = std::ranges::lower_bound(known, std::pair(circuit.vni, Revision{}));
+    const bool is_new = old == known.end() || old->first != circuit.vni;
+    circuits_.emplace_back(circuit.vni, is_new ? narrowed_in_ : old->second);
+  }
+  std::ranges::sort(circuits_);
+}
+
+std::vector<Vni> RouteSources::dark_circuits(Revision of_table) const {
+  std::vector<Vni> dark;
+  for (const auto& [vni, awaited] : circuits_) {
+    if (of_table < awaited) dark.push_back(vni);
+  }
+  return dark;
 }
 
 bool RouteSources::note_change(const PolicyOutline& before, const PolicyOutline& after, Revision revision) {

@@ -55,6 +55,10 @@ class RouteSources {
   // Of a table that has been through that config. Nothing if any of its entries may be.
   [[nodiscard]] std::optional<fib::Forbidden> forbidden_since(Revision revision) const;
 
+  // In order. Such a table may have routes and PEs that were taken away before these circuits came, or with
+  // them.
+  [[nodiscard]] std::vector<Vni> dark_circuits(Revision of_table) const;
+
   // Saves memory. What the configs up to that one have lost then counts as the loss of everything.
   void forget_details_through(Revision revision);
 
@@ -70,6 +74,7 @@ class RouteSources {
   // Those of `lost_` that are not here are lost only for `changed_prefixes_`.
   std::map<RouteScope, Revision> wholly_lost_;
   std::vector<std::pair<config::PrefixRange, Revision>> changed_prefixes_;
+  std::vector<std::pair<Vni, Revision>> circuits_;  // in order, with `narrowed_in_` as it was when each came
   Revision all_lost_in_{};
   Revision narrowed_in_{};
 };

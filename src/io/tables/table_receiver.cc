@@ -25,6 +25,11 @@ void set_usable(Customer& customer, bool is_usable) {
   if (customer.vrf && customer.vrf->is_usable() != is_usable) customer.vrf->set_usable(is_usable);
 }
 
+void set_revision(Customer& customer, Revision revision) {
+  if (std::exchange(customer.table.revision, revision) != revision)
+    customer.vrf->set_dark(customer.table.dark_circuits());
+}
+
 void clear_table(Customer& customer) {
   ReceivedTable& table = customer.table;
   set_usable(customer, false);
@@ -70,7 +75,7 @@ void enter(Customer& customer, const fib::TableState& state) {
   }
   if (state.revision >= table.revision) table.is_owner_behind = false;
   const bool is_all_the_owners = table.is_complete() && !table.is_overlaid;
-  if (is_all_the_owners && state.revision != Revision{}) table.revision = state.revision;
+  if (is_all_the_owners && state.revision != Revision{}) set_revision(customer, state.revision);
   if (is_all_the_owners && !state.is_recovering) customer.gate.on_table_relearned(table.stream->epoch);
   const bool is_gate = customer.gate.epoch() == table.stream->epoch;
   if (is_gate || !state.is_synchronous) set_usable(customer, state.is_synchronous);
@@ -145,7 +150,7 @@ void TableReceiver::begin_copy(Customer& customer, Position position) {
   if (!gate) return drop_table(customer);
   clear_table(customer);
   customer.vrf->begin_table();
-  table.revision = customer.attachment.revision();
+  set_revision(customer, customer.attachment.revision());
   table.stream->copy = {fabric_.watch(*gate), {.position = position, .revision = table.revision}};
 }
 
@@ -255,7 +260,8 @@ Cost TableReceiver::apply_next(Time now, Customer& customer) {
   }
 
   // The last owner's entries become last routes, and nobody can tell which config they have been through.
-  if (chunk.start == Start::overlay && !chunk.follows_copy && table.is_owner_behind) table.revision = {};
+  if (chunk.start == Start::overlay && !chunk.follows_copy && table.is_owner_behind)
+    set_revision(customer, {});
   if (chunk.start > Start::resume) table.is_owner_behind = chunk.follows_copy;
   Result<> applied = start(now, customer, chunk.start);
   if (applied) applied = customer.vrf->apply(now, *update);

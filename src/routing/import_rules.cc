@@ -1,0 +1,27 @@
+#include "routing/import_rules.h"
+
+namespace perch::routing {
+
+// A route with our mark has left this very table, and could only displace the one that it echoes. But an
+// aggregate may have the mark from one of its parts.
+bool ImportRules::is_loop(const Attributes& attributes) const {
+  const bool is_marked = loop_mark.community && attributes.has(*loop_mark.community);
+  if (is_marked && (allowas_in == 0 || !attributes.aggregator)) return true;
+  return std::ranges::any_of(own_asns, [&](Asn asn) { return attributes.as_path.count(asn) > allowas_in; });
+}
+
+bool ImportRules::imports(std::span<const ExtendedCommunity> carried, const TenantMark& mark) const {
+  return !targets || std::ranges::any_of(*targets, [&](ExtendedCommunity target) {
+    return std::ranges::find(carried, target) != carried.end() && tenancy->admits(mark, target);
+  });
+}
+
+bool ImportRules::discards(const Via& via, const Attributes& attributes) const {
+  if (!shed_next_hops.empty() && via.next_hop.address.family == Family::ipv4 &&
+      std::ranges::binary_search(shed_next_hops, via.next_hop.address.v4()))
+    return true;
+  return (loop_mark.discards && is_loop(attributes)) ||
+         !imports(attributes.extended_communities, *via.tenant_mark);
+}
+
+}  // namespace perch::routing
