@@ -26,6 +26,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 
 | entry | summary |
 | --- | --- |
+| [a-session-finds-its-path](a-session-finds-its-path.md) | TCP answers a lack of progress by trying shorter segments and the next gateway, and needs to be told nothing about the path. Data leaves a gateway that does not return a sandbox's own packet. |
 | [asking-once-for-all](asking-once-for-all.md) | A gate lets out about one ARP request a second for a core router that answers none, however many of its sandboxes ask. |
 | [borders-and-the-120-seconds](borders-and-the-120-seconds.md) | Border A waits 70 s for a lost sandbox and offers 40 s, and B waits 25 and offers 85. A replacement is told whom to wait for, and since when. |
 | [dating-a-fault](dating-a-fault.md) | An outage runs from the last evidence of health, which each leader stores for the next. |
@@ -618,7 +619,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G602 | [A gateway that lacks one family's default route goes on getting the traffic of a customer with a default route of its own](bug-half-drained-gateway-keeps-its-specifics.md) | fixed |
 | G605 | [Packets were lost for 0.3 ms when a gate that had stalled in a move woke](bug-returning-gate-drops-frames.md) | fixed |
 | G606 | [Behind EVPN, a replaced router's second address can keep the old MAC](bug-evpn-second-address-keeps-the-old-mac.md) | fixed |
-| G614 | [When a gate's path to a switch narrows, an open BGP session stalls at its next large update and is reset](bug-path-narrows-under-a-session.md) | open |
+| G614 | [When a gate's path to a switch narrows, an open BGP session stalls at its next large update and is reset](bug-path-narrows-under-a-session.md) | fixed |
 | GD14 | [A change that was never stored made the hosts drop their RPKI data](bug-uncommitted-rpki-caches.md) | fixed |
 | GD15 | [A multihop session on its backup circuit falls to a blind flood of SYNs](bug-multihop-flood-on-the-backup-circuit.md) | fixed |
 | GD16 | [One customer's long packets use up an Internet gateway's too-big messages, and other customers' long packets vanish unanswered](bug-too-big-is-shared-at-a-gateway.md) | fixed |
@@ -693,8 +694,15 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF4 | [A short stall of all hosts resets sessions that have BFD, whatever their hold time](bug-common-stall-resets-bfd-sessions.md) | open |
 | PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
+| PX1 | [One gateway of two that answers ARP but forwards nothing, or no BGP, parts a VPN](bug-half-dead-gateway-parts-a-vpn.md) | fixed |
+| PX2 | [A gateway with a smaller MTU stalls routes, and sessions to the borders reset every 9 s](bug-narrow-gateway-stalls-routes.md) | fixed |
 | PX3 | [An export policy undid graceful shutdown, and a floating route's low preference](bug-export-policy-undoes-graceful-shutdown.md) | fixed |
+| PX4 | [A working static route is withdrawn when its router's BFD changes its source address](bug-bfd-is-matched-by-source.md) | fixed |
 | PX5 | [Under Linux's custom multipath hash, flows stayed on a dead next hop](bug-custom-multipath-hash.md) | fixed |
+| PX6 | [With a BFD multiplier of 1, a router's shorter interval resets the session](bug-bfd-is-late-after-a-shorter-interval.md) | fixed |
+| PX7 | [A border drops the fragments of another site or of a reflector, and never gets its table](bug-fragments-to-a-border.md) | fixed |
+| PX9 | [BFD changes its timers with no Poll Sequence, if the Final of its handshake comes late](bug-final-of-an-earlier-poll.md) | fixed |
+| PX10 | [With a hold time of 3 s, KEEPALIVEs go out more often than once a second](bug-keepalives-faster-than-one-a-second.md) | fixed |
 | R1 | [One peer that kept flapping stopped all of a sandbox's updates, withdrawals and flushes](bug-update-storm.md) | fixed |
 | R2 | [A dead reflector's stale routes outvoted the living one, and kept a dead route for 240 s](bug-dead-reflector.md) | fixed |
 | R4 | [A customer at 42% of its memory limit lost a session when a router connected](bug-feed-index-charged-to-customer.md) | fixed |
@@ -763,7 +771,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | VE4 | [A silent router's route is withdrawn for a moment if a neighbour with `allowas_in` has echoed it at another PE](bug-old-echo-beats-a-silent-route.md) | fixed |
 | W2 | [FRR 8.4, on the config that we print, never sent a sandbox a backup route that had come back](bug-frr-suppresses-a-route.md) | fixed |
 | W3 | [A route from before a crash could live for 195 s if the last reflector died while the replacement was recovering](bug-last-reflector-in-a-recovery.md) | fixed |
-| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | open |
+| W5 | [If the backbone drops probes, a living sandbox is taken for dead for 112 s](bug-core-that-drops-probes.md) | fixed |
 | XC1 | [In a recovery, a neighbour that was never up kept another router's LAN from its backup](bug-idle-neighbour-freezes-routes.md) | fixed |
 | XC2 | [In a recovery, a slow router's unused path held packets to a PE that had withdrawn the prefix](bug-slow-backup-freezes-a-backbone-route.md) | fixed |
 | XC3 | [A station whose MAC changed while the hosts were down stayed dark for up to 12 s more](bug-replacement-inherits-a-stale-mac.md) | fixed |

@@ -1,6 +1,6 @@
 # If the backbone drops probes, a living sandbox is taken for dead for 112 s
 
-Bug W5. Open. Effect: routing.
+Bug W5. Fixed. Effect: routing.
 
 **Found by** a developer or a reviewer; which was not recorded.
 
@@ -14,11 +14,11 @@ just before it would have withdrawn them. Promise 4 then leaves about 5 s to wai
 **Tried.** To filter only once the reflector's keepalive is overdue. That keeps the living sandbox's route, but keeps a dead one's until 141 s after its
 crash. To trust the probes only once some PE has answered brings T11 back for a customer whose only other PE is dead. Given up, and the fix of T11 stays,
 since T11 was worse: on a sound backbone it sent packets to a dead sandbox in spite of a living path, and kept its routes for over 120 s.
-This one needs a backbone that does not meet [the requirements](../docs/sandbox.md#neighbours-and-bfd), and ends by itself.
 
-That holds only for this probe. One inside MPLS in UDP, which the backbone must pass anyway, would tell the two apart, if it were answered for any PE. It was not built.
+**Fix.** A sandbox that has missed a probe is asked inside MPLS in UDP as well, which the backbone must pass for its packets anyway. The label is IPv4 Explicit NULL, so the probe
+needs no VPN's label and is answered for any PE, by a gate with no host too. The gate polices it as it does the plain one. The plain probe stays: it is all that 0.2.1 and other vendors answer.
 
-**Test.** Expected to fail: `tests/forwarding/pe_watch_test.cc`: `UnheardPe.IsNotSilentIfTheCoreDropsAllProbes`; `tests/bgp/dead_reflector_test.cc`:
-`SeldomHeardReflector.KeepsTheRouteOfALivingSandboxIfTheCoreDropsAllProbes`. The attempt failed its neighbour, `DoesNotProlongTheRouteOfAPeThatWasNeverHeard`.
+**Test.** `tests/sandbox/pe_watch_test.cc`: `PeProbes.TellTheLivingFromTheDeadThoughTheCoreDropsIcmp`. It replaces two tests that stood in for the backbone by giving no answer to any probe. They had the
+same inputs as their neighbours that need the opposite outcome, so no probe could have passed them.
 
-**Until it is fixed.** Let the backbone pass ICMP types 42 and 43 between sandboxes. If it cannot, keep `hold_s` toward the reflectors under 15.
+**Cost.** On a backbone that drops ICMP, three packets and 1 s for each probe. A sandbox or gate of 0.2.1 counts the tunnelled probe as a drop.

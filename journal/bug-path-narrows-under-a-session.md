@@ -1,6 +1,6 @@
 # When a gate's path to a switch narrows, an open BGP session stalls at its next large update and is reset
 
-Bug G614. Open. Effect: routing.
+Bug G614. Fixed. Effect: routing.
 
 **Found by** the audit's tour `around`, seed 1, in the episode `narrow_uplink`.
 
@@ -18,13 +18,10 @@ I/O nodes had wide paths.
 **Cause.** The measured MTU reaches TCP only by SYNs, which `Sandbox::on_frame()` and the host's `gate_sink.h` clamp. A session that is
 already open keeps its MSS, here 8,960, and sends a lost segment again at the same size. `Connection::limit_mss()` is called only with
 [the configured MTU](bug-session-ignores-a-lower-mtu.md). Nor does the sandbox leave: `worse_paths()` keeps customers from moving to
-a narrow path, but nothing moves them off one. [The paths' page](../docs/paths.md#mtu) mentions the stall, but the guarantees list no such limit.
+a narrow path, but nothing moves them off one.
 
 The episode shows it only if the narrowed node is the gate of a session that then sends a long segment. Played alone, with `--no-lab`, it reset nothing.
 
-**Tried.** Nothing yet. The measured MTU could be given to `limit_mss()`, but must then be an input in the journal, so that the shadow
-cuts the same segments. Or TCP could lower its MSS by itself when a long segment is lost again and again (RFC 4821).
+**Fix.** TCP [lowers its segment size by itself](a-session-finds-its-path.md) when one is lost again and again. That needs no new input in the journal, as the measured MTU would.
 
-**Test.** Expected to fail: `tests/interop/test_path_narrows_under_a_session.py`.
-
-**Until it is fixed.** When `perch status` shows `path_mtu` toward a switch, drain that I/O node at once, or set the `mtu` that it advises. A session that was reset comes back by itself, with segments that fit.
+**Test.** `tests/interop/test_path_narrows_under_a_session.py`; `tests/tcp/path_test.cc`.

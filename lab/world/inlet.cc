@@ -5,6 +5,7 @@
 #include "lab/world/path_probes.h"
 #include "wire/arp.h"
 #include "wire/mpls.h"
+#include "wire/pe_probe.h"
 
 namespace perch::lab {
 namespace {
@@ -140,7 +141,7 @@ void Inlet::on_core_frame(const Delivery& delivery, const wire::EthernetFrame& f
   if (customer != nullptr && frame.type == wire::EtherType::arp)
     customer->peer(reflector).on_arp(frame.payload);
   const auto packet = wire::parse_ip(frame);
-  if (!packet) return;
+  if (!packet || wire::probe_in_tunnel(*packet)) return;
   if (packet->protocol == wire::Protocol::udp) {
     const auto udp = wire::parse_udp(packet->payload);
     if (udp && udp->destination_port == wire::kMplsInUdpPort) on_labelled(arrived, at, *packet, udp->payload);

@@ -140,7 +140,8 @@ void Channel::send_keepalive(Time now) {
 }
 
 Duration Channel::keepalive_interval() const {
-  const Duration interval = Duration(hold_time()) / kKeepalivesPerHoldTime;
+  // At most one a second (RFC 4271, 4.4).
+  const Duration interval = std::max<Duration>(Duration(hold_time()) / kKeepalivesPerHoldTime, 1s);
   return internal() ? std::min(interval, kLongestInternalSilence) : interval;
 }
 

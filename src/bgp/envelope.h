@@ -14,6 +14,7 @@ struct Envelope {
   IpAddress local;
   IpAddress remote;
   uint8_t ttl = 255;
+  uint8_t detours = 0;  // of one that is sent; see tcp::SegmentSink
 };
 
 // Takes TCP segments, which are built in place, checksum included: the room is filled before the next call.
@@ -29,8 +30,10 @@ class CircuitSink final : public tcp::SegmentSink {
 
   MutableBytes add_segment(const tcp::Tuple& tuple, size_t size) override {
     cost_ += kSegmentCost + kSegmentByteCost * size;
-    return out_.add_segment({circuit_, tuple.local, tuple.remote}, size);
+    return out_.add_segment(
+        {.circuit = circuit_, .local = tuple.local, .remote = tuple.remote, .detours = detours_}, size);
   }
+  void set_detours(uint8_t count) override { detours_ = count; }
 
   [[nodiscard]] Cost cost() const { return cost_; }
 
@@ -41,6 +44,7 @@ class CircuitSink final : public tcp::SegmentSink {
   Vni circuit_;
   bgp::SegmentSink& out_;
   Cost cost_ = 0;
+  uint8_t detours_ = 0;
 };
 
 // Resets for segments that belong to no connection, which wait for the next poll.

@@ -14,9 +14,6 @@ uint16_t buffer_kb(const config::Packed& config) {
   return static_cast<uint16_t>(std::clamp<size_t>(kTotalKb / sessions, 16, 128));
 }
 
-// For a sender that does not discover the path's MTU (RFC 1122, 3.3.3; RFC 8200, 5).
-size_t mtu_of_any_path(Family family) { return family == Family::ipv4 ? 576 : 1280; }
-
 // No router forwards to 0/8, 127/8, a link-local address or the broadcast address (RFC 1812, 5.3.7).
 bool can_be_a_pe(const IpAddress& address, const config::Core& core) {
   if (address.family != Family::ipv4) return false;
@@ -122,7 +119,7 @@ void PeerConfig::fill_in_neighbour(SessionSettings& settings, const config::Neig
   settings.multihop = neighbour.multihop;
   settings.names_circuit = !neighbour.circuit.empty();
   settings.mss =
-      tcp::mss_for(transport, neighbour.multihop == 0 ? circuit().mtu : mtu_of_any_path(transport));
+      neighbour.multihop == 0 ? tcp::mss_for(transport, circuit().mtu) : tcp::mss_for_any_path(transport);
   settings.hold_s = neighbour.hold_s;
   settings.remote_asn = neighbour.asn;
   if (neighbour.families.empty()) settings.families.add(unicast(transport));

@@ -17,20 +17,28 @@ constexpr Duration kBetweenBeats = 70ms;
 
 constexpr Duration kBetweenQuestions = 2s;
 
+// Another border finds out what the path carries, so Ethernet's MTU only spares it the search. A reflector
+// may leave its segments to be fragmented, and we take no fragments.
+uint16_t mss_toward(Ipv4Address remote, const config::BorderPeer* outside, const config::Core& core) {
+  constexpr uint16_t kEthernetMtu = 1500;
+  if (outside == nullptr || core.subnet.contains(IpAddress::from(remote)))
+    return tcp::mss_for(Family::ipv4, core.mtu);
+  return outside->role == config::PeerRole::site
+             ? tcp::mss_for(Family::ipv4, std::min(core.mtu, kEthernetMtu))
+             : tcp::mss_for_any_path(Family::ipv4);
+}
+
 }  // namespace
 
 bgp::SessionSettings settings_for(const config::Router& own, Ipv4Address remote,
                                   const config::BorderPeer* outside) {
   const config::Site& site = own.site;
   const Ipv4Address address = own.customer.identity.address.value_or(Ipv4Address{});
-  // Nothing tells us the MTU beyond the core subnet.
-  constexpr uint16_t kEthernetMtu = 1500;
-  const bool is_near = site.core.subnet.contains(IpAddress::from(remote));
   // A client offers the hold time that its customer has chosen.
   const uint16_t hold_s = outside != nullptr ? site.hold_s : UINT16_MAX;
   return {.local = IpAddress::from(address),
           .remote = IpAddress::from(remote),
-          .mss = tcp::mss_for(Family::ipv4, is_near ? site.core.mtu : std::min(site.core.mtu, kEthernetMtu)),
+          .mss = mss_toward(remote, outside, site.core),
           .hold_s = std::min<uint16_t>(hold_s, kLongestHold.count()),
           .local_asn = site.asn,
           .remote_asn = site.asn,

@@ -304,8 +304,9 @@ struct Tunnel {
   u8 traffic_class;
 };
 
-// False unless the frame is MPLS in UDP for `address`. One with a UDP checksum needs
-// `bool Frame::has_sound_udp_checksum(u32 ip_at, u32 udp_bytes) const`, which may be false if in doubt.
+// False unless the frame is MPLS in UDP for `address`, and without the label of a PE's probes. One with a UDP
+// checksum needs `bool Frame::has_sound_udp_checksum(u32 ip_at, u32 udp_bytes) const`, which may be false if
+// in doubt.
 template <class Frame>
 PERCH_FIB_INLINE bool parse_tunnel(const Frame& frame, u32 address, Packet& p, Tunnel& tunnel) {
   const u8* ip = frame.template peek<kTunnelBytes>(kEthernetBytes);
@@ -319,6 +320,7 @@ PERCH_FIB_INLINE bool parse_tunnel(const Frame& frame, u32 address, Packet& p, T
       kIpv4Bytes + udp_bytes < kTunnelBytes)
     return false;
   tunnel = {kIpv4Bytes + udp_bytes - kTunnelBytes, get<u32>(ip + 28), ip[1]};
+  if (tunnel.label_entry >> 12 == 0) return false;
   p.tunnel_source = get<u32>(ip + 12);
   return get<u16>(ip + 26) == 0 || frame.has_sound_udp_checksum(kEthernetBytes, udp_bytes);
 }

@@ -21,7 +21,7 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
   if (!message) return Drop::malformed;
   const bool is_from_core = in_->core && !tunnelled_;
   if (is_from_core && message->kind == wire::kExtendedEchoReply.ipv4 &&
-      forwarder_.links_.pes().watches(packet.source.v4()))
+      (packet.source == packet.destination || forwarder_.links_.pes().watches(packet.source.v4())))
     return refer_to_control(packet.source);
   if (is_from_core)
     forwarder_.refusals_.note(now_, *message, interfaces_.core_address(), forwarder_.table_.remote_pes());
@@ -31,6 +31,11 @@ Passage::Outcome Passage::answer_echo(const wire::IpPacket& packet) {
     if (!meters_.probes.take(now_, kProbeRate)) return Drop::echo_limit;
     message = reply;
     message->body = body = forwarder_.links_.pes().body_of_reply(now_);
+    if (is_tunnelled_probe_) {
+      wire::add_probe_frame(out_, {frame_.port, interfaces_.mac(), sender_}, packet.destination.v4(),
+                            packet.source.v4(), *message, wire::ProbeBy::tunnel);
+      return std::nullopt;
+    }
   } else {
     if (message->kind != wire::kEchoRequest.in(packet.family())) return take_answer(packet, *message);
     if (!may_answer(&Forwarder::Guarantees::echoes, kEchoRate, meters_.echoes)) return Drop::echo_limit;

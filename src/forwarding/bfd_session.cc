@@ -12,6 +12,12 @@ constexpr uint32_t kSlowIntervalUs = 1'000'000;
 
 constexpr uint8_t kMostFarewells = 5;
 
+constexpr int kShortestGapPercent = 75;  // of the interval (section 6.8.7)
+
+// A Final does not say which Poll it answers. Where an earlier one may be under way, the new Poll is sent
+// twice, so that an interval passes first (section 6.8.3).
+constexpr uint8_t kPollsAfterAnother = 2;
+
 }  // namespace
 
 BfdSession::BfdSession(Time now, uint64_t seed) : transmit_at_(now), random_{seed} {
@@ -45,6 +51,14 @@ void BfdSession::offer_timers() {
   in_force_ = {std::min(in_force_.desired_tx_us, interval_us_),
                std::max(in_force_.required_rx_us, interval_us_)};
   polling_ = true;
+  polls_owed_ = std::max<uint8_t>(polls_owed_, 1);
+}
+
+// A shorter interval counts from the last packet (section 6.8.3).
+void BfdSession::hasten() {
+  const Duration interval = transmit_interval();
+  if (transmit_at_ > sent_at_ + interval * longest_gap_percent() / 100)
+    transmit_at_ = std::min(transmit_at_, sent_at_ + interval * kShortestGapPercent / 100);
 }
 
 void BfdSession::enter(Time now, BfdState state, BfdDiagnostic diagnostic) {
@@ -66,13 +80,14 @@ BfdSession::Change BfdSession::on_packet(Time now, const wire::BfdPacket& packet
            packet.multiplier,
            packet.demand && packet.state == BfdState::up,
            {packet.desired_tx_us, packet.required_rx_us}};
-  if (packet.final && polling_) {
+  if (packet.final && polling_ && polls_owed_ == 0) {
     polling_ = false;
     in_force_ = offered_;
     offer_timers();
+    if (polling_) polls_owed_ = kPollsAfterAnother;
   }
   detect_at_ = now + detection_time();
-  transmit_at_ = std::min(transmit_at_, now + transmit_interval());
+  hasten();
   if (state_ == BfdState::admin_down) return Change::none;
   owes_final_ |= packet.poll;
   return advance(now, packet.state);
@@ -129,10 +144,14 @@ std::optional<wire::BfdPacket> BfdSession::poll_output(Time now, bool is_awaited
     return next;
   }
   if (now < transmit_at_ || !may_transmit()) return std::nullopt;
-  const auto percent = static_cast<int64_t>(75 + random_.below(multiplier_ == 1 ? 16 : 26));
+  const auto percent = static_cast<int64_t>(kShortestGapPercent +
+                                            random_.below(longest_gap_percent() - kShortestGapPercent + 1));
+  sent_at_ = now;
   transmit_at_ = now + transmit_interval() * percent / 100;
   if (state_ == BfdState::admin_down) --farewells_;
   next.poll = polling_ || (is_awaited && (state_ == BfdState::down || state_ == BfdState::init));
+  if (next.poll && !polling_) polls_owed_ = kPollsAfterAnother;
+  if (polling_ && polls_owed_ > 0) --polls_owed_;
   return next;
 }
 

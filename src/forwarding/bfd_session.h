@@ -41,6 +41,7 @@ class BfdSession {
 
   [[nodiscard]] bool is_finished() const { return state_ == wire::BfdState::admin_down && farewells_ == 0; }
   [[nodiscard]] wire::BfdState state() const { return state_; }
+  [[nodiscard]] uint32_t discriminator() const { return discriminator_; }
   [[nodiscard]] Duration transmit_interval() const;
   [[nodiscard]] Duration detection_time() const;
   [[nodiscard]] Time silent_since() const { return detect_at_ - detection_time(); }  // while it is up
@@ -49,6 +50,7 @@ class BfdSession {
   void fields(Archive& a) {
     a(state_, diagnostic_, multiplier_, farewells_, polling_, owes_final_, discriminator_, interval_us_,
       offered_, in_force_, peer_, transmit_at_, detect_at_, random_);
+    a.advisory(sent_at_, polls_owed_);
   }
 
  private:
@@ -69,6 +71,8 @@ class BfdSession {
   Change advance(Time now, wire::BfdState peer_state);
   void enter(Time now, wire::BfdState state, wire::BfdDiagnostic diagnostic);
   void offer_timers();
+  void hasten();
+  [[nodiscard]] int longest_gap_percent() const { return multiplier_ == 1 ? 90 : 100; }
   [[nodiscard]] bool may_transmit() const;
   [[nodiscard]] wire::BfdPacket packet() const;
 
@@ -86,6 +90,8 @@ class BfdSession {
   Time transmit_at_ = kNever;
   Time detect_at_ = kNever;
   Random random_;
+  Time sent_at_{};          // the last periodic packet
+  uint8_t polls_owed_ = 0;  // before a Final is sure to answer the present sequence
 };
 
 }  // namespace perch::forwarding

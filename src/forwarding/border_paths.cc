@@ -13,10 +13,10 @@ std::vector<config::BorderPeer> border_peers(const config::Router& router) {
   return peers;
 }
 
-// Both ends of a session choose the same gateway. A router's sessions to the two borders take different ones,
-// so a gateway that answers ARP but forwards nothing costs it only one.
+// Both ends of a session start with the same gateway, and a router's two sessions with different ones. Each
+// end goes on to the next whenever its TCP asks for a detour.
 IpAddress next_hop_of_border_session(const Interfaces& interfaces, const Neighbours& neighbours,
-                                     const IpAddress& remote) {
+                                     const IpAddress& remote, uint8_t detours) {
   const Neighbour* known = neighbours.find(interfaces.core(), remote);
   if (known != nullptr && known->configured) return remote;
   const config::Router& router = interfaces.config().outline();
@@ -24,7 +24,7 @@ IpAddress next_hop_of_border_session(const Interfaces& interfaces, const Neighbo
   const Ipv4Address other_end = own ? remote.v4() : interfaces.core_address();
   const bool is_second = (own ? own : router.site.border_at(remote.v4())) == config::BorderId::b;
   const uint32_t flow = static_cast<uint32_t>(mix(other_end.value)) ^ (is_second ? 1U << 31 : 0);
-  return IpAddress::from(choose_gateway(interfaces, neighbours, flow));
+  return IpAddress::from(choose_gateway(interfaces, neighbours, flow, detours));
 }
 
 }  // namespace perch::forwarding

@@ -26,6 +26,6 @@ inline bool ends_at_border(const config::Router& router, const IpAddress& remote
 
 // Who on the core circuit is handed the packets of such a session.
 IpAddress next_hop_of_border_session(const Interfaces& interfaces, const Neighbours& neighbours,
-                                     const IpAddress& remote);
+                                     const IpAddress& remote, uint8_t detours = 0);
 
 }  // namespace perch::forwarding

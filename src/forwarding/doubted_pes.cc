@@ -28,7 +28,8 @@ void DoubtedPes::poll(Time now, std::span<const Ipv4Address> doubted, const rout
     next_probed_ %= pes_.size();
     Pe& pe = pes_[next_probed_++];
     if (now < pe.due_at) continue;
-    probe_pe(now, pe.address, wire::ProbeFor::forwarding, pe.attempt++, interfaces, neighbours, out);
+    probe_pe(now, pe.address, wire::ProbeFor::forwarding, pe.attempt++, pe.unanswered > 0, interfaces,
+             neighbours, out);
     pe.due_at = now + kInterval;
     if (pe.unanswered < kProbesUntilDark) ++pe.unanswered;
     ++sent;

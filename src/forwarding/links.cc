@@ -145,19 +145,26 @@ void Links::on_packet(Time now, const Interface& in, const wire::Hop& back, cons
                       wire::FrameSink& out, LinkListener& listener) {
   if (packet.protocol == wire::Protocol::tcp) {
     listener.on_segment(interfaces_->session_circuit(in, packet), packet);
+  } else if (const auto probe = in.core ? wire::probe_in_tunnel(packet) : std::nullopt) {
+    on_probe_reply(now, *probe);
   } else if (packet.protocol == wire::Protocol::udp) {
     on_bfd_packet(now, in, packet, listener);
   } else if (packet.protocol == wire::Protocol::icmp) {
-    const auto reply = in.core ? wire::parse_icmp(packet) : std::nullopt;
-    if (!reply) return;
-    doubted_pes_.on_reply(packet.source.v4());
-    if (wire::purpose_of(*reply) == wire::ProbeFor::routing)
-      pes_.on_reply(now, packet.source.v4(), reply->body);
+    if (in.core) on_probe_reply(now, packet);
   } else if (const auto message = wire::parse_nd(packet)) {
     on_resolved(now, in, neighbours_.on_nd(now, in, back, packet, *message, out), listener);
   } else if (wire::is_router_solicitation(packet)) {
     advertiser_.on_solicitation(now, in, back, packet.source, out);
   }
+}
+
+void Links::on_probe_reply(Time now, const wire::IpPacket& packet) {
+  const auto reply = wire::parse_icmp(packet);
+  if (!reply) return;
+  const Ipv4Address from = packet.source.v4();
+  if (from == interfaces_->core_address()) return gateways_.on_returned(*reply, neighbours_);
+  doubted_pes_.on_reply(from);
+  if (wire::purpose_of(*reply) == wire::ProbeFor::routing) pes_.on_reply(now, from, reply->body);
 }
 
 void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet,
@@ -168,10 +175,10 @@ void Links::on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& p
   const bool was_up = peer->session.state() == wire::BfdState::up;
   const BfdSession::Change change = peer->session.on_packet(now, *control);
   if (was_up != (peer->session.state() == wire::BfdState::up))
-    listener.on_bfd_event(packet.source, was_up ? reason_given_in(*control) : BfdEvent::up);
+    listener.on_bfd_event(peer->neighbour.address, was_up ? reason_given_in(*control) : BfdEvent::up);
   report_bfd(now, change, *peer, listener, /*by_packet=*/true);
   if (peer->session.state() == wire::BfdState::up) {
-    neighbours_.confirm(now, in, packet.source);
+    neighbours_.confirm(now, in, peer->neighbour.address);
   } else if (control->state == wire::BfdState::admin_down &&
              (was_up || peer->verdict != BfdPeer::Verdict::up)) {
     // RFC 5882, 3.2. It may still name the discriminator of a sandbox that has been lost since.
@@ -266,6 +273,7 @@ void Links::inherit(Time now, std::span<const fib::Neighbour> neighbours) {
 void Links::poll(Time now, wire::FrameSink& out, LinkListener& listener) {
   if (!started_) return;
   neighbours_.poll(now, out, [&](const routing::Adjacency& each) { return listener.is_bgp_next_hop(each); });
+  gateways_.poll(now, *interfaces_, neighbours_, out);
   if (bfd_at_ <= now) poll_bfd(now, out, listener);
   advertiser_.poll(now, *interfaces_, out, random_);
 }
@@ -318,8 +326,10 @@ void Links::send_bfd(const BfdPeer& peer, const wire::BfdPacket& packet, wire::F
   const Interface* on = interfaces_->find(to.circuit);
   if (on == nullptr) return;
   const MultihopPeer* multihop = peer.is_beside_multihop ? nullptr : as_multihop(*interfaces_, to);
-  const auto hop =
-      peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address) : hop_to_peer(*on, to.address, listener);
+  // Through a gateway, it follows the way that BGP has found.
+  const uint8_t detours = on->core ? listener.bgp_with(to).detours : 0;
+  const auto hop = peer.is_beside_multihop ? neighbours_.hop_to(*on, to.address)
+                                           : hop_to_peer(*on, to.address, listener, detours);
   const auto source = multihop != nullptr ? multihop->local : on->address_toward(to.address);
   if (hop && source) wire::add_bfd_frame(out, *hop, *source, to.address, packet, port_of(peer));
 }
@@ -337,7 +347,7 @@ uint16_t Links::bfd_port(const routing::Adjacency& neighbour) const {
 }
 
 std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress& peer,
-                                            const LinkListener& listener) const {
+                                            const LinkListener& listener, uint8_t detours) const {
   if (as_multihop(*interfaces_, {on.vni, peer}) != nullptr) {
     const auto first = listener.first_hop_to(peer);
     const Interface* exit = first ? interfaces_->find(first->circuit) : nullptr;
@@ -345,11 +355,13 @@ std::optional<wire::Hop> Links::hop_to_peer(const Interface& on, const IpAddress
   }
   const bool may_be_routed = on.core && ends_at_border(interfaces_->config().outline(), peer);
   return neighbours_.hop_to(
-      on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer) : peer);
+      on, may_be_routed ? next_hop_of_border_session(*interfaces_, neighbours_, peer, detours) : peer);
 }
 
 Time Links::next_deadline() const {
-  return started_ ? std::min({neighbours_.next_deadline(), bfd_at_, advertiser_.next_deadline()}) : kNever;
+  if (!started_) return kNever;
+  return std::min({neighbours_.next_deadline(), bfd_at_, advertiser_.next_deadline(),
+                   gateways_.next_deadline(*interfaces_)});
 }
 
 void Links::resume(Time now) {
@@ -364,11 +376,12 @@ void Links::end_hold(Time now, Duration held) {
 
 void Links::doubt_gateway(Time now, Ipv4Address gateway) {
   neighbours_.doubt(now, interfaces_->core(), IpAddress::from(gateway));
+  gateways_.doubt(gateway, neighbours_);
 }
 
 bool Links::relies_on_gateway(Ipv4Address gateway) const {
   const Neighbour* known = neighbours_.find(interfaces_->core(), IpAddress::from(gateway));
-  return known != nullptr && known->configured && known->resolved && !known->is_silent();
+  return known != nullptr && known->configured && neighbours_.is_working_gateway(*known);
 }
 
 bool Links::lacks_gateway() const {
@@ -425,12 +438,28 @@ const Links::BfdPeer* Links::find_bfd(const routing::Adjacency& neighbour, uint1
   return peer != nullptr && port_of(*peer) == port ? peer : nullptr;
 }
 
+// The discriminator alone selects the session, since a router may change its source (RFC 5880, 6.3).
 const Links::BfdPeer* Links::find_bfd(const Interface& in, const wire::IpPacket& packet) const {
   const auto udp = wire::parse_udp(packet.payload);
   if (!udp) return nullptr;
-  const Vni circuit =
-      udp->destination_port == wire::kBfdPort ? in.vni : interfaces_->session_circuit(in, packet);
-  return find_bfd(routing::Adjacency{circuit, packet.source}, udp->destination_port);
+  const uint16_t port = udp->destination_port;
+  if (port != wire::kBfdPort && port != wire::kMultihopBfdPort) return nullptr;
+  const Vni circuit = port == wire::kBfdPort ? in.vni : interfaces_->session_circuit(in, packet);
+  const BfdPeer* by_source = find_bfd(routing::Adjacency{circuit, packet.source}, port);
+  const uint32_t named = wire::your_discriminator_in(udp->payload);
+  if (named == 0 || (by_source != nullptr && by_source->session.discriminator() == named)) return by_source;
+  const auto found = std::ranges::find_if(bfd_, [&](const BfdPeer& peer) {
+    if (peer.session.discriminator() != named || port_of(peer) != port) return false;
+    const bool may_use_any_circuit = port == wire::kMultihopBfdPort && !in.core;
+    return may_use_any_circuit ? peer.neighbour.circuit != interfaces_->core_vni()
+                               : peer.neighbour.circuit == in.vni;
+  });
+  return found != bfd_.end() ? &*found : by_source;
+}
+
+std::optional<IpAddress> Links::bfd_sender(const Interface& in, const wire::IpPacket& packet) const {
+  const BfdPeer* peer = find_bfd(in, packet);
+  return peer != nullptr ? std::optional(peer->neighbour.address) : std::nullopt;
 }
 
 }  // namespace perch::forwarding

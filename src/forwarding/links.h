@@ -6,6 +6,7 @@
 #include "fib/update.h"
 #include "forwarding/bfd_session.h"
 #include "forwarding/doubted_pes.h"
+#include "forwarding/gateway_probes.h"
 #include "forwarding/neighbours.h"
 #include "forwarding/router_advertiser.h"
 
@@ -28,6 +29,7 @@ struct BgpStanding {
   std::optional<Time> up_since;
   std::optional<Time> reset_at;
   bool was_reset_on_purpose = false;  // by a NOTIFICATION that is not about silence
+  uint8_t detours = 0;                // as in tcp::Connection, while it is up
 };
 
 // What lies above.
@@ -109,13 +111,12 @@ class Links {
     return bfd(neighbour, bfd_port(neighbour));
   }
   [[nodiscard]] const BfdSession* bfd(const routing::Adjacency& neighbour, uint16_t port) const;
-  [[nodiscard]] bool has_bfd_for(const Interface& in, const wire::IpPacket& packet) const {
-    return find_bfd(in, packet) != nullptr;
-  }
+  // The neighbour whose BFD session the packet belongs to, if any. It may have come from another address.
+  [[nodiscard]] std::optional<IpAddress> bfd_sender(const Interface& in, const wire::IpPacket& packet) const;
   [[nodiscard]] uint16_t bfd_port(const routing::Adjacency& neighbour) const;
   // For the packets of a session with that address. Nothing until the next hop is resolved.
   [[nodiscard]] std::optional<wire::Hop> hop_to_peer(const Interface& on, const IpAddress& peer,
-                                                     const LinkListener& listener) const;
+                                                     const LinkListener& listener, uint8_t detours = 0) const;
   [[nodiscard]] bool relies_on_gateway(Ipv4Address gateway) const;
   [[nodiscard]] bool lacks_gateway() const;  // the core has some, and all are silent
   [[nodiscard]] bool has_bfd() const { return !bfd_.empty(); }
@@ -125,7 +126,7 @@ class Links {
   template <class Archive>
   void fields(Archive& a) {
     a(started_, neighbours_, bfd_, bfd_at_, pes_, random_, bfd_changed_, advertiser_);
-    a.advisory(doubted_pes_);
+    a.advisory(doubted_pes_, gateways_);
   }
 
  private:
@@ -154,6 +155,7 @@ class Links {
 
   void on_packet(Time now, const Interface& in, const wire::Hop& back, const wire::IpPacket& packet,
                  wire::FrameSink& out, LinkListener& listener);
+  void on_probe_reply(Time now, const wire::IpPacket& packet);
   void on_bfd_packet(Time now, const Interface& in, const wire::IpPacket& packet, LinkListener& listener);
   void on_resolved(Time now, const Interface& on, const std::optional<IpAddress>& neighbour,
                    LinkListener& listener);
@@ -180,6 +182,7 @@ class Links {
   Random random_;
   bool bfd_changed_ = false;  // since take_bfd_down()
   RouterAdvertiser advertiser_;
+  GatewayProbes gateways_;
 };
 
 }  // namespace perch::forwarding

@@ -343,6 +343,15 @@ void Neighbours::doubt(Time now, const Interface& on, const IpAddress& address) 
   schedule(*neighbour, now);
 }
 
+void Neighbours::set_blocked_gateways(std::vector<Ipv4Address> gateways) {
+  if (gateways == blocked_gateways_) return;
+  blocked_gateways_ = std::move(gateways);
+  const Interface& core = interfaces_->core();
+  for (const Neighbour& neighbour : on(core)) {
+    if (neighbour.configured && neighbour.resolved) log_change(core, neighbour);
+  }
+}
+
 void Neighbours::confirm(Time now, const Interface& on, const IpAddress& address) {
   if (Neighbour* neighbour = find_mutable(on, address)) mark_alive(now, on, *neighbour);
 }

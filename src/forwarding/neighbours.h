@@ -83,6 +83,15 @@ class Neighbours {
   // Takes a neighbour for silent until it answers, and asks for it at once.
   void doubt(Time now, const Interface& on, const IpAddress& address);
 
+  // The gateways that forward nothing, whether or not they answer.
+  void set_blocked_gateways(std::vector<Ipv4Address> gateways);
+  [[nodiscard]] bool is_blocked_gateway(const Neighbour& on_core) const {
+    return std::ranges::count(blocked_gateways_, on_core.address.v4()) != 0;
+  }
+  [[nodiscard]] bool is_working_gateway(const Neighbour& on_core) const {
+    return on_core.resolved && !on_core.is_silent() && !is_blocked_gateway(on_core);
+  }
+
   // BFD says that the neighbour is gone. Asks for it once, and takes it for dead if only others answer.
   void verify_after_bfd_failure(Time now, const Interface& on, const IpAddress& address);
 
@@ -147,6 +156,7 @@ class Neighbours {
   void fields(Archive& a) {
     a(tables_, learned_on_, learned_, configured_, ask_at_, announce_at_, announcements_, changed_, random_,
       last_frame_at_, liveness_changed_);
+    a.advisory(blocked_gateways_);
     a.require(tables_.size() == interfaces_->all().size() && learned_on_.size() == tables_.size());
   }
 
@@ -186,6 +196,7 @@ class Neighbours {
   Random random_;
   Time last_frame_at_{};
   bool liveness_changed_ = false;  // since take_dead_next_hops()
+  std::vector<Ipv4Address> blocked_gateways_;
   uint64_t version_ = 0;
   routing::FibLog* fib_log_ = nullptr;
 };

@@ -144,6 +144,10 @@ Passage::Outcome Passage::receive_from_core(const wire::IpPacket& packet) {
   const auto udp = is_whole_udp(packet) ? wire::parse_udp(packet.payload) : std::nullopt;
   if (!udp || udp->destination_port != wire::kMplsInUdpPort) return deliver(packet);
   tunnel_source_ = packet.source.v4();
+  if (const auto probe = wire::probe_in_tunnel(packet)) [[unlikely]] {
+    is_tunnelled_probe_ = true;
+    return deliver(*probe);
+  }
   return wire::udp_checksum_ok(packet, *udp) ? receive_labelled(udp->payload, packet.traffic_class)
                                              : Drop::bad_checksum;
 }
@@ -213,8 +217,8 @@ Passage::Outcome Passage::deliver_udp(const wire::IpPacket& packet) {
   if (!udp) return Drop::malformed;
   if (udp->destination_port == wire::kMplsInUdpPort) return Drop::labelled;
   if (!wire::udp_checksum_ok(packet, *udp)) return Drop::bad_checksum;
-  if (forwarder_.links_.has_bfd_for(*in_, packet))
-    return wire::parse_bfd(packet, udp->destination_port) ? refer_to_control(packet.source) : Drop::malformed;
+  if (const auto sender = forwarder_.links_.bfd_sender(*in_, packet))
+    return wire::parse_bfd(packet, udp->destination_port) ? refer_to_control(*sender) : Drop::malformed;
   const routing::Adjacency peer{interfaces_.session_circuit(*in_, packet), packet.source};
   if (udp->destination_port == forwarder_.links_.bfd_port(peer)) return Drop::closed_port;
   return refuse(packet, Drop::closed_port, wire::kPortUnreachable);

@@ -120,8 +120,9 @@ class Passage {
   Policer::Verdict admitted_as_ = Policer::Verdict::ordinary;
   std::optional<uint8_t> tunnel_class_;  // of that packet; one of our own asks for its own class
   MacAddress sender_;
-  bool tunnelled_ = false;         // the packet in hand came from under our label
-  bool is_from_internet_ = false;  // that was the label of our public prefixes
+  bool tunnelled_ = false;           // the packet in hand came from under our label
+  bool is_tunnelled_probe_ = false;  // of another PE, and no part of the VPN
+  bool is_from_internet_ = false;    // that was the label of our public prefixes
   Ipv4Address tunnel_source_;
   Referral referral_;
 };

@@ -5,8 +5,6 @@
 namespace perch::forwarding {
 namespace {
 
-constexpr Duration kInterval = 3s;
-constexpr Duration kRetryInterval = 1s;
 constexpr Duration kIntervalIfNeverHeard = 60s;
 
 // Longer than a failover or a promotion takes. Probes are counted and not timed, so an outage of our own
@@ -18,8 +16,8 @@ constexpr Duration kFaultMatters = 230s;
 
 }  // namespace
 
-void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, const Interfaces& interfaces,
-              Neighbours& neighbours, wire::FrameSink& out) {
+void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,
+              const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out) {
   const auto flow = static_cast<uint32_t>(mix(uint64_t{pe.value} << 8 | attempt));
   const auto neighbour = core_neighbour(interfaces, neighbours, pe, flow);
   if (!neighbour) return;
@@ -27,9 +25,9 @@ void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt,
   if (!hop) return neighbours.resolve(now, interfaces.core(), IpAddress::from(*neighbour));
   const wire::PeProbe probe(pe);
   const wire::IcmpMessage request = probe.message(purpose);
-  const wire::IpHeader header{IpAddress::from(interfaces.core_address()), IpAddress::from(pe),
-                              wire::Protocol::icmp, 64, wire::kNetworkControl};
-  wire::write_icmp(wire::add_ip_frame(out, *hop, header, request.size()), header, request);
+  wire::add_probe_frame(out, *hop, interfaces.core_address(), pe, request);
+  if (is_missing_sandbox)
+    wire::add_probe_frame(out, *hop, interfaces.core_address(), pe, request, wire::ProbeBy::tunnel);
 }
 
 bool PeWatch::is_silent(const Pe& pe) {
@@ -84,7 +82,8 @@ void PeWatch::poll(Time now, const routing::RemotePes& in_table, const Interface
   size_t sent = 0;
   const auto probe_if_due = [&](Pe& pe) {
     if (sent == kMostProbesInAPoll || (pe.probed_at != Time{} && due_at(pe) > now)) return;
-    probe_pe(now, pe.address, wire::ProbeFor::routing, pe.unanswered, interfaces, neighbours, out);
+    probe_pe(now, pe.address, wire::ProbeFor::routing, pe.unanswered, pe.is_sandbox && pe.unanswered > 0,
+             interfaces, neighbours, out);
     pe.probed_at = now;
     if (pe.unanswered < kProbesUntilSilent) ++pe.unanswered;
     ++sent;

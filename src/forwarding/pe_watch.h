@@ -15,7 +15,9 @@ namespace perch::forwarding {
 
 class PeWatch {
  public:
-  static constexpr size_t kMostPes = 32768;     // more than there are customers in all sites
+  static constexpr size_t kMostPes = 32768;  // more than there are customers in all sites
+  static constexpr Duration kInterval = 3s;
+  static constexpr Duration kRetryInterval = 1s;
   static constexpr Duration kLeastGap = 100ms;  // between polls
   static constexpr size_t kMostProbesInAPoll = 80;
 
@@ -65,8 +67,9 @@ class PeWatch {
   std::optional<Time> own_fault_;
 };
 
-// Each attempt takes another flow, and so other gateways.
-void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, const Interfaces& interfaces,
-              Neighbours& neighbours, wire::FrameSink& out);
+// Each attempt takes another flow, and so other gateways. A sandbox that has missed a probe is asked through
+// the tunnel as well, as its packets go.
+void probe_pe(Time now, Ipv4Address pe, wire::ProbeFor purpose, uint8_t attempt, bool is_missing_sandbox,
+              const Interfaces& interfaces, Neighbours& neighbours, wire::FrameSink& out);
 
 }  // namespace perch::forwarding

@@ -39,7 +39,7 @@ fib::Neighbour read_neighbour(const Links& links, const FibKey& key) {
   const bool is_dead = known != nullptr && !on->core && known->is_dead();
   if (known == nullptr || !known->resolved)
     return {.circuit = key.circuit, .address = key.address, .is_dead = is_dead};
-  const bool is_silent_gateway = on->core && known->is_silent();
+  const bool is_silent_gateway = on->core && !links.neighbours().is_working_gateway(*known);
   return {key.circuit, key.address, is_silent_gateway ? State::silent : State::reachable,
           known->mac,  known->via,  is_dead};
 }

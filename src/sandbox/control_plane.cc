@@ -34,7 +34,10 @@ Duration tolerated_silence(const config::Packed& config) {
 
 forwarding::BgpStanding standing_of(const bgp::Session& session) {
   forwarding::BgpStanding standing{.is_closing = session.is_closing_for_good()};
-  if (session.established() != nullptr) standing.up_since = session.changed_at();
+  if (const bgp::Channel* channel = session.established()) {
+    standing.up_since = session.changed_at();
+    standing.detours = channel->tcp().detours();
+  }
   if (const bgp::Ending* ending = session.last_ending()) {
     const bgp::ErrorCode code = bgp::cause_of(ending->notification);
     standing.reset_at = ending->at;
@@ -303,7 +306,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
   // A segment for a peer that is unresolved is lost, and sent again on_resolved().
   MutableBytes add_segment(const bgp::Envelope& envelope, size_t size) override {
     const forwarding::Interface* on = links_.interfaces()->find(envelope.circuit);
-    const auto hop = on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote, *this);
+    const auto hop =
+        on == nullptr ? std::nullopt : links_.hop_to_peer(*on, envelope.remote, *this, envelope.detours);
     const Family family = envelope.local.family;
     const size_t frame_size = wire::kEthernetHeaderBytes + wire::ip_header_bytes(family) + size;
     Discard nowhere;
@@ -314,13 +318,8 @@ class ControlPlane::Step final : wire::FrameSink, bgp::SegmentSink, forwarding::
     Writer frame(add_to(out_.segments, hop->port, frame_size));
     keep_as_last_word(hop->port, envelope.circuit, envelope.remote);
     wire::write_ethernet(frame, {hop->to, hop->from, wire::ether_type(family)});
-    wire::IpHeader header{envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl};
-    // A border's peer may lie beyond a link that is narrower than the core, and no ICMP error reaches TCP.
-    if (plane_.border_ && !on->on_link(envelope.remote)) {
-      header.fragmentation = 0;
-      header.identification = static_cast<uint16_t>(plane_.sent_digest_);
-    }
-    wire::write_ip(frame, header, size);
+    wire::write_ip(frame, {envelope.local, envelope.remote, wire::Protocol::tcp, ttl, wire::kNetworkControl},
+                   size);
     return frame.extend(size);
   }
 

@@ -85,7 +85,8 @@ json neighbour_json(const forwarding::Links& links, const Interface& on,
            {"configured", neighbour.configured},
            {"state", "incomplete"}};
   if (neighbour.resolved) {
-    row["state"] = neighbour.is_silent() ? "silent" : "reachable";
+    const bool is_blocked = on.core && links.neighbours().is_blocked_gateway(neighbour);
+    row["state"] = neighbour.is_silent() ? "silent" : is_blocked ? "not_forwarding" : "reachable";
     row["mac"] = to_string(neighbour.mac);
     row["switch"] = to_string(neighbour.via);
   }

@@ -57,6 +57,7 @@ void Connection::close(Time now) {
 
 void Connection::abort(SegmentSink& out) {
   if (closed()) return;
+  out.set_detours(detours_);
   if (state_ != State::syn_sent && state_ != State::time_wait) send_reset(sender_.next(), out);
   end(Failure::aborted);
 }

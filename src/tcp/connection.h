@@ -81,7 +81,7 @@ class Connection {
   // After a failover: forgets the back-off, and the next poll() sends an ACK and what is unacknowledged.
   void retransmit_now();
 
-  // Sends no larger segments from now on. The peer cannot be told, and so the MSS never rises.
+  // Sends no larger segments from now on. The peer cannot be told, and so the limit never rises.
   void limit_mss(uint16_t mss);
 
   // From one key to another. The two ends do not hear each other until both have changed.
@@ -105,11 +105,14 @@ class Connection {
   }
   [[nodiscard]] Duration round_trip() const { return sender_.round_trip().smoothed(); }
   [[nodiscard]] uint32_t retransmissions() const { return sender_.retransmissions(); }
+  // How often it has asked for another way to the peer: at each timeout, and when its ACKs go missing.
+  [[nodiscard]] uint8_t detours() const { return detours_; }
 
   template <class Archive>
   void fields(Archive& a) {
     a(sender_, receiver_, md5_key_.pointer(), state_deadline_, last_challenge_, reset_due_, tuple_, mss_,
       state_, failure_, syns_sent_, acks_due_, syn_due_, scaled_);
+    a.advisory(detours_);
     a.require(state_ <= State::time_wait && failure_ <= Failure::aborted &&
               tuple_.local.family == tuple_.remote.family);
   }
@@ -156,6 +159,7 @@ class Connection {
   uint8_t acks_due_ = 0;
   bool syn_due_ = false;
   bool scaled_ = false;  // both ends offered window scaling
+  uint8_t detours_ = 0;
 };
 
 }  // namespace perch::tcp

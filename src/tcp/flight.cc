@@ -18,6 +18,11 @@ bool sacked(Range range, const SackBlocks& sacks) {
 
 }  // namespace
 
+std::optional<Range> Flight::oldest_if_lost() const {
+  if (empty() || segments_.front().fate != Fate::lost) return std::nullopt;
+  return segments_.front().range;
+}
+
 void Flight::add(Time now, Range range) {
   count(segments_.emplace_back(Sent{range, now, ++transmissions_}), +1);
 }
@@ -37,13 +42,15 @@ Range Flight::resend(Time now, uint32_t mss, bool ends_with_fin) {
   return sent->range;
 }
 
-bool Flight::acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip) {
+uint32_t Flight::acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip) {
   std::optional<Sent> newest;
+  uint32_t longest = 0;
   for (Sent& sent : segments_) {
     const bool cumulative = sent.range.end <= ack;
     if (!cumulative && sacks.empty()) break;
     if (sent.fate == Fate::arrived || !(cumulative || sacked(sent.range, sacks))) continue;
     set_fate(sent, Fate::arrived);
+    longest = std::max(longest, sent.range.end - sent.range.begin);
     if (!newest || sent.number > newest->number) newest = sent;
   }
 
@@ -55,12 +62,12 @@ bool Flight::acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundT
     count(segments_.front(), +1);
   }
 
-  if (!newest) return false;
+  if (!newest) return 0;
   if (!newest->resent) round_trip.add(now - newest->time);
   // An answer that comes too soon after a retransmission is to the original (RFC 8985, 6.2).
   if (!newest->resent || now - newest->time >= round_trip.least() / 2)
     newest_arrived_ = std::max(newest_arrived_, newest->number);
-  return true;
+  return longest;
 }
 
 bool Flight::detect_losses(Time now, const RoundTrip& round_trip) {

@@ -23,13 +23,14 @@ class Flight {
   [[nodiscard]] uint64_t transmissions() const { return transmissions_; }
   [[nodiscard]] bool has_lost() const { return lost_bytes_ != 0; }
   [[nodiscard]] uint32_t bytes_in_network() const { return in_network_bytes_; }
+  [[nodiscard]] std::optional<Range> oldest_if_lost() const;
 
   void add(Time now, Range range);
   // Takes the first lost segment, which the caller sends again, or `mss` bytes of it if the MSS has fallen.
   Range resend(Time now, uint32_t mss, bool ends_with_fin);
 
-  // Takes note of an ACK. True if it told of a segment that was not known to have arrived.
-  bool acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip);
+  // Takes note of an ACK. Returns the length of the longest segment that was not known to have arrived, or 0.
+  uint32_t acknowledge(Time now, Sequence ack, const SackBlocks& sacks, RoundTrip& round_trip);
 
   // Marks what has been overtaken for long enough. True if there was any.
   bool detect_losses(Time now, const RoundTrip& round_trip);

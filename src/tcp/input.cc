@@ -15,7 +15,6 @@ constexpr Duration kTimeWait = 1s;
 constexpr uint8_t kMaxAcksDue = 4;
 
 constexpr uint16_t kLeastMss = 88;
-constexpr uint16_t default_mss(Family family) { return family == Family::ipv4 ? 536 : 1220; }
 
 }  // namespace
 
@@ -90,6 +89,8 @@ Verdict Connection::on_syn(Time now, const Segment& segment) {
 
 Verdict Connection::on_unacceptable(Time now, const Segment& segment) {
   if (segment.length() == 0 || opening()) return challenge(now);
+  // The peer repeats what we have acknowledged, so it may be our way to it that fails. Once for a round.
+  if (acks_due_ == 0 && segment.header.sequence < receiver_.next()) ++detours_;
   owe_ack();
   return Verdict::unacceptable;
 }
@@ -114,7 +115,7 @@ void Connection::limit_mss(uint16_t mss) {
 
 void Connection::synchronise(const Header& syn) {
   const uint16_t mss =
-      std::max(std::min(mss_, syn.mss.value_or(default_mss(tuple_.local.family))), kLeastMss);
+      std::max(std::min(mss_, syn.mss.value_or(mss_for_any_path(tuple_.local.family))), kLeastMss);
   scaled_ = syn.window_scale.has_value();
   sender_.start(syn, static_cast<uint16_t>(mss - (md5_key_ ? kSignatureOptionBytes : 0)));
   receiver_.start(syn.sequence + 1, scaled_);

@@ -15,6 +15,7 @@ constexpr unsigned kMaxTimeouts = 900;
 
 void Connection::poll(Time now, SegmentSink& out) {
   if (closed()) return;
+  out.set_detours(detours_);
   if (const auto sequence = std::exchange(reset_due_, std::nullopt)) send_reset(*sequence, out);
   run_timers(now, out);
   if (opening()) {
@@ -39,9 +40,9 @@ void Connection::run_timers(Time now, SegmentSink& out) {
     if (syns_sent_ >= kMaxSyns) return end(Failure::timed_out);
     sender_.round_trip().back_off();
     syn_due_ = true;
-    return;
+    return out.set_detours(++detours_);
   }
-  sender_.on_timer(now);
+  if (sender_.on_timer(now)) out.set_detours(++detours_);
   if (now < state_deadline_ && sender_.timeouts() < kMaxTimeouts) return;
   if (state_ != State::time_wait) send_reset(sender_.next(), out);
   end(Failure::timed_out);

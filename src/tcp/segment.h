@@ -74,6 +74,8 @@ class SegmentSink {
  public:
   virtual ~SegmentSink() = default;
   virtual MutableBytes add_segment(const Tuple& tuple, size_t size) = 0;
+  // For the segments that follow. A sink that has several ways to the peer passes over this many.
+  virtual void set_detours(uint8_t /*count*/) {}
 };
 
 // From an IP packet's addresses and payload. Nothing if it is malformed or its checksum is wrong.
@@ -93,6 +95,12 @@ void refuse(const Segment& segment, std::string_view md5_key, SegmentSink& out);
 // The largest payload that a link with this MTU carries.
 constexpr uint16_t mss_for(Family family, size_t mtu) {
   return static_cast<uint16_t>(mtu - (family == Family::ipv4 ? 20 : 40) - kHeaderBytes);
+}
+
+// To offer a router that is not on the link, and may not discover the path's MTU (RFC 1122, 3.3.3; RFC 8200,
+// 5).
+constexpr uint16_t mss_for_any_path(Family family) {
+  return mss_for(family, family == Family::ipv4 ? 576 : 1280);
 }
 
 }  // namespace perch::tcp

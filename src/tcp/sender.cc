@@ -25,6 +25,11 @@ void Sender::start(const Header& syn, uint16_t mss) {
   slow_start_threshold_ = kMaxBufferBytes;
 }
 
+void Sender::limit_mss(uint16_t mss) {
+  mss_ = std::min(mss_, mss);
+  search_.limit(mss);
+}
+
 Sender::Backlog& Sender::backlog() {
   if (!backlog_) backlog_ = std::make_unique<Backlog>();
   return *backlog_;
@@ -57,7 +62,9 @@ void Sender::on_ack(Time now, const Segment& segment) {
   Backlog& b = *backlog_;
   const uint32_t acknowledged = header.ack - unacknowledged_;
   b.timeouts = 0;
-  if (b.flight.acknowledge(now, header.ack, header.sacks, round_trip_) || acknowledged != 0) {
+  const uint32_t longest = b.flight.acknowledge(now, header.ack, header.sacks, round_trip_);
+  search_.on_arrived(mss_, longest);
+  if (longest != 0 || acknowledged != 0) {
     b.timer = Timer::off;
     b.probes = 0;
   }
@@ -89,6 +96,7 @@ void Sender::advance(Sequence ack) {
   b.probe_due = false;
   if (b.recovery_end && *b.recovery_end <= ack) b.recovery_end.reset();
   unacknowledged_ = ack;
+  search_.on_progress();
 }
 
 // NewReno (RFC 6582): an ACK that moves on but does not end the recovery points at the next hole.
@@ -163,16 +171,17 @@ void Sender::arm(Time now) {
   backlog_->deadline = deadline;
 }
 
-void Sender::on_timer(Time now) {
-  if (!backlog_ || now < backlog_->deadline) return;
+bool Sender::on_timer(Time now) {
+  if (!backlog_ || now < backlog_->deadline) return false;
   Backlog& b = *backlog_;
   b.deadline = kNever;
-  switch (std::exchange(b.timer, Timer::off)) {
+  const Timer timer = std::exchange(b.timer, Timer::off);
+  switch (timer) {
     case Timer::off:
-      return;
+      return false;
     case Timer::reordering:
       if (b.flight.detect_losses(now, round_trip_)) enter_recovery();
-      return;
+      return false;
     case Timer::tail_probe:
       probe_tail();
       break;
@@ -186,6 +195,7 @@ void Sender::on_timer(Time now) {
       break;
   }
   b.probe_due = true;
+  return timer == Timer::retransmission;
 }
 
 // With SACK, the answer to the last segment shows every hole. Without, only the first can make progress.
@@ -226,14 +236,16 @@ uint32_t Sender::unsent() const {
 
 uint32_t Sender::usable_window() const { return window_ - std::min(window_, next_ - unacknowledged_); }
 
-uint32_t Sender::next_size() const { return std::min({unsent(), usable_window(), uint32_t{mss_}}); }
+uint32_t Sender::next_size() const {
+  return std::min({unsent(), usable_window(), uint32_t{search_.longest(mss_)}});
+}
 
 bool Sender::has_new_piece() const {
   const Backlog& b = *backlog_;
   if (b.fin_sent || usable_window() == 0 || b.flight.size() >= Flight::kMaxSegments) return false;
   if (unsent() == 0) return finishing_;
   // A sliver of window is not worth a segment while an ACK may yet widen it (RFC 9293, 3.8.6.2.1).
-  return next_size() == std::min<uint32_t>(unsent(), mss_) || b.flight.empty();
+  return next_size() >= std::min<uint32_t>(unsent(), mss_) || b.flight.empty();
 }
 
 bool Sender::ready() const {
@@ -244,10 +256,7 @@ bool Sender::ready() const {
 Sender::Piece Sender::take(Time now) {
   Backlog& b = *backlog_;
   b.probe_due = false;
-  if (b.flight.has_lost()) {
-    ++retransmissions_;
-    return piece(b.flight.resend(now, mss_, b.fin_sent), false);
-  }
+  if (b.flight.has_lost()) return piece(take_lost(now), false);
   // An old sequence number draws an ACK, which tells the window.
   if (!has_new_piece()) return {unacknowledged_ - 1};
 
@@ -256,7 +265,18 @@ Sender::Piece Sender::take(Time now) {
   const Range range{next_, next_ + size + b.fin_sent};
   next_ = range.end;
   b.flight.add(now, range);
+  search_.on_sent(mss_, size);
   return piece(range, true);
+}
+
+Range Sender::take_lost(Time now) {
+  Backlog& b = *backlog_;
+  ++retransmissions_;
+  if (const auto oldest = b.flight.oldest_if_lost())
+    search_.on_oldest_lost(mss_, oldest->end - oldest->begin);
+  const Range range = b.flight.resend(now, search_.longest(mss_), b.fin_sent);
+  search_.on_sent(mss_, static_cast<uint32_t>(piece(range, false).payload.size()));
+  return range;
 }
 
 Sender::Piece Sender::piece(Range range, bool fresh) const {

@@ -6,6 +6,7 @@
 #include "base/boxed.h"
 #include "tcp/byte_queue.h"
 #include "tcp/flight.h"
+#include "tcp/size_search.h"
 
 namespace perch::tcp {
 
@@ -26,7 +27,7 @@ class Sender {
 
   // The peer's SYN is in. `mss` is the payload of a full segment.
   void start(const Header& syn, uint16_t mss);
-  void limit_mss(uint16_t mss) { mss_ = std::min(mss_, mss); }
+  void limit_mss(uint16_t mss);
 
   [[nodiscard]] size_t writable() const { return capacity_ - std::min<size_t>(capacity_, queued()); }
   [[nodiscard]] size_t queued() const { return backlog_ ? backlog_->bytes.size() : 0; }
@@ -44,7 +45,8 @@ class Sender {
   [[nodiscard]] bool plausible(Sequence ack) const;
   void on_ack(Time now, const Segment& segment);
 
-  void on_timer(Time now);
+  // Returns whether the retransmission timer has run out.
+  bool on_timer(Time now);
   [[nodiscard]] Time deadline() const { return backlog_ ? backlog_->deadline : kNever; }
   void retransmit_now();
   // Timeouts in a row with no word from the peer.
@@ -71,6 +73,7 @@ class Sender {
     a(backlog_.pointer(), unacknowledged_, next_, window_sequence_, window_, largest_window_,
       congestion_window_, slow_start_threshold_, capacity_, retransmissions_, round_trip_, mss_, scale_,
       sack_permitted_, finishing_);
+    a.advisory(search_);
     a.require(consistent());
   }
 
@@ -98,6 +101,7 @@ class Sender {
   void enter_recovery();
   void probe_tail();
   void time_out();
+  Range take_lost(Time now);
   Backlog& backlog();
 
   [[nodiscard]] uint32_t unsent() const;
@@ -120,10 +124,11 @@ class Sender {
   uint32_t capacity_ = 0;
   uint32_t retransmissions_ = 0;
   RoundTrip round_trip_;
-  uint16_t mss_ = 1;
+  uint16_t mss_ = 1;  // the longest payload that is thought to arrive
   uint8_t scale_ = 0;
   bool sack_permitted_ = false;
   bool finishing_ = false;
+  SizeSearch search_;
 };
 
 }  // namespace perch::tcp

@@ -34,6 +34,13 @@ struct BfdPacket {
 // Makes the checks that need no session (RFC 5880, 6.8.6; RFC 5881, 5). Authentication is not supported.
 std::optional<BfdPacket> parse_bfd(const IpPacket& packet, uint16_t port = kBfdPort);
 
+// Of a UDP payload that has yet to be checked. Zero if it is too short.
+inline uint32_t your_discriminator_in(Bytes payload) {
+  Reader in(payload);
+  in.skip(8);
+  return in.u32();
+}
+
 void add_bfd_frame(FrameSink& sink, const Hop& hop, const IpAddress& source, const IpAddress& destination,
                    const BfdPacket& packet, uint16_t port = kBfdPort);
 

@@ -1,6 +1,7 @@
 #include "wire/pe_probe.h"
 
 #include "wire/checksum.h"
+#include "wire/mpls.h"
 
 namespace perch::wire {
 namespace {
@@ -25,6 +26,33 @@ std::optional<IcmpMessage> reply_to_probe(const IcmpMessage& message, Ipv4Addres
       !std::ranges::equal(message.body, PeProbe(own).message({}).body))
     return std::nullopt;
   return {{kExtendedEchoReply.ipv4, (message.parameter & ~uint32_t{0xff}) | kActiveWithIpv4}};
+}
+
+void add_probe_frame(FrameSink& out, const Hop& hop, Ipv4Address from, Ipv4Address to,
+                     const IcmpMessage& message, ProbeBy by) {
+  const IpHeader header{IpAddress::from(from), IpAddress::from(to), Protocol::icmp, 64, kNetworkControl};
+  const size_t size = kIpv4HeaderBytes + message.size();
+  const size_t overhead = by == ProbeBy::tunnel ? kMplsInUdpBytes : 0;
+  Writer room(add_ethernet_frame(out, hop, EtherType::ipv4, overhead + size));
+  if (by == ProbeBy::tunnel) {
+    const MplsEntry entry{.label = kLabelOfProbes, .traffic_class = kNetworkControl >> 5};
+    write_mpls_in_udp(room, {from, to, from.value ^ to.value, entry, kNetworkControl}, size);
+  }
+  write_ip(room, header, message.size());
+  write_icmp(room.extend(message.size()), header, message);
+}
+
+std::optional<IpPacket> probe_in_tunnel(const IpPacket& packet) {
+  const auto udp = packet.protocol == Protocol::udp ? parse_udp(packet.payload) : std::nullopt;
+  const auto mpls = udp && udp->destination_port == kMplsInUdpPort ? parse_mpls(udp->payload) : std::nullopt;
+  if (!mpls || mpls->label != kLabelOfProbes || !mpls->bottom) return std::nullopt;
+  const auto inner = parse_ipv4(mpls->payload);
+  if (!inner || inner->protocol != Protocol::icmp || inner->source != packet.source ||
+      inner->destination != packet.destination)
+    return std::nullopt;
+  const uint8_t type = Reader(inner->payload).u8();
+  return type == kExtendedEchoRequest.ipv4.type || type == kExtendedEchoReply.ipv4.type ? inner
+                                                                                        : std::nullopt;
 }
 
 }  // namespace perch::wire

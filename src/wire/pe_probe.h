@@ -3,6 +3,7 @@
 // The probes that sandboxes send to other PEs: Extended Echo Requests (RFC 8335).
 
 #include "wire/icmp.h"
+#include "wire/ip_frame.h"
 
 namespace perch::wire {
 
@@ -23,5 +24,15 @@ class PeProbe {
 
 // The answer to a probe, if that is what `message` is and it asks for `own`.
 std::optional<IcmpMessage> reply_to_probe(const IcmpMessage& message, Ipv4Address own);
+
+// A backbone that drops ICMP must still pass MPLS in UDP. A reply goes as its probe came.
+enum class ProbeBy : uint8_t { icmp, tunnel };
+inline constexpr uint32_t kLabelOfProbes = 0;  // IPv4 Explicit NULL (RFC 3032), which is no VPN's
+
+void add_probe_frame(FrameSink& out, const Hop& hop, Ipv4Address from, Ipv4Address to,
+                     const IcmpMessage& message, ProbeBy by = ProbeBy::icmp);
+
+// The probe or reply that a packet carries, if it is a tunnel with one between its own ends.
+std::optional<IpPacket> probe_in_tunnel(const IpPacket& packet);
 
 }  // namespace perch::wire

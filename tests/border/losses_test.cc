@@ -2,6 +2,7 @@
 
 #include "border/timing.h"
 #include "sites.h"
+#include "wire/pe_probe.h"
 
 namespace perch::test {
 namespace {
@@ -74,7 +75,7 @@ TEST_F(Losses, ItsRoutesGoBy120SecondsThoughAReflectorThatOffersLongIsLostWithTh
   ASSERT_EQ(routes_at(east), kRoutes);
   cuts = [&](const Sent& frame) {  // as a PE it is dead
     const auto packet = wire::parse_ip(frame.ethernet());
-    return packet && packet->protocol == wire::Protocol::icmp;
+    return packet && (packet->protocol == wire::Protocol::icmp || wire::probe_in_tunnel(*packet));
   };
   run_for(70s);
   reflector.crash();

@@ -169,13 +169,16 @@ class Sites : public testing::Test, public Net {
   Router* stranger;
 
  private:
-  // The core's gateway. Returns whether the frame was for it.
+  // The core's gateways, of which the config names only the first. Returns whether the frame was for one.
   bool route(const Sent& frame) {
-    const MacAddress own = mac(1);
+    return route(frame, ip("100.64.0.1").v4(), mac(1)) || route(frame, ip("100.64.0.2").v4(), mac(2));
+  }
+
+  bool route(const Sent& frame, Ipv4Address gateway, MacAddress own) {
     const wire::EthernetFrame ethernet = frame.ethernet();
     if (ethernet.type == wire::EtherType::arp) {
       const wire::Arp request = wire::parse_arp(ethernet.payload).value();
-      if (request.target != ip("100.64.0.1").v4()) return false;
+      if (request.target != gateway) return false;
       inject(arp({frame.port, own, ethernet.source}, wire::ArpOperation::reply,
                  IpAddress::from(request.target), IpAddress::from(request.sender)));
       return true;

@@ -93,6 +93,44 @@ TEST_F(Bfd, SlowsDownOnlyOnceThePeerHasConfirmed) {
   EXPECT_EQ(a.session.transmit_interval(), 100ms);
 }
 
+TEST_F(Bfd, WithAMultiplierOfOneOutlastsThePeersShorterInterval) {
+  a.session.configure(now, config::Bfd{100, 1});
+  for (int round = 0; round < 20; ++round) {
+    b.session.configure(now, config::Bfd{2000, 3});
+    run_for(5s + round * 77ms);
+    b.session.configure(now, config::Bfd{500, 3});
+    run_for(5s);
+  }
+  EXPECT_THAT(b.changes, ElementsAre(Change::up));
+}
+
+TEST(BfdPoll, IsNotEndedByTheFinalOfTheHandshakes) {
+  Time now{1h};
+  BfdSession session(now, 1);
+  session.configure(now, config::Bfd{5000, 3});
+  const auto hear = [&](BfdState state, bool final) {
+    const uint32_t ours = state == BfdState::down ? 0 : session.discriminator();
+    session.on_packet(now, {.state = state,
+                            .final = final,
+                            .multiplier = 3,
+                            .my_discriminator = 5,
+                            .your_discriminator = ours,
+                            .desired_tx_us = 1'000'000,
+                            .required_rx_us = 1'000'000});
+  };
+  const auto polls = [&] { return session.poll_output(now, /*is_awaited=*/true).value().poll; };
+  hear(BfdState::down, false);
+  ASSERT_TRUE(polls());
+  hear(BfdState::up, false);
+  ASSERT_TRUE(polls());
+  hear(BfdState::up, true);
+  EXPECT_EQ(session.transmit_interval(), 1s);
+  now += 1s;
+  EXPECT_TRUE(polls());
+  hear(BfdState::up, true);
+  EXPECT_EQ(session.transmit_interval(), 5s);
+}
+
 TEST_F(Bfd, RemovingItIsNoFailure) {
   a.session.configure(now, std::nullopt);
   run_for(10s);
@@ -137,6 +175,33 @@ TEST(BfdOnTheWire, ComesUpInBothFamiliesButOnlyFromOneHopAway) {
     edge.run_for(901ms);
     EXPECT_THAT(edge.bfd_changes, ElementsAre(true, false));
   }
+}
+
+TEST(BfdOnTheWire, IsKnownByItsDiscriminatorFromAnySourceOnTheCircuit) {
+  config::Router config = edge_config();
+  config.customer.neighbours = {{.address = ip("2001:db8:a::2"), .bfd = config::Bfd{}}};
+  Edge edge(config);
+  edge.run_for(1s);
+  const uint32_t ours = wire::parse_bfd(edge.unanswered.at(0).packet()).value().my_discriminator;
+  const auto send_for_2_s = [&](Vni circuit, const char* source, uint32_t discriminator) {
+    for (int count = 0; count < 10; ++count, edge.run_for(200ms)) {
+      Capture out;
+      wire::add_bfd_frame(out, Edge::hop_on(circuit), ip(source), ip("2001:db8:a::1"),
+                          {.state = BfdState::init,
+                           .multiplier = 3,
+                           .my_discriminator = 5,
+                           .your_discriminator = discriminator,
+                           .desired_tx_us = 300'000,
+                           .required_rx_us = 300'000});
+      edge.send(out.take().front());
+    }
+  };
+  send_for_2_s(kEast, "2001:db8:a::100", ours);
+  send_for_2_s(kWest, "2001:db8:a::100", ours + 1);
+  EXPECT_THAT(edge.bfd_changes, ElementsAre());
+  for (const char* source : {"2001:db8:a::2", "2001:db8:a::100", "fe80::2"})
+    send_for_2_s(kWest, source, ours);
+  EXPECT_THAT(edge.bfd_changes, ElementsAre(true));
 }
 
 TEST(BfdOnTheWire, SpeaksAtOnceThroughANewGate) {

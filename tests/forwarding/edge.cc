@@ -147,10 +147,23 @@ std::vector<Sent> Edge::settle() {
     if (frames.empty()) return rest;
     for (const Sent& frame : frames) {
       PERCH_CHECK(frame.ethernet().source == kOurMac);
+      if (return_by_gateway(frame)) continue;
       const auto answer = answer_of_station(frame);
       answer ? receive(*answer) : rest.push_back(frame);
     }
   }
+}
+
+// Returns whether it is a packet for our own core address.
+bool Edge::return_by_gateway(const Sent& frame) {
+  const wire::EthernetFrame ethernet = frame.ethernet();
+  const auto packet = wire::parse_ip(ethernet);
+  if (frame.port.vni != kCore || !packet || packet->destination != packet->source) return false;
+  for (const auto& [address, station] : stations) {
+    if (station.mac == ethernet.destination && station.forwards)
+      receive(frame_of({frame.port, station.mac, kOurMac}, copy_of(packet->bytes)));
+  }
+  return true;
 }
 
 std::optional<Sent> Edge::answer_of_station(const Sent& frame) const {

@@ -44,6 +44,7 @@ class Edge : forwarding::LinkListener {
   struct Station {
     MacAddress mac;
     Ipv4Address via = kSwitch;
+    bool forwards = true;  // as a gateway
   };
 
   Time now{1h};
@@ -66,6 +67,7 @@ class Edge : forwarding::LinkListener {
   bool check_shortcut(const Sent& frame, std::optional<size_t> shown);
   void receive(const Sent& frame);
   std::vector<Sent> settle();
+  bool return_by_gateway(const Sent& frame);
   [[nodiscard]] std::optional<Sent> answer_of_station(const Sent& frame) const;
 
   forwarding::Forwarder twin_;  // tries every frame both ways

@@ -1,3 +1,5 @@
+#include <set>
+
 #include <gmock/gmock.h>
 
 #include "edge.h"
@@ -210,6 +212,48 @@ TEST(Neighbours, FlowsLeaveAGatewayThatFallsSilent) {
     EXPECT_THAT(lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))),
                 ElementsAre(StartsWith("core to 100.64.0.2:")));
   }
+}
+
+std::set<std::string> gateways_in_use(Edge& edge) {
+  std::set<std::string> gateways;
+  for (uint16_t port = 1; port < 50; ++port) {
+    const std::string line = lines(edge, edge.send(kWest, udp({"10.1.0.1", "10.9.0.1", port}))).at(0);
+    gateways.insert(line.substr(0, line.find(':')));
+  }
+  return gateways;
+}
+
+TEST(Neighbours, FlowsLeaveAGatewayThatAnswersButForwardsNothingAndComeBack) {
+  Edge edge;
+  edge.stations[ip("100.64.0.1")].forwards = false;
+  edge.run_for(12s);
+  EXPECT_THAT(gateways_in_use(edge), ElementsAre("core to 100.64.0.2"));
+  edge.stations[ip("100.64.0.1")].forwards = true;
+  edge.run_for(3s);
+  EXPECT_EQ(gateways_in_use(edge).size(), 2);
+}
+
+TEST(Neighbours, ADoubtedGatewayIsUsedAgainOnlyOnceItForwards) {
+  for (const bool forwards : {true, false}) {
+    Edge edge;
+    edge.stations[ip("100.64.0.1")].forwards = forwards;
+    edge.links.doubt_gateway(edge.now, ip("100.64.0.1").v4());
+    edge.run_for(1ms);
+    EXPECT_EQ(gateways_in_use(edge).size(), forwards ? 2 : 1);
+  }
+}
+
+// The first may drop nothing but the probes.
+TEST(Neighbours, AGatewayThatReturnsNoProbeIsUsedUnlessAnotherDoes) {
+  Edge edge;
+  edge.stations[ip("100.64.0.1")].forwards = edge.stations[ip("100.64.0.2")].forwards = false;
+  edge.run_for(30s);
+  EXPECT_EQ(gateways_in_use(edge).size(), 2);
+  edge.stations[ip("100.64.0.2")].forwards = true;
+  edge.run_for(30s);
+  edge.stations.erase(ip("100.64.0.2"));
+  edge.links.doubt_gateway(edge.now, ip("100.64.0.2").v4());
+  EXPECT_THAT(gateways_in_use(edge), ElementsAre("core to 100.64.0.1"));
 }
 
 TEST(Neighbours, AGatewayIsLackingOnlyWhileAllAreSilent) {

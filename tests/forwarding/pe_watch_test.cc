@@ -4,7 +4,6 @@
 
 #include <gtest/gtest.h>
 
-#include "../known_bug.h"
 #include "edge.h"
 
 namespace perch::test {
@@ -37,13 +36,6 @@ TEST(UnheardPe, IsSilentOnlyIfItsRoutesSayThatItIsASandbox) {
   const routing::RemotePes pes{
       {ip("100.64.128.1").v4(), kSandbox}, {sandbox, kSandbox}, {other, {.paths = 1}}};
   EXPECT_EQ(silent_after(9s, pes, {sandbox, other}), std::vector{sandbox});
-}
-
-TEST(UnheardPe, IsNotSilentIfTheCoreDropsAllProbes) {
-  const KnownBug bug("W5", "silent_after");
-  const Ipv4Address one = ip("100.64.128.1").v4();
-  const Ipv4Address other = ip("100.64.128.2").v4();
-  EXPECT_TRUE(silent_after(9s, {{one, kSandbox}, {other, kSandbox}}, {one, other}).empty());
 }
 
 // A hub has more than the probes of one interval reach.

@@ -12,7 +12,6 @@ from world import eventually
 pytestmark = pytest.mark.long
 
 
-@pytest.mark.known_bug("G614", "a reflector lost its session with a border")
 @pytest.mark.parametrize("mtu", [1500, 9500], ids=["narrow", "control"])
 def test_a_borders_session_outlasts_a_large_update_once_its_path_is_known_to_be_narrow(world, mtu):
     with closing(BehindBorders(world, addresses=GATEWAYS, io_apart=True)) as net:

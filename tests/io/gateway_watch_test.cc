@@ -42,12 +42,20 @@ class Gateways : public testing::Test, public runtime::Network {
     return told;
   }
 
+  void become_a_gate() { paths_.set_echo_address(CustomerId{1}, Ipv4Address{0x64408001}); }
+
   std::set<Ipv4Address> dead;
+  std::set<Ipv4Address> not_forwarding;
 
  private:
   void send(runtime::Socket /*socket*/, std::span<const Datagram> datagrams) override {
     for (const Datagram& datagram : datagrams) {
-      const auto frame = wire::parse_ethernet(datagram.bytes.subspan(wire::kVxlanHeaderBytes));
+      const Bytes bytes = datagram.bytes.subspan(wire::kVxlanHeaderBytes);
+      if (const auto echo = parse_echo(bytes)) {
+        if (!not_forwarding.contains(echo->gateway)) replies_.push_back(copy_of(bytes));
+        continue;
+      }
+      const auto frame = wire::parse_ethernet(bytes);
       const wire::Arp probe = wire::parse_arp(frame.value().payload).value();
       if (dead.contains(probe.target)) continue;
       Writer out(replies_.emplace_back(wire::kArpFrameBytes));
@@ -80,6 +88,18 @@ TEST_F(Gateways, OneThatDiesIsNamedSoonAndOnlyAFewTimes) {
 TEST_F(Gateways, OneThatHasNeverAnsweredAProbeIsNotNamed) {
   dead = {kSecond};
   EXPECT_TRUE(run_for(5s).empty());
+}
+
+TEST_F(Gateways, OneThatStopsReturningEchoesIsNamedWhileTheOtherDoesNot) {
+  become_a_gate();
+  EXPECT_TRUE(run_for(2s).empty());
+  not_forwarding = {kSecond};
+  EXPECT_EQ(run_for(2s).at(0), kSecond);
+  EXPECT_LT(run_for(60s).size(), 8u);
+  not_forwarding = {};
+  run_for(2s);
+  not_forwarding = {kFirst, kSecond};
+  EXPECT_TRUE(run_for(10s).empty());
 }
 
 TEST_F(Gateways, NoneIsNamedWhileAllAreSilent) {

@@ -62,6 +62,19 @@ TEST_F(PeProbes, FindAPeThatWasDeadBeforeTheFirst) {
   EXPECT_TRUE(turns_to("neighbour", 18s));
 }
 
+bool is_icmp(const Sent& frame) {
+  const auto packet = wire::parse_ip(frame.ethernet());
+  return packet && packet->protocol == wire::Protocol::icmp;
+}
+
+TEST_F(PeProbes, TellTheLivingFromTheDeadThoughTheCoreDropsIcmp) {
+  vpn.drops = is_icmp;
+  vpn.west.start_shadow(1 << 20);
+  EXPECT_FALSE(turns_to("neighbour", 120s));
+  vpn.east.crash();
+  EXPECT_TRUE(turns_to("neighbour", 9s));
+}
+
 TEST_F(PeProbes, AreAnsweredWithTheAgeOfTheFaultForAsLongAsThatMatters) {
   Buffer body;
   vpn.tap = [&](const Sent& frame) {

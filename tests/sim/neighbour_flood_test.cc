@@ -11,6 +11,16 @@ namespace {
 
 constexpr uint32_t kControlPps = 500;
 constexpr int kFloodPerMs = 10;
+const IpAddress kStranger = IpAddress::from(Ipv4Address{0x0a630001});
+const IpAddress kRoutersOther = IpAddress::from(Ipv4Address{0x0a630002});
+
+Buffer datagram_of(const wire::Frame& frame) {
+  Buffer datagram(wire::kVxlanHeaderBytes);
+  Writer out(datagram);
+  wire::write_vxlan(out, frame.port.vni);
+  append(datagram, frame.bytes);
+  return datagram;
+}
 
 class NeighbourFlood : public SeatsTest, public testing::WithParamInterface<std::string> {
  protected:
@@ -58,15 +68,10 @@ class NeighbourFlood : public SeatsTest, public testing::WithParamInterface<std:
       std::ranges::copy(syn, wire::add_ip_frame(forged, hop, header, syn.size()).begin());
     } else {
       wire::add_bfd_frame(
-          forged, hop, real.source, real.destination,
+          forged, hop, GetParam() == "stranger" ? kStranger : real.source, real.destination,
           {.multiplier = 3, .my_discriminator = 7, .your_discriminator = GetParam() == "bfd" ? 7U : 0U});
     }
-    forged.drain([&](const wire::Frame& frame) {
-      datagram_.resize(wire::kVxlanHeaderBytes);
-      Writer out(datagram_);
-      wire::write_vxlan(out, frame.port.vni);
-      append(datagram_, frame.bytes);
-    });
+    forged.drain([&](const wire::Frame& frame) { datagram_ = datagram_of(frame); });
   }
 
   Buffer datagram_;
@@ -92,6 +97,50 @@ TEST_P(NeighbourFlood, ResetsNoSessionThroughMovesAndFailovers) {
 
 INSTANTIATE_TEST_SUITE_P(At, NeighbourFlood, testing::Values("bgp", "bfd", "new_bfd_session"),
                          [](const auto& test) { return test.param; });
+
+class StrangersFlood : public NeighbourFlood {
+ protected:
+  // Returns whether the datagram had a router's BFD, and has been sent again with that from another address.
+  bool change_source(Ipv4Address from, const Datagram& datagram) {
+    if (from != switch_address(lab::SwitchRole::customers)) return false;
+    const int before = changed;
+    wire::FrameQueue frames;
+    std::ignore = wire::for_each_frame(datagram.bytes, [&](Vni vni, Bytes frame) {
+      const wire::EthernetFrame ethernet = wire::parse_ethernet(frame).value();
+      const auto packet = wire::parse_ip(ethernet);
+      const auto bfd = packet ? wire::parse_bfd(*packet) : std::nullopt;
+      if (!bfd || packet->family() != Family::ipv4 || packet->source == kStranger ||
+          packet->source == kRoutersOther) {
+        std::ranges::copy(frame, frames.add_frame({vni}, frame.size()).begin());
+        return;
+      }
+      ++changed;
+      wire::add_bfd_frame(frames, {{vni}, ethernet.source, ethernet.destination}, kRoutersOther,
+                          packet->destination, *bfd);
+    });
+    if (changed == before) return false;
+    frames.drain([&](const wire::Frame& frame) {
+      timeline.after(1us, [this, from, to = datagram.peer, bytes = datagram_of(frame)] {
+        underlay.send({from, kOutsidePort}, {to, bytes});
+      });
+    });
+    return true;
+  }
+
+  int changed = 0;
+};
+
+TEST_P(StrangersFlood, ResetsNoSessionWhoseBfdComesFromAnotherAddress) {
+  underlay.set_filter(
+      [this](Ipv4Address from, const Datagram& datagram) { return change_source(from, datagram); });
+  flood();
+  timeline.run_for(5s);
+  underlay.set_filter({});
+  EXPECT_GT(changed, 10);
+  EXPECT_EQ(resets(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, StrangersFlood, testing::Values("stranger"));
 
 }  // namespace
 }  // namespace perch::sim

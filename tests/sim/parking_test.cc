@@ -73,7 +73,8 @@ class Parking : public SiteTest {
       if (!packet || packet->family() != Family::ipv4) return;
       if (sent && std::ranges::count(frame.last(kFillSeen), kFill) == kFillSeen) ++fragments[copy_of(frame)];
       const auto icmp = wire::parse_icmp(*packet);
-      if (sent && icmp && icmp->kind != wire::kExtendedEchoRequest.ipv4)
+      if (sent && icmp && icmp->kind != wire::kExtendedEchoRequest.ipv4 &&
+          icmp->kind != wire::kExtendedEchoReply.ipv4)
         quoted_bytes.push_back(icmp->body.size());
       if (!sent && packet->protocol == wire::Protocol::udp && packet->bytes.size() == kPacketBytes)
         expiring_[ethernet.destination] = {

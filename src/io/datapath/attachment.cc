@@ -7,6 +7,8 @@
 #include "config/subnets.h"
 #include "wire/arp.h"
 #include "wire/ip.h"
+#include "wire/mpls.h"
+#include "wire/pe_probe.h"
 
 namespace perch::io {
 namespace {
@@ -19,7 +21,11 @@ Plane plane_of(const Attachment& attachment, const Circuit& circuit, const wire:
   Reader in(frame.payload);
   if (circuit.is_core) {
     in.skip(9);
-    return v4 && wire::Protocol{in.u8()} == wire::Protocol::udp ? Plane::data : Plane::control;
+    if (!v4 || wire::Protocol{in.u8()} != wire::Protocol::udp) return Plane::control;
+    in.skip(12);
+    const bool is_tunnel = in.u16() == wire::kMplsInUdpPort;
+    in.skip(4);
+    return is_tunnel && in.u32() >> 12 == wire::kLabelOfProbes ? Plane::control : Plane::data;
   }
   in.skip(v4 ? 16 : 24);
   IpAddress to;

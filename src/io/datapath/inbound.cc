@@ -9,6 +9,7 @@
 #include "wire/icmp.h"
 #include "wire/mld.h"
 #include "wire/nd.h"
+#include "wire/pe_probe.h"
 #include "wire/router_discovery.h"
 #include "wire/udp.h"
 #include "wire/vxlan.h"
@@ -55,10 +56,12 @@ bool is_bgp(const wire::IpPacket& packet) {
 }
 
 // BGP, BMP on the core, BFD, ND, and the probes by which PEs watch each other. A sandbox takes no fragments.
-bool is_for_control_plane(const Attachment& attachment, const Circuit& circuit,
-                          const wire::IpPacket& packet) {
+bool is_for_control_plane(const Customer& customer, const Circuit& circuit, const wire::IpPacket& packet) {
+  const Attachment& attachment = customer.attachment;
   if ((packet.fragmentation & (wire::kMoreFragments | wire::kFragmentOffsetMask)) != 0) return false;
   if (packet.protocol == wire::Protocol::udp) {
+    if (customer.sessions.has_bfd_packet(circuit.vni, packet)) return true;
+    if (circuit.is_core && wire::probe_in_tunnel(packet)) return true;
     const auto udp = wire::parse_udp(packet.payload);
     if (udp && udp->destination_port == wire::kMultihopBfdPort)
       return circuit.is_core ? attachment.is_border() : attachment.is_peer(packet.source);
@@ -87,7 +90,8 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
                                                       const std::optional<wire::IpPacket>& packet) {
   using enum ControlPolicer::Unproven;
   if (!packet || wire::is_nd(*packet)) return arp_or_nd;
-  if (packet->protocol == wire::Protocol::udp && !customer.sessions.has_bfd_packet(circuit.vni, *packet))
+  if (packet->protocol == wire::Protocol::udp && !customer.sessions.has_bfd_packet(circuit.vni, *packet) &&
+      !wire::probe_in_tunnel(*packet))
     return bfd;
   const Vni of_session = customer.attachment.session_circuit(circuit, packet->destination);
   if (is_bgp(*packet) && !customer.sessions.has_segment(of_session, *packet)) return bgp;
@@ -102,7 +106,7 @@ std::optional<ControlPolicer::Unproven> unproven_kind(const Customer& customer, 
   const size_t size = frame.bytes.size();
   if (packet && !is_multicast(frame) && is_icmp(*packet, wire::kEchoRequest))
     return policer.admit_ping(now, customer.attachment, circuit, size);
-  const bool is_needed = packet ? is_for_control_plane(customer.attachment, circuit, *packet)
+  const bool is_needed = packet ? is_for_control_plane(customer, circuit, *packet)
                                 : ethernet && ethernet->type == wire::EtherType::arp;
   if (!is_needed && is_multicast(frame) && !(ethernet && is_request_of_lan(*ethernet, packet)))
     return policer.admit_unheeded(now, customer.attachment, circuit, size);

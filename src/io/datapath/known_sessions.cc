@@ -23,9 +23,9 @@ std::optional<wire::BfdPacket> bfd_in(const wire::IpPacket& packet, bool may_be_
 }
 
 // A neighbour may have a session of each kind. The multihop one can use any circuit.
-std::pair<Vni, IpAddress> bfd_key(Vni circuit, const IpAddress& neighbour, const wire::IpPacket& bfd) {
+Vni scope_of(Vni circuit, const wire::IpPacket& bfd) {
   const bool is_single_hop = wire::parse_udp(bfd.payload).value().destination_port == wire::kBfdPort;
-  return {is_single_hop ? circuit : Vni{}, neighbour};
+  return is_single_hop ? circuit : Vni{};
 }
 
 }  // namespace
@@ -48,7 +48,11 @@ bool KnownSessions::note_sent(const Attachment& attachment, const wire::Frame& f
       packet ? bfd_in(*packet, attachment.is_border() || attachment.is_multihop_address(packet->source))
              : std::nullopt;
   if (!bfd || !attachment.is_peer(packet->destination)) return false;
-  discriminators_[bfd_key(frame.port.vni, packet->destination, *packet)] = bfd->my_discriminator;
+  const Vni scope = scope_of(frame.port.vni, *packet);
+  const uint32_t former =
+      std::exchange(discriminator_of_[{scope, packet->destination}], bfd->my_discriminator);
+  if (former != bfd->my_discriminator) discriminators_.erase({scope, former});
+  discriminators_.insert({scope, bfd->my_discriminator});
   return true;
 }
 
@@ -85,9 +89,7 @@ bool KnownSessions::has_segment(Vni circuit, const wire::IpPacket& packet) const
 
 bool KnownSessions::has_bfd_packet(Vni circuit, const wire::IpPacket& packet) const {
   const auto bfd = bfd_in(packet, /*may_be_multihop=*/true);
-  if (!bfd) return false;
-  const auto known = discriminators_.find(bfd_key(circuit, packet.source, packet));
-  return known != discriminators_.end() && known->second == bfd->your_discriminator;
+  return bfd && discriminators_.contains({scope_of(circuit, packet), bfd->your_discriminator});
 }
 
 }  // namespace perch::io

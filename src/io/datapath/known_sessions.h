@@ -40,7 +40,9 @@ class KnownSessions {
  private:
   absl::flat_hash_set<uint32_t> requests_;  // the digests of those that await a reply
   std::vector<uint32_t> bgp_;               // sorted
-  absl::flat_hash_map<std::pair<Vni, IpAddress>, uint32_t> discriminators_;  // by bfd_key()
+  // Both by scope_of() the session. The first tells which of the second a new one replaces.
+  absl::flat_hash_map<std::pair<Vni, IpAddress>, uint32_t> discriminator_of_;
+  absl::flat_hash_set<std::pair<Vni, uint32_t>> discriminators_;
   absl::flat_hash_map<IpAddress, uint32_t> clients_;  // of a border, each with the digest of its session
 };
 

@@ -25,12 +25,14 @@ bool is_own(const Circuit& circuit, const MacAddress& mac, const IpAddress& addr
 }
 
 void answer_probe(const wire::IpPacket& packet, const wire::Hop& back, wire::FrameSink& out) {
-  const auto probe = packet.family() == Family::ipv4 ? wire::parse_icmp(packet) : std::nullopt;
+  const auto tunnelled = wire::probe_in_tunnel(packet);
+  const auto probe =
+      packet.family() == Family::ipv4 ? wire::parse_icmp(tunnelled.value_or(packet)) : std::nullopt;
   if (!probe || wire::purpose_of(*probe) != wire::ProbeFor::forwarding) return;
   const auto reply = wire::reply_to_probe(*probe, packet.destination.v4());
   if (!reply) return;
-  const wire::IpHeader header{packet.destination, packet.source, packet.protocol, 64, packet.traffic_class};
-  wire::write_icmp(wire::add_ip_frame(out, back, header, reply->size()), header, *reply);
+  wire::add_probe_frame(out, back, packet.destination.v4(), packet.source.v4(), *reply,
+                        tunnelled ? wire::ProbeBy::tunnel : wire::ProbeBy::icmp);
 }
 
 // Empty if there is none.

@@ -50,6 +50,7 @@ class ProbedRouter {
   [[nodiscard]] bool has_answered() const { return mac_.has_value(); }
   [[nodiscard]] bool is_alive() const { return has_answered() && misses_ < 2; }
   [[nodiscard]] bool is_responsive() const { return has_answered() && misses_ < kMissesUntilSilent; }
+  [[nodiscard]] bool has_stopped_echoing() const { return trial_echoes >= kMissesUntilSilent; }
   [[nodiscard]] bool has_missed_within(Time now, int answers) const {
     return is_overdue(now) || answers_since_miss_ < answers;
   }
@@ -68,6 +69,7 @@ class ProbedRouter {
   bool is_gateway = false;
   bool is_echoed = false;  // it has returned an echo, and this node can send more; see echo.h
   Time arp_sent_at{};
+  std::optional<int> trial_echoes;  // since it last returned an echo, if it ever has
 
  private:
   uint8_t address_ = 0;

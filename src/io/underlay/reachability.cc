@@ -280,6 +280,11 @@ void Reachability::take_turn(Time now, Ipv4Address its_switch) {
 void Reachability::review_core(Time now) {
   std::map<Ipv4Address, int> ways;
   int most_ways = 1;
+  const bool has_echoes = std::ranges::any_of(of_core_, [this](Ipv4Address its_switch) {
+    return std::ranges::any_of(find(its_switch)->routers(), [](const ProbedRouter& router) {
+      return router.is_echoed && router.is_responsive();
+    });
+  });
   for (const Ipv4Address its_switch : of_core_) {
     const SwitchPath& path = *find(its_switch);
     const bool is_down = path.findings().state == PathState::down;
@@ -288,6 +293,8 @@ void Reachability::review_core(Time now) {
     for (const ProbedRouter& router : path.routers()) {
       if (router.target.vni != path.routers().front().target.vni || !router.has_answered()) continue;
       int& count = ways[router.target.router.v4()];
+      // It answers ARP, and may forward nothing.
+      if (has_echoes && router.has_stopped_echoing()) continue;
       // While all of a path's routers are overdue, its own verdict counts, which allows for this node's
       // backlog.
       const bool answers = router.is_responsive() || (router.is_in_use && path.is_overdue());

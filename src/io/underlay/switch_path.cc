@@ -153,6 +153,7 @@ void SwitchPath::take_echo(Time now, const Echo& echo, node::SocketWatch& socket
   for (ProbedRouter& router : routers_) {
     if (!router.is_gateway || !router.has_answered() || router.target.router.v4() != echo.gateway) continue;
     router.is_echoed = share_.can_echo;
+    router.trial_echoes = 0;
     if (echo.number != kTrialEcho) return on_reply(now, router, echo.number, std::nullopt, socket);
     regular_at_ = std::min(regular_at_, now + interval());
   }
@@ -386,9 +387,10 @@ Time SwitchPath::trial_echo_at() const {
 
 void SwitchPath::send_trial_echoes(Time now) {
   tried_echoes_at_ = now;
-  for (const ProbedRouter& router : routers_) {
-    if (awaits_trial_echo(router))
-      echoes_.send(router.target, mac_, router.mac(), kTrialEcho, ports_.next_for_retry());
+  for (ProbedRouter& router : routers_) {
+    if (!awaits_trial_echo(router)) continue;
+    echoes_.send(router.target, mac_, router.mac(), kTrialEcho, ports_.next_for_retry());
+    if (router.trial_echoes && !router.has_stopped_echoing()) ++*router.trial_echoes;
   }
 }
 

@@ -1,0 +1,85 @@
+#include "forwarding/gateway_probes.h"
+
+#include "forwarding/pe_watch.h"
+
+namespace perch::forwarding {
+namespace {
+
+constexpr uint8_t kProbesUntilBlocked = 4;  // the last has had no time to return
+
+// As a rule the gate is the first to notice, so a sandbox need not ask often.
+constexpr int kIntervalsWhileAlike = 3;
+
+// With one, there is nothing to choose.
+std::span<const Ipv4Address> gateways_to_probe(const Interfaces& interfaces) {
+  const std::vector<Ipv4Address>& gateways = interfaces.config().outline().site.core.gateways;
+  return std::span(gateways).first(gateways.size() > 1 ? gateways.size() : 0);
+}
+
+// It has the form of a PE's reply, which the backbone must pass and which draws no answer.
+void probe(Time now, Ipv4Address gateway, const Interfaces& interfaces, Neighbours& neighbours,
+           wire::FrameSink& out) {
+  const auto hop = neighbours.hop_to(interfaces.core(), IpAddress::from(gateway));
+  if (!hop) return neighbours.resolve(now, interfaces.core(), IpAddress::from(gateway));
+  std::array<uint8_t, sizeof(gateway.value)> body{};
+  store_be(body.data(), gateway.value);
+  const Ipv4Address own = interfaces.core_address();
+  wire::add_probe_frame(out, *hop, own, own, {wire::kExtendedEchoReply.ipv4, 0, body});
+}
+
+}  // namespace
+
+void GatewayProbes::poll(Time now, const Interfaces& interfaces, Neighbours& neighbours,
+                         wire::FrameSink& out) {
+  if (now < next_deadline(interfaces)) return;
+  const std::vector<Gateway> before = std::exchange(gateways_, {});
+  for (const Ipv4Address address : gateways_to_probe(interfaces)) {
+    const auto known = std::ranges::find(before, address, &Gateway::address);
+    Gateway& gateway = gateways_.emplace_back(known != before.end() ? *known : Gateway{address});
+    if (gateway.unanswered < kProbesUntilBlocked) ++gateway.unanswered;
+    probe(now, address, interfaces, neighbours, out);
+  }
+  probed_at_ = now;
+  neighbours.set_blocked_gateways(blocked());
+}
+
+void GatewayProbes::on_returned(const wire::IcmpMessage& probe, Neighbours& neighbours) {
+  const auto gateway = std::ranges::find(gateways_, Ipv4Address{Reader(probe.body).u32()}, &Gateway::address);
+  if (gateway == gateways_.end()) return;
+  gateway->unanswered = 0;
+  neighbours.set_blocked_gateways(blocked());
+}
+
+void GatewayProbes::doubt(Ipv4Address gateway, Neighbours& neighbours) {
+  const auto known = std::ranges::find(gateways_, gateway, &Gateway::address);
+  if (known == gateways_.end()) return;
+  known->unanswered = kProbesUntilBlocked;
+  probed_at_ = {};
+  neighbours.set_blocked_gateways(blocked());
+}
+
+// In step with the probes of PEs, so that all share one entry in the journal.
+Time GatewayProbes::next_deadline(const Interfaces& interfaces) const {
+  if (!std::ranges::equal(gateways_, gateways_to_probe(interfaces), {}, &Gateway::address)) return {};
+  if (gateways_.empty()) return kNever;
+  if (probed_at_ == Time{}) return {};
+  const auto is_retried = [](const Gateway& each) {
+    return each.unanswered > 0 && each.unanswered < kProbesUntilBlocked;
+  };
+  if (std::ranges::any_of(gateways_, is_retried)) return probed_at_ + PeWatch::kRetryInterval;
+  const bool are_alike = std::ranges::count(gateways_, gateways_.front().unanswered, &Gateway::unanswered) ==
+                         std::ssize(gateways_);
+  return probed_at_ + PeWatch::kInterval * (are_alike ? kIntervalsWhileAlike : 1) -
+         probed_at_.time_since_epoch() % PeWatch::kInterval;
+}
+
+std::vector<Ipv4Address> GatewayProbes::blocked() const {
+  std::vector<Ipv4Address> blocked;
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.unanswered >= kProbesUntilBlocked) blocked.push_back(gateway.address);
+  }
+  if (blocked.size() == gateways_.size()) blocked.clear();
+  return blocked;
+}
+
+}  // namespace perch::forwarding
