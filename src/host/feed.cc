@@ -31,7 +31,10 @@ void Feed::on_follow(runtime::StreamId stream, Incarnation host, const Follow& f
 void Feed::on_applied(Time now, runtime::StreamId stream, Position position) {
   const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
   if (found == subscribers_.end() || found->state != State::following || position.index > found->sent) return;
+  const Cost lag = lag_of(*found);
   found->applied = std::max(found->applied, position.index);
+  if (found->catch_up) found->catch_up->on_replayed(lag - std::min(lag, lag_of(*found)));
+  if (!found->is_working(now)) found->catch_up.reset();  // nobody has waited for it, so it begins anew
   found->progress_at = now;
 }
 
@@ -75,12 +78,22 @@ Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
   if (checkpoint_due_at(awaited) <= now) journal_.checkpoints()->append(now, journal_.head());
   bool blocked = false;
   for (Subscriber& subscriber : subscribers_) {
-    if (subscriber.state == State::following) blocked |= !send_batches(subscriber);
+    if (subscriber.state != State::following) continue;
+    follow_catch_up(now, subscriber);
+    blocked |= !send_batches(subscriber);
   }
   trim(now, shadow);
   if (blocked) return now + 1ms;
   const bool has_tail = journal_.first_index() <= journal_.head().index;
   return std::min(checkpoint_due_at(awaited), has_tail ? now + ownership::kSyncAckTimeout : kNever);
+}
+
+// Checkpoints merge changes, so a target of another build needs no help to catch up.
+void Feed::follow_catch_up(Time now, Subscriber& subscriber) {
+  if (subscriber.is_other_build || std::ranges::count(targets_, subscriber.host) == 0)
+    return subscriber.catch_up.reset();
+  if (!subscriber.catch_up) subscriber.catch_up.emplace(lag_of(subscriber));
+  subscriber.catch_up->note(now, lag_of(subscriber));
 }
 
 // A checkpoint is written when a follower is ready for it. So the busier the hosts, the fewer there are.
@@ -126,6 +139,7 @@ void Feed::answer(Time now, Subscriber& subscriber) {
 
 void Feed::ask_to_copy(Subscriber& subscriber) {
   subscriber.state = State::copying;
+  subscriber.catch_up.reset();
   channels_.send(subscriber.stream,
                  {customer_, CopyFirst{subscriber.request.request, subscriber.is_other_build}});
 }
@@ -154,8 +168,9 @@ bool Feed::send_batches(Subscriber& subscriber) {
 bool Feed::send_next_batch(Subscriber& subscriber, bool behind) {
   const Journal::Entry* entry = journal_.find(subscriber.sent + 1);
   if (entry == nullptr) return false;
+  const uint64_t far_head = lag_of(subscriber) > CatchUp::kClose ? journal_.head().index : 0;
   const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes,
-                                       entry->is_quick, journal_.checkpoints() != nullptr}};
+                                       entry->is_quick, journal_.checkpoints() != nullptr, far_head}};
   if ((entry->position == unhurried_ || subscriber.host == reserve_) && !behind) {
     channels_.send_in_company(subscriber.stream, batch);
   } else {
@@ -195,6 +210,11 @@ void Feed::trim(Time now, Incarnation shadow) {
   }
   // A border's snapshot begins its copy, however long that then takes.
   if (is_copied && is_border_) return;
+  // A target that was catching up with the last owner is about to ask this one.
+  const auto has_yet_to_ask = [this](Incarnation host) {
+    return status_of(host).progress == Progress::expected;
+  };
+  if (std::ranges::any_of(targets_, has_yet_to_ask)) return;
   const Time keep_since = spare ? now - (is_copied ? kTailForACopy : kSpareTail) : kNever;
   journal_.trim_below(wanted_from, keep_since);
   if (journal_.checkpoints() == nullptr) return;
@@ -221,15 +241,34 @@ Feed::Status Feed::status_of(Incarnation host) const {
   return {found->state == State::asked ? Progress::expected : Progress::absent};
 }
 
+bool Feed::Subscriber::is_working(Time now) const {
+  return state == State::following && now - progress_at < ownership::kSyncAckTimeout;
+}
+
+// The sandbox counts no cost for segments and timers. A whole window of batches that have only those counts
+// as just close.
+Cost Feed::lag_of(const Subscriber& subscriber) const {
+  constexpr Cost kBatchCost = CatchUp::kClose / kWindowBatches;
+  const uint64_t head = journal_.head().index;
+  return (head - subscriber.applied) * kBatchCost + journal_.cost_between(subscriber.applied + 1, head);
+}
+
 bool Feed::is_crowded(Time now) const {
   return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
     const Journal::Entry* next = journal_.find(subscriber.applied + 1);
     const bool is_far_behind =
         journal_.head().index - subscriber.applied > kCrowdedBatches ||
         journal_.cost_between(subscriber.applied + 1, journal_.head().index) > kCrowdedCost;
-    return subscriber.state == State::following && subscriber.host != reserve_ && next != nullptr &&
-           is_far_behind && now - subscriber.progress_at < ownership::kSyncAckTimeout &&
-           now - next->at < kLongestLag;
+    return !subscriber.catch_up && subscriber.is_working(now) && subscriber.host != reserve_ &&
+           next != nullptr && is_far_behind && now - next->at < kLongestLag;
+  });
+}
+
+// One that stays late, though it is waited for, crawls. The leader will try another.
+bool Feed::is_target_late(Time now) const {
+  return std::ranges::any_of(subscribers_, [&](const Subscriber& subscriber) {
+    const Time since = subscriber.catch_up ? subscriber.catch_up->late_since() : kNever;
+    return since != kNever && now - since < kLongestLag && subscriber.is_working(now);
   });
 }
 

@@ -3,6 +3,7 @@
 // An owner's journal on its way to the shadow, and to any host that is about to become one or take over.
 // A follower of another build is sent checkpoints instead.
 
+#include "host/catch_up.h"
 #include "host/channels.h"
 #include "host/journal.h"
 
@@ -33,6 +34,9 @@ class Feed {
   // The shadow of the latest term. See may_pass_marker().
   void set_next_shadow(Incarnation host) { next_shadow_ = host; }
 
+  // The other hosts that the leader is moving a seat to.
+  void set_targets(std::vector<Incarnation> hosts) { targets_ = std::move(hosts); }
+
   // What waits for the followers to have the journal's head.
   enum class Awaited : uint8_t { by_nothing, by_segments, by_handover };
 
@@ -55,8 +59,11 @@ class Feed {
   };
   [[nodiscard]] Status status_of(Incarnation host) const;
 
-  // A follower is working hard and yet falling behind, so long work should wait for it.
+  // The shadow is working hard and yet falling behind, so long work should wait for it.
   [[nodiscard]] bool is_crowded(Time now) const;
+
+  // Likewise, the target of a move is not gaining on the owner.
+  [[nodiscard]] bool is_target_late(Time now) const;
 
   [[nodiscard]] bool has_cramped_follower() const {
     return std::ranges::any_of(subscribers_, &Subscriber::cramped);
@@ -76,7 +83,13 @@ class Feed {
     Time joined_at{};
     Time progress_at{};
     std::optional<ownership::Marker> marker;
+    std::optional<CatchUp> catch_up;  // of a target that replays batches
+
+    [[nodiscard]] bool is_working(Time now) const;
   };
+
+  [[nodiscard]] Cost lag_of(const Subscriber& subscriber) const;
+  void follow_catch_up(Time now, Subscriber& subscriber);
 
   void dismiss_lagging_reserve(Time now);
   void answer(Time now, Subscriber& subscriber);
@@ -94,6 +107,7 @@ class Feed {
   Channels& channels_;
   std::vector<Subscriber> subscribers_;
   Incarnation reserve_{};
+  std::vector<Incarnation> targets_;
   Incarnation next_shadow_{};
   Position unhurried_;
   Incarnation lost_{};  // the latest whose stream closed

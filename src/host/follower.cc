@@ -56,6 +56,8 @@ void Follower::on_message(Time now, runtime::StreamId stream, const Message& mes
                    if (!answers(answer.request)) return;
                    state_ = State::following;
                    in_step_at_ = answer.head;
+                   far_head_ = 0;
+                   least_lag_ = answer.head - holding_.journal().head().index;
                    download_.reset();
                  },
                  [&](const CopyFirst& answer) {
@@ -100,6 +102,11 @@ void Follower::on_batch(Time now, const Batch& batch) {
   append(bytes, batch.bytes);
   queue_.push_back({batch.position, batch.wanted_from, std::move(bytes), batch.is_quick});
   has_other_builds_ = batch.has_other_builds;
+  far_head_ = batch.far_head;
+  if (far_head_ == 0) return;
+  const uint64_t lag = far_head_ - holding_.journal().head().index;
+  if (lag < least_lag_) bytes_copied_ += batch.bytes.size();
+  least_lag_ = std::min(least_lag_, lag);
 }
 
 void Follower::on_checkpoint(Time now, const Checkpoint& checkpoint) {

@@ -34,10 +34,16 @@ class Follower {
   // Replays all that it has received, and follows no more.
   void finish(Time now);
 
+  // It has all that the owner had when it joined.
   [[nodiscard]] bool is_in_step() const {
     return state_ == State::following && holding_.journal().head().index >= in_step_at_;
   }
+  // What it has yet to replay now would fit into a handover.
+  [[nodiscard]] bool is_close() const { return is_in_step() && holding_.journal().head().index >= far_head_; }
+
   [[nodiscard]] bool is_copying() const { return download_ != nullptr; }
+
+  // By the latest copy, and by those batches since that have brought it nearer to the owner than it ever was.
   [[nodiscard]] uint64_t bytes_copied() const { return bytes_copied_; }
   [[nodiscard]] uint32_t divergences() const { return divergences_; }
 
@@ -90,6 +96,8 @@ class Follower {
   Request request_{};
   Time ask_at_{};
   uint64_t in_step_at_ = 0;
+  uint64_t far_head_ = 0;                    // by the last batch
+  uint64_t least_lag_ = 0;                   // in batches, since it joined
   std::list<Queued> queue_;                  // even an empty deque takes 600 bytes
   std::optional<ownership::Marker> marker_;  // behind the queue
 

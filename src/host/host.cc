@@ -33,10 +33,6 @@ Scheduler::Work work_of(Time now, const Replica& replica) {
   return replica.has_chunk_due(now) ? copy : routing;
 }
 
-bool is_border(const Replica& replica) {
-  return replica.sandbox() != nullptr && replica.sandbox()->config().outline().border();
-}
-
 size_t write_peer_counters(Time now, const Replica& replica, proto::CounterPage::Customer& entry) {
   if (!replica.is_owner()) return 0;
   for (const bgp::PeerStatistics& each : replica.sandbox()->peer_statistics(now)) {
@@ -324,7 +320,7 @@ void Host::attend(Time now, CustomerId id, Replica& replica) {
   agenda_.set(id, replica.attend(now));
   if (replica.may_go(now)) agenda_.wake(id);
   if (!replica.holds_up_handover()) scheduler_.stop_hurrying(id);
-  if (replica.has_work(now)) scheduler_.add(id, work_of(now, replica), is_border(replica));
+  if (replica.has_work(now)) scheduler_.add(id, work_of(now, replica), replica.is_border());
   if (queries_.has_work(id)) scheduler_.add(id);
   recovery_.set_waiting(
       id, replica.wants_allowance(now) ? std::optional(replica.sandbox()->summary().routes) : std::nullopt);

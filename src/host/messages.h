@@ -48,6 +48,7 @@ struct Batch {
   Bytes bytes;
   bool is_quick = false;          // it has no long work
   bool has_other_builds = false;  // among the followers, so whoever takes over must write checkpoints
+  uint64_t far_head = 0;          // the owner's head, if the follower is too far behind it for a handover
 };
 // In place of batches, for a follower of another build.
 struct Checkpoint {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kCorrectionGap = ownership::kRepeat;
 constexpr uint32_t kBatchesPerChunk = 64;
+constexpr Duration kWholeSlice = 400us;
 constexpr Duration kLongestBrake = 500ms;     // between two slices of routing, for a copy's sake
 constexpr Duration kLongestWaitForGate = 6s;  // likewise, if keepalives alone keep the gate behind
 
@@ -165,6 +166,9 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   noticed_learners_.clear();
   for (const proto::Process& learner : order.learners())
     learners_.push_back(Incarnation{learner.incarnation()});
+  std::vector<Incarnation> targets = learners_;
+  std::erase(targets, port_.self);
+  feed_.set_targets(std::move(targets));
   if (may_copy(feed_.reserve())) feed_.set_reserve({});
   // A new leader names no learner until it has planned the move again, and that must not cost the copy.
   if (std::exchange(terms_, span) != span) feed_.keep_only(std::bind_front(&Replica::may_copy, this));
@@ -264,12 +268,14 @@ Time Replica::attend(Time now) {
 // Routing that waits for a slow gate merges many changes into each segment, and lets TCP slow the peers.
 // Timers go on meanwhile, so keepalives and BFD pass.
 Time Replica::braked_until(Time now) const {
-  const Time for_copies = std::min(holding_.brakes_until(), worked_at_ + kLongestBrake);
+  // A recovery has deadlines, after which live routes are withdrawn.
+  const bool waits_for_target = feed_.is_target_late(now) && !is_recovering();
+  const Time for_target = waits_for_target ? worked_at_ + CatchUp::kLeastShare * slice_took_ : Time{};
+  const Time for_copies = std::min(std::max(holding_.brakes_until(), for_target), worked_at_ + kLongestBrake);
   if (!outbox_.is_gate_behind(now) || !sandbox()->has_work(true)) return for_copies;
   // On a slow host the segments may not have left yet, or the gate's echo may wait in our own socket.
   if (now < host_.slow_until) return for_copies;
-  // These have deadlines, after which live routes are withdrawn.
-  if (is_recovering() || sandbox()->config().outline().border()) return for_copies;
+  if (is_recovering() || is_border()) return for_copies;
   return std::max(for_copies, std::min(now + ownership::kHeartbeat, worked_at_ + kLongestWaitForGate));
 }
 
@@ -323,11 +329,19 @@ uint32_t Replica::run_sandbox(Time now, uint32_t allowance) {
   const Cost spent_before = sandbox()->spent();
   const uint32_t prefixes = holding_.sandbox()->work(now, allowance, outbox_.output(), room_for_feeds);
   host_.network.note_work(sandbox()->spent() - spent_before);
+  // A short one counts as whole, so that an owner which waits merges its changes.
+  slice_took_ = std::max(host_.network.now() - now, kWholeSlice);
   return prefixes;
 }
 
+// The target of a move must be close now, or the handover would be called off. The owner tells of a shadow's
+// lag.
+bool Replica::is_in_step() const {
+  return std::ranges::count(learners_, port_.self) != 0 ? follower_.is_close() : follower_.is_in_step();
+}
+
 ownership::ReplicaStatus Replica::status() const {
-  return {.in_step = is_following() ? follower_.is_in_step() : holding_.journal().has_history(),
+  return {.in_step = is_following() ? is_in_step() : holding_.journal().has_history(),
           .recovering = is_recovering(),
           .applied = sandbox() != nullptr ? sandbox()->config().outline().revision : Revision{},
           .assigned = holding_.latest_outline().revision};
@@ -339,7 +353,7 @@ bool Replica::has_reached(Position high_water_mark) const {
 
 proto::ReplicaReport::State Replica::state() const {
   if (fsm_.is_owner()) return proto::ReplicaReport::STATE_SERVING;
-  if (follower_.is_in_step()) return proto::ReplicaReport::STATE_IN_STEP;
+  if (is_in_step()) return proto::ReplicaReport::STATE_IN_STEP;
   if (follower_.is_copying()) return proto::ReplicaReport::STATE_COPYING;
   return sandbox() != nullptr ? proto::ReplicaReport::STATE_BEHIND : proto::ReplicaReport::STATE_EMPTY;
 }

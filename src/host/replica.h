@@ -92,6 +92,7 @@ class Replica final : public ownership::ReplicaControl {
   [[nodiscard]] config::Router latest_config() const { return holding_.latest_config(); }
   [[nodiscard]] const config::Limits& limits() const { return holding_.latest_outline().customer.limits; }
 
+  [[nodiscard]] bool is_border() const { return holding_.latest_outline().border().has_value(); }
   [[nodiscard]] bool has_bfd() const { return bfd_silence_ != Duration::max(); }
   [[nodiscard]] bool is_owner() const { return fsm_.is_owner(); }
   [[nodiscard]] bool is_running() const { return fsm_.state() == ownership::HostFsm::State::serving; }
@@ -161,6 +162,7 @@ class Replica final : public ownership::ReplicaControl {
   void on_stale_frame(Time now, const node::Link& gate, Epoch epoch);
 
   [[nodiscard]] bool is_following() const { return fsm_.epoch() != Epoch{} && !port_.is_self(fsm_.owner()); }
+  [[nodiscard]] bool is_in_step() const;
   [[nodiscard]] Time braked_until(Time now) const;
   [[nodiscard]] bool has_own_work(Time now, bool with_allowance) const;
   [[nodiscard]] bool waits_for_followers(Time now) const {
@@ -215,6 +217,7 @@ class Replica final : public ownership::ReplicaControl {
   std::pair<uint64_t, uint64_t> listed_sessions_;  // how many were up, and had been lost
   Time corrected_at_{};
   Time worked_at_{};
+  Duration slice_took_{};  // the last of its own
   Time go_by_ = kNever;
   bool shut_down_ = false;
   bool has_worked_ = false;  // since the last batch

@@ -62,5 +62,67 @@ TEST(Feed, WaitsSoonerForAShadowWhoseBatchesTakeLong) {
   EXPECT_EQ(feed.status_of(kShadow).applied, 20u);
 }
 
+constexpr Incarnation kTarget{3};
+
+// An owner with endless work, which writes a batch each millisecond or, while it waits, its least share of
+// that. The target of a move joins it three seconds behind.
+class FeedWithTarget : public testing::Test {
+ protected:
+  static constexpr uint64_t kFirstLag = 3000;
+
+  FeedWithTarget() {
+    journal.reset({kEpoch, applied});
+    while (lag() < kFirstLag) write();
+    feed.set_targets({kTarget});
+  }
+
+  void write() { journal.append(now, {kEpoch, journal.head().index + 1}, {}); }
+  [[nodiscard]] uint64_t lag() const { return journal.head().index - applied; }
+  void ask() { feed.on_follow(kStream, kTarget, {.epoch = kEpoch, .have = Position{kEpoch, applied}}); }
+
+  // Until the target is close, or for a minute. Returns how long the owner has waited.
+  Duration run(double replays_a_millisecond) {
+    ask();
+    Duration waited{};
+    double replayed = 0;
+    for (int tick = 0; tick < 60'000 && lag() > 256; ++tick, now += 1ms) {
+      feed.poll(now, kEpoch, {});
+      const bool waits = feed.is_crowded(now) || feed.is_target_late(now);
+      waited += waits ? 1ms : 0ms;
+      if (!waits || tick % CatchUp::kLeastShare == 0) write();
+      for (replayed += replays_a_millisecond; replayed >= 1; --replayed)
+        feed.on_applied(now, kStream, {kEpoch, ++applied});
+    }
+    return waited;
+  }
+
+  node::Wiretap network;
+  Channels channels{Incarnation{1}, network, [](runtime::StreamId) {}};
+  Journal journal;
+  Feed feed{CustomerId{1}, journal, channels};
+  Time now{1h};
+  uint64_t applied = 1;
+};
+
+TEST_F(FeedWithTarget, ATargetThatIsSlowerThanItsOwnerArrives) {
+  run(0.5);
+  EXPECT_LE(lag(), 256u);
+  EXPECT_LE(applied, 4 * kFirstLag);
+}
+
+TEST_F(FeedWithTarget, ATargetThatGainsByItselfCostsNoWait) {
+  EXPECT_LT(run(1.5), 5ms);
+  EXPECT_LE(lag(), 256u);
+}
+
+TEST_F(FeedWithTarget, ATargetThatCrawlsIsWaitedForTwoSeconds) { EXPECT_LE(run(0.02), 2s); }
+
+TEST_F(FeedWithTarget, ANewOwnerKeepsItsTailUntilTheTargetHasAsked) {
+  feed.poll(now += 10s, kEpoch, {});
+  ask();
+  feed.poll(now, kEpoch, {});
+  EXPECT_EQ(feed.status_of(kTarget).progress, Feed::Progress::following);
+}
+
 }  // namespace
 }  // namespace perch::host

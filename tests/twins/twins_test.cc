@@ -159,6 +159,11 @@ TEST_F(Twin, ASlowShadowHoldsUpRoutingForTwoSecondsAtMost) {
   EXPECT_GT(report.at("route_delay_max_ms"), 250) << "the shadow was to fall behind";
 }
 
+TEST_F(Twin, AMoveEndsAtItsFirstHandoverThoughTheOwnerIsFasterThanTheTarget) {
+  EXPECT_THAT(outcomes(play_and_judge("tests/scenarios/files/busy-move.yaml", {.slowdown = 4})),
+              Each("done"));
+}
+
 TEST_F(Twin, ACrashAmongSlowHostsRestartsOnlyUnprotectedCustomers) {
   const lab::Report report = play_and_judge("tests/scenarios/files/slow-hosts-graceful.yaml");
   EXPECT_GT(report.at("route_delay_max_ms"), 2000) << "the hosts were to be short of CPU";

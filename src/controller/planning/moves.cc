@@ -39,8 +39,9 @@ bool is_stalled(const Customer& customer, const Node* node, Time since) {
   return node->figures_after > progress_at + (customer.has_copy(host) ? kCopyLagging : kCopyStalled);
 }
 
+// A finished copy is given up only if it stops gaining on the owner.
 bool is_overdue(const Customer& customer, const Node* node, Time since) {
-  return node && !customer.in_step(node->process()) &&
+  return node && !customer.has_copy(node->process()) &&
          node->figures_after > since + kCopyOverdue + (customer.footprint() >> 20) * 1s;
 }
 
@@ -189,7 +190,7 @@ class Review {
     const auto is_busy = [&](const Process& host) {
       return fleet_.running(host)->overloaded || fleet_.running(host)->short_of_cpu;
     };
-    return (customer_.move(Seat::owner) || lag.may_swap(now_)) && customer_.in_step(*shadow_) &&
+    return (customer_.move(Seat::owner) || (lag.may_swap(now_) && customer_.in_step(*shadow_))) &&
            outruns_its_shadows(owner_) && !outruns_its_shadows(*shadow_) && !is_busy(owner_) &&
            !is_busy(*shadow_) && check_named(customer_, *fleet_.running(*shadow_), fleet_);
   }
@@ -655,6 +656,14 @@ bool is_shadow_a_source(const Customer& customer, const Fleet& fleet) {
          move->source == *shadow && !customer.has_copy(move->to);
 }
 
+// A border's copy is of the moment when it began, which the next owner's journal may not reach back to.
+bool needs_owners_tail(const Customer& customer, const Fleet& fleet) {
+  const Move* move = customer.move(Seat::shadow);
+  return customer.is_border() && move && move->phase == Phase::copying && !move->is_overdue &&
+         !customer.in_step(move->to) && customer.failed_targets.empty() &&
+         has_shadow_in_step(customer, fleet);
+}
+
 // When nothing can replace the term's second host, it is still let go if it protects nothing, if it has no
 // room, or if the operator has allowed that.
 bool should_drop_second_host(const Customer& customer, const Fleet& fleet) {
@@ -744,7 +753,8 @@ bool awaits_rest_of_rack(const Cell& cell, const Customer& customer) {
 }
 
 std::optional<Members> members_after_moves(const Cell& cell, const Customer& customer) {
-  const Process* owner = ready_target(cell, customer, Seat::owner);
+  const Process* owner =
+      needs_owners_tail(customer, cell.fleet) ? nullptr : ready_target(cell, customer, Seat::owner);
   const Process* shadow =
       is_shadow_a_source(customer, cell.fleet) ? nullptr : ready_target(cell, customer, Seat::shadow);
   const Process* gate = ready_target(cell, customer, Seat::gate);
