@@ -18,6 +18,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [input-journal](input-journal.md) | A shadow replays the owner's inputs, not its changes of state. |
 | [leases](leases.md) | A gate forwards by its table only while its owner, or two of shadow, standby and leader, renew a lease. A member's lasts 70 ms, costs nothing for each customer, and makes a failover take 77 ms in place of 50. |
 | [make-before-break](make-before-break.md) | A move copies the sandbox while it runs, and the gate holds its frames for the moment of the switch. |
+| [moves-converge](moves-converge.md) | A move's target is in step only while its remaining replay fits into a handover, and the owner may do only three parts of work for each four that the target replays. |
 | [standby-gate](standby-gate.md) | A term has a second gate, which takes over by the consent of the gate or of both hosts. The gate and one host can veto it. |
 | [tcp-in-the-sandbox](tcp-in-the-sandbox.md) | TCP is our own and plain data; the kernel's `TCP_REPAIR` was the runner-up. |
 | [terms-and-gates](terms-and-gates.md) | One I/O node, the customer's gate, decides which host may speak for it. There are no leases, and controllers only propose. |
