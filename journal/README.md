@@ -74,6 +74,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [table-layout](table-layout.md) | One burst trie is both route index and forwarding table, chosen from four that were built. |
 | [take-away-first](take-away-first.md) | What a revision adds stays dark until all that it or an earlier one removed has left the sandbox and its gate. The sandbox needs to know nothing of sales or tenants for that. |
 | [tenant-marks](tenant-marks.md) | Each sandbox names its tenant on its routes, and imports only those of its own tenant and its partners. |
+| [two-borders-copies](two-borders-copies.md) | A sandbox still infers which copy is older, under [numbered rules](../src/border/rules.md) that Spin checks. Following one border for each RD lost in the model. |
 | [what-no-input-tells](what-no-input-tells.md) | A route with no RPKI data stays `unverified`, and an upgrade from 0.1.0 keeps every shared target shared. In both, the right answer is not in Perch's input. |
 
 ## Packets and the machine
@@ -669,7 +670,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LK1b | [One dead member of a gate's wide bond can reset sessions with BFD at 3 x 300 ms](bug-dead-link-outruns-bfd.md) | open |
 | LK2 | [One narrow link among several lost a share of the long packets for good, while the site was `healthy`](bug-one-narrow-link-of-four.md) | fixed |
 | LK4 | [An owner that woke from a long pause announced dead routes again](bug-pause-brings-back-dead-routes.md) | fixed |
-| LK5 | [Parting two sites withdraws their live routes for a moment, though a shared reflector has them](bug-parting-sites-withdraws-routes.md) | open |
+| LK5 | [Parting two sites withdrew their live routes for a moment, though a shared reflector had them](bug-parting-sites-withdraws-routes.md) | fixed |
+| LX1 | [A reflector's restart sent packets by withdrawn routes](bug-returning-reflector-brings-routes-back.md) | fixed |
 | LX2 | [A replaced border B sent the reflectors its table a second time, at any rate](bug-renewed-offer-floods-the-reflectors.md) | fixed |
 | M11 | [`perch reflector-config` printed for a reflector that never withdraws](bug-openbgpd-as-reflector.md) | fixed |
 | O16 | [One lost datagram made a later crash withdraw the customer's routes](bug-lost-end-of-recovery.md) | fixed |
@@ -756,6 +758,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RW1 | [A dead route can outlast 120 s, if its sender is lost while it tells a peer that was cut off or is slow](bug-sender-lost-while-it-tells-a-peer.md) | open |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | SX5, SX6 | [A first table, or a refresh, could have another revision's tags](bug-first-table-has-old-tags.md) | fixed |
+| SX7 | [A reflector that was drained by any preference but 0 sent packets to the standby site](bug-one-reflectors-change-hides-the-other.md) | fixed |
 | T1 | [A route of a crashed sandbox could live for 225 s if the last reflector died while it held that route as stale](bug-last-reflector.md) | fixed |
 | T2 | [After a resumption and then an overdue restart, every new session was reset at once](bug-sessions-reset-after-overdue-restart.md) | fixed |
 | T10 | [With an absent neighbour, a second crash that left no copy had the peers drop live routes until they were sent again](bug-absent-neighbour-and-no-copy.md) | fixed |
@@ -785,7 +788,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | XD3 | [The slower border sent packets back to a PE that a route had left](bug-route-goes-back-to-its-old-pe.md) | fixed |
 | XD4 | [A route that was held back when its sandbox moved to the last release never arrived](bug-way-back-keeps-a-route-filtered.md) | fixed |
 | XD5 | [A lost hub's dead routes stayed for up to a minute](bug-hubs-dead-routes-go-slowly.md) | fixed |
-| XD6 | [A route can go back once if a border lags by over 10 s](bug-route-goes-back-after-a-long-lag.md) | open |
+| XD6 | [A route went back if a border lagged by over 10 s](bug-route-goes-back-after-a-long-lag.md) | fixed |
+| XD6b | [A route can go back once if one border lags and the other fails](bug-route-goes-back-when-the-faster-border-is-lost.md) | open |
 | XD7 | [The loss of a hub with a target for each spoke takes a border's host long steps](bug-lost-hub-takes-long-steps.md) | fixed |
 | XE2 | [A DHCP reply that left by a data centre's backup exit was dropped](bug-dhcp-reply-by-the-backup-exit.md) | fixed |
 | XF2 | [Draining one border's reflector sent a customer's packets to its standby site](bug-drained-reflector-picks-the-standby.md) | fixed |

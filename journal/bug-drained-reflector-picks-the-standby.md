@@ -12,4 +12,4 @@ Bug XF2. Fixed. Effect: routing.
 
 **Test.** `tests/interop/test_drained_reflector_picks_the_standby.py`.
 
-**What is left.** Any other change that only one reflector makes still hides the other border's copy, for 120 s at most.
+**What is left.** Any other change that only one reflector makes [also hid the other border's copy](bug-one-reflectors-change-hides-the-other.md).

@@ -1,16 +1,15 @@
-# A route can go back once if a border lags by over 10 s
+# A route went back if a border lagged by over 10 s
 
-Bug XD6. Open. Effect: routing.
+Bug XD6. Fixed. Effect: routing.
 
-**Found by** the work on [XD1](bug-healthy-borders-routes-stay-hidden.md), from an independent test of the borders' fixes. It is what is left of [LD7](bug-route-goes-back-in-time.md).
+**Found by** the work on [XD1](bug-healthy-borders-routes-stay-hidden.md), from an independent test of the borders' fixes. It was what was left of [LD7](bug-route-goes-back-in-time.md).
 
-**How it shows.** A route changes and is then withdrawn. One border passes on neither for over 10 s, and keeps its session. The sandbox uses that border's old copy again until it catches up.
-With a shorter lag the same happens if the faster border loses its session, or changes the route again to something that the sandbox filters.
+**How it showed.** A route changed and was then withdrawn. One border passed on neither for over 10 s, and kept its session. The sandbox used that border's old copy again until it caught up.
 
-**Cause.** A route has no version. The sandbox hears just the same when the first border's reflector is drained and shut down, and then the other's copy is the right one.
+**Cause.** A route has no version. The sandbox heard just the same when the first border's reflector was drained and shut down, so every hold but one was short.
 
-**What was tried.** Holding the old copy back for 120 s, which made that maintenance an outage.
+**Fix.** A drain [holds nothing back any more](two-borders-copies.md), and a border says when it has lost a peer. So a hold that nobody misses, and the stand-in for it, last 110 s.
 
-**Until it is fixed.** Nothing needs doing: the route is right again once the slower border has caught up.
+**Test.** `tests/interop/test_route_goes_back_to_its_old_pe.py`; `ARouteThatWasChangedAndWithdrawnOutlastsALongLag` in `tests/routing/border_pair_test.cc`.
 
-**Test.** `tests/interop/test_route_goes_back_to_its_old_pe.py`.
+**What is left.** A route still [goes back if the faster border is lost](bug-route-goes-back-when-the-faster-border-is-lost.md).

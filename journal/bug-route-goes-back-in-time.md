@@ -23,6 +23,6 @@ A border that has missed a whole state of some route is known to lag in that RD 
 **Cost.** For 120 s after it has lagged in an RD, a border's news there takes as long as the other's, or 10 s if the other never has it. A table that has held a copy back is walked once when the hold would end.
 
 **What is left.** A route can still go back if the border that leads loses its session while the other lags, or if the slower takes over 10 s between two states of one route.
-[That is open](bug-route-goes-back-after-a-long-lag.md). At first this fix also [hid routes that only one border had](bug-healthy-borders-routes-stay-hidden.md).
+That became [XD6](bug-route-goes-back-after-a-long-lag.md). At first this fix also [hid routes that only one border had](bug-healthy-borders-routes-stay-hidden.md).
 Copies whose attributes differ for good compete as two paths.
 Two reflectors outside the site are still independent paths, for a border as for a sandbox that peers directly.

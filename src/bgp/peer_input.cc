@@ -152,6 +152,7 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
   const Time now = context.now;
   const MembershipChanges changes = read_memberships(attributes_of(body)).value_or(MembershipChanges{});
   if (std::ranges::count(changes.withdrawn, kRelaysStaleRoutes, &Membership::target) != 0) {
+    context.table.note_lost_peer_of(id_);
     relayed_until_ = kNever;
     relayed_pes_ = {};
     if (aged_pes_) aged_pes_->forget_named();
@@ -159,6 +160,7 @@ void Peer::read_notices(PeerContext& context, Bytes body) {
   for (const Membership& membership : changes.announced) {
     const Ipv4Address pe = subject_of(membership);
     if (membership.target == kRelaysStaleRoutes) {
+      context.table.note_lost_peer_of(id_);
       relayed_until_ = std::min(relayed_until_, now - kBordersLongestHold);
       relayed_pes_.clear();
       if (aged_pes_) aged_pes_->forget_named();

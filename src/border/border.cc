@@ -44,6 +44,7 @@ PeerContext Border::context_at(Time now) {
           restart_,
           random_,
           history_,
+          has_dropped_copies_,
           named_senders_,
           stale_since_.empty() ? kNever : *stale_since_.begin(),
           relays_stale_routes_,
@@ -426,7 +427,10 @@ void Border::set_status(Ipv4Address address, Entry& entry, const PeerStatus& sta
   awaited_clients_ = awaited_clients_ + status.is_awaited - before.is_awaited;
   buffered_bytes_ += uint64_t{status.buffered_bytes} - before.buffered_bytes;
   established_ = established_ + status.is_up - before.is_up;
-  if (before.is_up && !status.is_up) ++sessions_lost_;
+  if (before.is_up && !status.is_up) {
+    ++sessions_lost_;
+    next_to_tell_ = Ipv4Address{};  // even if none of its routes are kept; see rule 10 of rules.md
+  }
   has_outside_changed_ |= before.is_stale != status.is_stale || before.is_in_step != status.is_in_step ||
                           before.is_joined != status.is_joined || before.is_doubted != status.is_doubted;
 }

@@ -149,7 +149,7 @@ class Border {
             earlier_resets_, relays_stale_routes_, running_, sibling_, named_senders_, reviewed_targets_,
             history_);
     archive.advisory(next_to_tell_, doubted_senders_, departed_, apart_, refresh_reflectors_at_,
-                     reflectors_refreshed_at_, paused_until_);
+                     reflectors_refreshed_at_, paused_until_, has_dropped_copies_);
   }
 
   bool finish_loading(bool is_sound);
@@ -231,6 +231,7 @@ class Border {
       apart_;  // other sites' borders that are configured, but whose routes neither of ours has
   Time refresh_reflectors_at_ = kNever;  // after a change of those
   Time reflectors_refreshed_at_{};
+  bool has_dropped_copies_ = false;
 
   // Derived from the above.
   std::vector<Ipv4Address> own_clusters_;

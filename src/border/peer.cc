@@ -90,11 +90,21 @@ void Peer::configure(PeerContext& context, const config::BorderPeer* config) {
 void Peer::stop(PeerContext& context, bgp::ErrorCode why, Time until, std::string_view message) {
   Listener listener(*this, context);
   session_.stop(listener.lend(), bgp::with_message(why, message), until);
-  helper_.stale.flush_all(routes(context.rib));
+  give_up_routes(context);
   context.rib.stop_export(address());  // which outlasts the session that a renewal ends
   end_memberships(context.rib);
   context.restart.on_table(address());
   is_apart_ = true;
+}
+
+// Reflectors are only now asked for their copies of another site's routes, and nothing marks the end of their
+// answer. So ours stay for as long as that site can be sure to have allowed for.
+void Peer::give_up_routes(PeerContext& context) {
+  const Time until = std::min(helper_.stale.deadline(), last_lost_at() + retention::kShortOffer);
+  const bool awaits_copies = role_ == config::PeerRole::site && context.has_dropped_copies &&
+                             context.now < until && context.rib.counts(address()).received != 0;
+  awaits_copies ? helper_.stale.inherit(routes(context.rib), until)
+                : helper_.stale.flush_all(routes(context.rib));
 }
 
 // A peer that has ended its session meanwhile holds stale routes, as after a restart.
@@ -328,7 +338,7 @@ void Peer::on_down(PeerContext& context, const bgp::Channel& channel, bool grace
 
   if (!graceful) {
     end_of_rib_by_ = kNever;
-    helper_.stale.flush_all(routes(rib));
+    give_up_routes(context);
     end_memberships(rib);
     context.restart.on_table(address());
   } else if (is_client()) {

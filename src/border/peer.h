@@ -28,6 +28,7 @@ struct PeerContext {
   Restart& restart;
   Random& random;
   bgp::SessionHistory& history;
+  bool& has_dropped_copies;                    // a reflector's, of a joined site's routes
   std::span<const Ipv4Address> named_senders;  // in order; clients are told the PEs of their stale routes
   Time oldest_stale = kNever;          // since when a client has been gone whose routes are still passed on
   bool relays_stale_routes = false;    // of a peer outside
@@ -185,6 +186,7 @@ class Peer {
   [[nodiscard]] bool can_renew() const;
   void renew(PeerContext& context, tcp::SegmentSink& out);
   [[nodiscard]] Time end_of_rib_deadline() const;
+  void give_up_routes(PeerContext& context);
 
   // peer_input.cc
   std::optional<bgp::Notification> on_update(PeerContext& context, bgp::Channel& channel, Bytes body,

@@ -147,11 +147,16 @@ std::optional<Path> Peer::path_in(const PeerContext& context, const bgp::Channel
     return std::nullopt;
   }
   // A reflector's copy of the route of a site that we peer with could only outvote that site's withdrawal.
-  auto attributes = reflect(
-      attributes_of(body), {.cluster_id = session_.settings().router_id,
-                            .originator = channel.received().router_id,
-                            .known_clusters = is_reflector() ? context.site_clusters : context.own_clusters});
-  if (!attributes) return std::nullopt;
+  const auto reflect_unless_from = [&](std::span<const Ipv4Address> clusters) {
+    return reflect(attributes_of(body), {.cluster_id = session_.settings().router_id,
+                                         .originator = channel.received().router_id,
+                                         .known_clusters = clusters});
+  };
+  auto attributes = reflect_unless_from(is_reflector() ? context.site_clusters : context.own_clusters);
+  if (!attributes) {
+    context.has_dropped_copies = context.has_dropped_copies || reflect_unless_from(context.own_clusters);
+    return std::nullopt;
+  }
   return Path{.next_hop = next_hop.v4(), .attributes = *std::move(attributes)};
 }
 

@@ -1,6 +1,8 @@
 #include "routing/border_pair.h"
 
+#include "base/random.h"
 #include "base/retention.h"
+#include "routing/best_path.h"
 #include "routing/route_writer.h"
 #include "routing/upkeep.h"
 
@@ -9,9 +11,10 @@ namespace {
 
 using std::chrono::seconds;
 
-// No border passes on a dead route for longer. So long is a peer taken to lag, and a replaced copy held back.
-constexpr seconds kLongestLag = retention::kPromise;
-// A copy that may as well be the newer one waits for no longer than it takes to find a session dead.
+// So long is a border taken to be behind, and a copy held back that nobody would miss. A stand-in was alive
+// when that hold began, so it too keeps promise 4.
+constexpr seconds kLongestLag = retention::kWholeOffer;
+// A copy that is better than what is in use waits for no longer than it takes to find a session dead.
 constexpr seconds kLongestDoubt = 10s;
 constexpr seconds kWalkIntervalInARevisit = 1s;
 
@@ -25,7 +28,12 @@ constexpr Cost kVisitCost = 20;
 constexpr Cost kComparisonCost = 60;
 constexpr Cost kHoldCost = 300;
 
-enum class Reason : uint8_t { replaced = 1, in_doubt, stands_in };
+// In the `distance` of an overtaken copy's source, which no release reads but for static routes. It needs no
+// end, and so no walk.
+constexpr uint8_t kOvertakenMark = 1;
+
+// The first two holds are long. A replaced copy has not changed since the other did.
+enum class Reason : uint8_t { unconfirmed, replaced, in_doubt, stands_in };
 
 // A hold has sixteen bits: two for its reason, and its end as a second of a clock that goes round.
 constexpr int64_t kSecondsInARound = 1 << 14;
@@ -35,20 +43,46 @@ int64_t second_of(Time time) { return time.time_since_epoch() / 1s; }
 Reason reason_of(uint16_t hold) { return Reason(hold / kSecondsInARound); }
 
 uint16_t hold_for(Reason reason, Time now) {
-  const Time end = now + (reason == Reason::replaced ? kLongestLag : kLongestDoubt);
-  return static_cast<uint16_t>(raw(reason) * kSecondsInARound + second_of(end) % kSecondsInARound);
+  const Time end = now + (reason == Reason::in_doubt ? kLongestDoubt : kLongestLag);
+  const int64_t hold = raw(reason) * kSecondsInARound + second_of(end) % kSecondsInARound;
+  return static_cast<uint16_t>(std::max<int64_t>(hold, 1));
 }
 
 // No later than `now` if it is over.
 Time end_of(uint16_t hold, Time now) {
   const seconds left((hold - second_of(now)) & (kSecondsInARound - 1));
-  return left <= kLongestLag ? Time(seconds(second_of(now)) + left) : now;
+  return left <= retention::kPromise ? Time(seconds(second_of(now)) + left) : now;
 }
 
 // Such a copy speaks of the way by which it came, as when one border's reflector is drained (RFC 8326).
 bool is_last_resort(const Paths& paths, PathId path) {
   return paths[path].merit.long_lived_stale ||
          (paths[path].verdict.accepted() && paths[path].merit.local_pref == 0);
+}
+
+// For a reason other than the tie-breaks. Both must be free of any hold.
+bool is_better(const Paths& paths, PathId path, PathId than) {
+  if (path == kNoPath) return false;
+  const Choice duel = choose(paths, std::array{path, than}, 1);
+  return duel.best == path && duel.lost_at[1] < Step::router_id;
+}
+
+// A reflector's policy often sets LOCAL_PREF, which then tells of the way and not of the route.
+bool are_same_but_for_preference(TableState& table, PathId a, PathId b) {
+  const Paths& paths = table.paths;
+  if (paths[a].received == paths[b].received) return true;
+  table.spent += kHoldCost + paths.imported_weight(a) + paths.imported_weight(b);
+  Attributes attributes = paths.received(a);
+  const Attributes others = paths.received(b);
+  attributes.local_pref = others.local_pref;
+  return attributes == others;
+}
+
+// The same in every copy.
+size_t bit_of(const Prefix& prefix) {
+  uint64_t hash = prefix.length;
+  for (const uint8_t byte : prefix.address.bytes()) hash = hash * 257 + byte;
+  return mix(hash) % 64;
 }
 
 PathId find_path(const Paths& paths, Entry entry, PathName name) {
@@ -70,7 +104,7 @@ class BorderPair::Change {
         writer_(writer),
         prefix_(prefix),
         name_(name),
-        side_(name.peer == border_pair.sides_[0].peer ? 0 : 1),
+        side_(border_pair.side_of(name.peer)),
         others_name_{border_pair.sides_[1 - side_].peer, name.rd},
         entry_(table.entries.get(prefix)),
         own_stored_(find_path(table.paths, entry_, name_)),
@@ -84,35 +118,29 @@ class BorderPair::Change {
       note_withdrawal();
       return give_way(path);
     }
-    const bool is_match = matches_other(path);
-    if (own_ == kNoPath && other_ != kNoPath) settle_withdrawal(1 - side_);
     const bool is_news = !are_equal(own_, path);
-    const bool was_alone = counts(own_) ? !counts(other_) : is_in_doubt(own_);
-    const bool other_was_first = is_in_doubt(other_) && may_match_other(path);
-    if (was_alone && is_news && !other_was_first) note_that_other_lags();
+    if (is_overtaken(own_) && (!is_news || other_ == kNoPath)) {
+      if (is_news && pace_of(side_).owed_withdrawals != 0)
+        pair_.note_paces(name_.rd).of[side_].is_mixed = true;
+      return put_own(*marked(path, true));
+    }
+    const bool may_match = may_match_other(path);
+    const bool is_match = may_match && (hop_of(path) == hop_of(other_) || !doubts_next_hops(is_news));
+
+    if (is_orphan(other_, own_)) settle(1 - side_, &Pace::is_mixed);
+    const bool other_was_first = may_match && may_be_newer(other_);
+    if (is_news && leaves_unshared_state(path) && !other_was_first) note_that_other_lags();
 
     if (is_match) {
       put_own(path);
-      if (is_held(other_)) release_other();
-    } else if (may_be_older()) {
-      // Or a route that keeps changing would wait for ever.
-      put_own(*with_hold(path, is_in_doubt(own_) ? hold_of(own_) : new_hold(Reason::in_doubt)));
+      is_held(other_) ? release_other() : mark_other(false);
     } else {
-      const bool replaces_other = counts(other_) && are_alike(own_, other_);
-      put_own(path);
-      if (replaces_other) {
-        put_other(*with_hold(other_, new_hold(Reason::replaced)));
-      } else if (is_news && is_in_doubt(other_)) {
-        put_other(*with_hold(other_, new_hold(Reason::in_doubt)));
-      } else {
-        drop_others_stand_in();
-      }
+      may_lead(path) ? lead(path, is_news, may_match) : follow(path, may_match);
     }
   }
 
   void withdraw() {
     if (stands_in(own_stored_)) return;
-    if (is_other_newer()) return give_way(kNoPath);
     note_withdrawal();
     if (counts(own_) && is_held(other_)) return put_own(*with_hold(own_, new_hold(Reason::stands_in)));
     put_own(kNoPath);
@@ -123,11 +151,9 @@ class BorderPair::Change {
   [[nodiscard]] bool is_hold_needless() const {
     if (stands_in(own_stored_)) return !is_held(other_);
     if (!is_held(own_)) return false;
-    if (counts(other_)) {
-      return table_.paths[other_].verdict.kind == Verdict::Kind::silent_next_hop &&
-             hop_of(own_).address != hop_of(other_).address;
-    }
-    return !is_in_doubt(own_) && !stands_in(other_stored_);
+    if (!is_other_in_use()) return !is_in_doubt(own_);
+    return table_.paths[other_stored_].verdict.kind == Verdict::Kind::silent_next_hop &&
+           hop_of(own_).address != hop_of(other_stored_).address;
   }
 
   void end_hold() {
@@ -155,62 +181,151 @@ class BorderPair::Change {
   [[nodiscard]] bool stands_in(PathId path) const { return reason_of(hold_of(path)) == Reason::stands_in; }
   [[nodiscard]] bool is_held(PathId path) const { return hold_of(path) != 0 && !stands_in(path); }
   [[nodiscard]] bool is_in_doubt(PathId path) const { return reason_of(hold_of(path)) == Reason::in_doubt; }
+  [[nodiscard]] bool is_other_in_use() const { return counts(other_) || stands_in(other_stored_); }
+  [[nodiscard]] bool may_be_newer(PathId path) const {
+    return is_held(path) && reason_of(hold_of(path)) != Reason::replaced;
+  }
+  [[nodiscard]] bool is_overtaken(PathId path) const {
+    return counts(path) && table_.paths.source_of(path).distance == kOvertakenMark;
+  }
+  // The other border has withdrawn the route first.
+  [[nodiscard]] bool is_orphan(PathId path, PathId twin) const {
+    return twin == kNoPath && is_overtaken(path);
+  }
 
   [[nodiscard]] const NextHop& hop_of(PathId path) const { return table_.paths.source_of(path).via.next_hop; }
 
   // Copies may have come by reflectors that each put their own address as the next hop.
-  [[nodiscard]] bool are_alike(PathId a, PathId b) const {
-    if (a == kNoPath || b == kNoPath || table_.paths[a].received != table_.paths[b].received) return false;
+  [[nodiscard]] bool are_hops_alike(PathId a, PathId b) const {
     return hop_of(a) == hop_of(b) || hop_of(a).address != hop_of(b).address;
+  }
+
+  [[nodiscard]] bool are_alike(PathId a, PathId b) const {
+    return a != kNoPath && b != kNoPath && table_.paths[a].received == table_.paths[b].received &&
+           are_hops_alike(a, b);
   }
 
   [[nodiscard]] bool are_equal(PathId a, PathId b) const { return are_alike(a, b) && hop_of(a) == hop_of(b); }
 
-  // If its own next hop changes, that is not a reflector's but a PE's.
+  // If its own next hop changes, that is not a reflector's but a PE's. If nothing but its own preference
+  // does, that is news.
   [[nodiscard]] bool may_match_other(PathId path) const {
-    const bool has_moved = own_ != kNoPath && hop_of(own_).address != hop_of(path).address;
-    return has_moved ? are_equal(path, other_) : are_alike(path, other_);
+    if (other_ == kNoPath) return false;
+    const PathId last = stands_in(own_stored_) ? own_stored_ : own_;
+    const bool has_moved = last != kNoPath && hop_of(last).address != hop_of(path).address;
+    if (has_moved ? hop_of(path) != hop_of(other_) : !are_hops_alike(path, other_)) return false;
+    if (table_.paths[path].received == table_.paths[other_].received) return true;
+    return !are_alike(own_, other_) && are_same_but_for_preference(table_, path, other_) &&
+           (own_ == kNoPath || !are_same_but_for_preference(table_, path, own_));
+  }
+
+  // One that the other has not had. Bad news counts only when it is undone, as a reflector may give it for
+  // good.
+  [[nodiscard]] bool leaves_unshared_state(PathId path) const {
+    if (!counts(own_)) return may_be_newer(own_);
+    return !is_overtaken(own_) && (!counts(other_) || (is_overtaken(other_) && are_alike(path, other_)));
   }
 
   // While one is behind, its next hop may be a PE that the route has left.
-  [[nodiscard]] bool matches_other(PathId path) const {
-    const bool is_repeated = counts(own_) && counts(other_) && are_equal(own_, path);
-    const Paces* paces = pair_.find_paces(name_.rd);
-    const bool other_owes = own_ == kNoPath && paces != nullptr && paces->of[1 - side_].owed_withdrawals != 0;
-    return (lags(0) || lags(1) || other_owes) && !is_repeated ? are_equal(path, other_)
-                                                              : may_match_other(path);
+  [[nodiscard]] bool doubts_next_hops(bool is_news) const {
+    if (stands_in(own_stored_) || (!is_news && counts(own_) && counts(other_))) return false;
+    return lags(0) || lags(1) || (own_ == kNoPath && (waits() || is_overtaken(other_)));
   }
 
-  [[nodiscard]] bool lags(size_t side) const {
+  [[nodiscard]] Pace pace_of(size_t side) const {
     const Paces* paces = pair_.find_paces(name_.rd);
-    return paces != nullptr && pair_.now_ < paces->of[side].lags_until;
+    return paces != nullptr ? paces->of[side] : Pace{};
+  }
+
+  [[nodiscard]] bool lags(size_t side) const { return pair_.now_ < pace_of(side).lags_until; }
+
+  // Whether a new route of this border may be one that the other has withdrawn.
+  [[nodiscard]] bool waits() const {
+    return lags(side_) || pair_.now_ < pace_of(side_).echoes_until || pace_of(1 - side_).has_paid;
+  }
+
+  // Then what it says next is newer than anything that has been in use.
+  [[nodiscard]] bool was_last_in_use() const {
+    return (pair_.find_paces(name_.rd)->last_in_use >> bit_of(prefix_) & 1) == side_;
+  }
+
+  void note_last_in_use(size_t side) {
+    uint64_t& bits = pair_.note_paces(name_.rd).last_in_use;
+    bits = (bits & ~(uint64_t{1} << bit_of(prefix_))) | uint64_t{side} << bit_of(prefix_);
   }
 
   // For an announcement that differs from the other's copy.
-  [[nodiscard]] bool may_be_older() const {
-    if (stands_in(own_stored_)) return false;
-    return counts(own_) ? lags(side_) && counts(other_) && are_alike(own_, other_)
-                        : lags(side_) || counts(other_);
+  [[nodiscard]] bool may_lead(PathId path) const {
+    if (stands_in(own_stored_)) return true;
+    if (counts(other_)) {
+      if (is_overtaken(own_)) return !lags(side_) && is_better(table_.paths, path, other_);
+      return counts(own_) && !(lags(side_) && are_alike(own_, other_));
+    }
+    if (counts(own_)) return true;
+    return !stands_in(other_stored_) && (!waits() || (is_in_doubt(other_) && was_last_in_use()));
   }
 
-  // Than a copy that is withdrawn. To be older, it would have had to miss a state.
-  [[nodiscard]] bool is_other_newer() const {
-    return counts(own_) && is_in_doubt(other_) && !lags(1 - side_);
+  void lead(PathId path, bool is_news, bool may_match) {
+    const bool replaces_other =
+        counts(other_) && (are_alike(own_, other_) || is_overtaken(own_) || is_overtaken(other_));
+    put_own(path);
+    if (replaces_other) {
+      if (is_better(table_.paths, other_, path)) return mark_other(true);
+      put_other(
+          *with_hold(*marked(other_, false), new_hold(may_match ? Reason::in_doubt : Reason::replaced)));
+    } else if (is_news && is_held(other_)) {
+      const bool is_missed =
+          may_match || is_better(table_.paths, *import_anew(table_, prefix_, other_), path);
+      put_other(*with_hold(other_, new_hold(is_missed ? Reason::in_doubt : Reason::unconfirmed)));
+    } else {
+      drop_others_stand_in();
+    }
+  }
+
+  void follow(PathId path, bool may_match) {
+    const bool is_missed = may_match || !is_other_in_use() || is_better(table_.paths, path, other_stored_);
+    const Reason reason = is_missed ? Reason::in_doubt : Reason::unconfirmed;
+    // Or a route that keeps changing would wait for ever.
+    const bool keeps_hold = is_held(own_) && reason_of(hold_of(own_)) == reason;
+    put_own(*with_hold(path, keeps_hold ? hold_of(own_) : new_hold(reason)));
+    is_in_doubt(other_) ? release_other() : mark_other(false);
   }
 
   void note_withdrawal() {
-    if (is_other_newer()) return;
-    if (is_in_doubt(own_)) note_that_other_lags();
-    if (own_ != kNoPath && counts(other_)) {
-      ++pair_.note_paces(name_.rd).of[1 - side_].owed_withdrawals;
-    } else if (counts(own_) && (other_ != kNoPath || !settle_withdrawal(side_))) {
-      note_that_other_lags();
+    const bool is_one_whole = pair_.has_lost_a_peer(0) != pair_.has_lost_a_peer(1);
+    const size_t trusted = is_one_whole && pair_.has_lost_a_peer(side_) ? 1 - side_ : side_;
+    if (is_one_whole && own_ != kNoPath && other_ == kNoPath) note_echoes_of(1 - trusted);
+    if (may_be_newer(own_)) note_that_other_lags();
+    if (!counts(own_)) return;
+    if (counts(other_)) {
+      if (is_overtaken(own_)) return;
+      Pace& debtor = pair_.note_paces(name_.rd).of[1 - side_];
+      if (debtor.owed_withdrawals++ == 0) debtor.owes_until = pair_.now_ + kLongestLag;
+      return mark_other(true);
     }
+    note_last_in_use(is_orphan(own_, other_) ? trusted : side_);
+    if (is_orphan(own_, other_) && settle(side_, &Pace::has_paid)) return;
+    note_echoes_of(1 - side_);
+    if (!is_overtaken(own_) && !may_be_newer(other_)) note_that_other_lags();
   }
 
   // If both lagged, each would wait for the other.
   void note_that_other_lags() {
     if (!lags(side_)) pair_.note_paces(name_.rd).of[1 - side_].lags_until = pair_.now_ + kLongestLag;
+  }
+
+  void note_echoes_of(size_t side) {
+    pair_.note_paces(name_.rd).of[side].echoes_until = pair_.now_ + kLongestLag;
+  }
+
+  // One of that side's orphans is none any more. Returns whether it was still owed.
+  bool settle(size_t side, bool Pace::*how) {
+    if (pace_of(side).owed_withdrawals == 0) return false;
+    Pace& pace = pair_.find_paces(name_.rd)->of[side];
+    pace.*how = true;
+    if (pace.has_paid && pace.is_mixed) note_echoes_of(1 - side);
+    if (--pace.owed_withdrawals == 0) pace.forget_debts();
+    return true;
   }
 
   void release_other() { put_other(*import_anew(table_, prefix_, other_)); }
@@ -226,17 +341,27 @@ class BorderPair::Change {
     if (stands_in(other_stored_)) put_other(kNoPath);
   }
 
-  // Returns whether that side owed one.
-  bool settle_withdrawal(size_t side) {
-    Paces* paces = pair_.find_paces(name_.rd);
-    if (paces == nullptr || paces->of[side].owed_withdrawals == 0) return false;
-    --paces->of[side].owed_withdrawals;
-    return true;
+  Held<PathId> marked(PathId path, bool is_marked) {
+    Paths& paths = table_.paths;
+    if (is_overtaken(path) == is_marked) return paths.hold(path);
+    table_.spent += kHoldCost + paths.imported_weight(path);
+    Source source = paths.source_of(path);
+    source.distance = is_marked ? kOvertakenMark : 0;
+    const Held<SourceId> interned = paths.intern(source);
+    Path copy = paths[path];
+    copy.source = *interned;
+    return copy.edit == EditId{} ? paths.intern(copy, copy.merit) : paths.intern(copy, paths.received(path));
+  }
+
+  void mark_other(bool is_marked) {
+    if (is_overtaken(other_) == is_marked) return;
+    const Held<PathId> path = marked(other_, is_marked);
+    put_other(other_ = other_stored_ = *path);
   }
 
   Held<PathId> with_hold(PathId path, uint16_t hold) {
     table_.spent += kHoldCost + table_.paths.imported_weight(path);
-    pair_.release_at_ = std::min(pair_.release_at_, end_of(hold, pair_.now_));
+    pair_.release_at_ = std::min(pair_.release_at_, pair_.end_of_hold(side_, hold));
     pair_.list(prefix_);
     return table_.paths.held_back(path, hold);
   }
@@ -252,7 +377,7 @@ class BorderPair::Change {
   PathName name_;
   size_t side_;
   PathName others_name_;
-  Entry entry_;  // these five, as they were before the change
+  Entry entry_;  // these five, as they were before the change, but for the other's mark
   PathId own_stored_;
   PathId other_stored_;
   PathId own_;
@@ -271,9 +396,21 @@ void BorderPair::put(TableState& table, RouteWriter& writer, const Prefix& prefi
   if (twin != kNoPath && !is_current(table, twin, prefix.family())) writer.put(prefix, twins_name, kNoPath);
 }
 
+void BorderPair::note_lost_peer(PeerId border) {
+  if (!has(border)) return;
+  sides_[side_of(border)].lacks_a_peer_until = now_ + kLongestLag;
+  if (may_have_holds()) release_at_ = now_;
+}
+
+// The withdrawals of a border that has lost a peer are unlikely to be the route's own.
+Time BorderPair::end_of_hold(size_t side, uint16_t hold) const {
+  const bool is_cut_short = reason_of(hold) == Reason::stands_in && has_lost_a_peer(side);
+  return end_of(hold, now_) - (is_cut_short ? kLongestLag - kLongestDoubt : 0s);
+}
+
 bool BorderPair::outvote_stale(PeerId peer) {
   if (!has(peer)) return true;
-  const size_t side = peer == sides_[0].peer ? 0 : 1;
+  const size_t side = side_of(peer);
   if (sides_[side].behind_in.contains(kOtherRds)) return true;
   if (!lost_ || lost_->peer() != peer) lost_.emplace(peer, sides_[1 - side].peer, sides_[side].behind_in);
   return lost_->spares_none();
@@ -292,9 +429,21 @@ BorderPair::Paces& BorderPair::note_paces(config::RouteDistinguisher rd) {
   return paces;
 }
 
+// A debt also ends, as an orphan can go in ways that nobody counts, such as by a new import target.
+void BorderPair::expire_paces() {
+  for (auto& [rd, paces] : rds_) {
+    for (const size_t side : {0, 1}) {
+      Pace& debtor = paces.of[side];
+      if (now_ < debtor.owes_until) continue;
+      if (debtor.has_paid) paces.of[1 - side].echoes_until = paces.kept_until = now_ + kLongestLag;
+      debtor.forget_debts();
+    }
+  }
+  std::erase_if(rds_, [&](const auto& entry) { return entry.second.kept_until <= now_; });
+}
+
 void BorderPair::review(TableState& table, Time now, Peers peers) {
-  if (second_of(std::exchange(now_, now)) != second_of(now))
-    std::erase_if(rds_, [&](const auto& entry) { return entry.second.kept_until <= now; });
+  if (second_of(std::exchange(now_, now)) != second_of(now)) expire_paces();
   for (size_t side = 0; side < sides_.size(); ++side) {
     const uint32_t generation = peers[side] != kNoPeer ? table.peer(peers[side]).in.ipv4.generation : 0;
     if (sides_[side].peer == peers[side] && sides_[side].generation == generation) continue;
@@ -316,10 +465,12 @@ void BorderPair::release_all(size_t side) {
   lost_.reset();
   sides_[1 - side].behind_in.clear();
   for (auto& [rd, paces] : rds_) {
-    if (const Pace& lost = paces.of[1 - side]; lost.owed_withdrawals != 0 || now_ < lost.lags_until)
+    // Withdrawals that came of a lost peer say nothing of the routes.
+    if (const Pace& lost = paces.of[1 - side];
+        (lost.owed_withdrawals != 0 && !has_lost_a_peer(side)) || now_ < lost.lags_until)
       sides_[1 - side].behind_in.insert(rd);
     paces.of[side] = {};
-    paces.of[1 - side].owed_withdrawals = 0;
+    paces.of[1 - side].forget_debts();
   }
   sides_[side].is_released = true;
   start_walk();
@@ -370,8 +521,8 @@ void BorderPair::release_slice(TableState& table) {
       planned += kComparisonCost;
       table.spent += kComparisonCost;
       list(prefix);
-      if (const Time end = end_of(hold, now_);
-          end > now_ && !sides_[name.peer == sides_[0].peer ? 0 : 1].is_released &&
+      if (const Time end = end_of_hold(side_of(name.peer), hold);
+          end > now_ && !sides_[side_of(name.peer)].is_released &&
           !Change(*this, table, writer, prefix, name).is_hold_needless()) {
         release_at_ = std::min(release_at_, end);
         return;

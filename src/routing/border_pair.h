@@ -3,19 +3,8 @@
 // Two peers that pass on the same routes, each at its own pace: a site's borders. If their paths simply
 // competed, the slower one would bring back what the faster has replaced or withdrawn.
 //
-// A route has no version, so which of two copies is older is told from the order of their arrival. One that
-// is or may be older is *held back*: it is stored, but filtered.
-//
-// - While the copies are equal both count, so either peer may lose the route and it stays.
-// - The peer that first changes a route leads, and the other's copy is held back until it is equal again.
-// - A peer that leaves a state which the other never had knows that the other *lags* in that RD, and may yet
-//   send that state. One that lags leads nowhere in the RD, and its new routes wait for the other's copies.
-// - No hold takes a route out of use. If the copy that counts is withdrawn while the other is held back, it
-//   *stands in*: it stays in use until the other is withdrawn too, or counts. A filtered copy holds none
-//   back.
-//
-// The two may also differ for good, as when only one reaches a route's source. So each hold has an end.
-// journal/bug-route-goes-back-in-time.md has the designs that lost.
+// A route has no version, so which of two copies is older is told from the order of their arrival. These are
+// rules 1 to 8 of src/border/rules.md, which explains the words. Change spec/borders.pml first.
 
 #include <map>
 #include <set>
@@ -42,6 +31,8 @@ class BorderPair {
   [[nodiscard]] bool has_work() const { return position_.has_value() || (lost_ && lost_->has_work()); }
   void release_slice(TableState& table);  // of the holds that are over
 
+  void note_lost_peer(PeerId border);
+
   // See Table::outvote_stale().
   bool outvote_stale(PeerId peer);
 
@@ -62,19 +53,49 @@ class BorderPair {
     uint32_t generation = 0;                         // of its routes, which changes when it loses a session
     bool is_released = false;                        // the walk that is under way ends all its holds
     std::set<config::RouteDistinguisher> behind_in;  // when it last lost a session
+    Time lacks_a_peer_until{};
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(peer, generation, is_released, behind_in);
+      archive.advisory(lacks_a_peer_until);
+    }
   };
 
   // What is known of one side's pace in one RD.
   struct Pace {
     Time lags_until{};
     uint32_t owed_withdrawals = 0;  // that the other has sent first
+    Time owes_until{};
+    bool has_paid = false;  // some of those
+    bool is_mixed = false;  // and some of those routes have been announced again
+    Time echoes_until{};    // its new routes may be ones that the other has withdrawn
+
+    void forget_debts() { *this = {.lags_until = lags_until, .echoes_until = echoes_until}; }
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(lags_until, owed_withdrawals);
+      archive.advisory(owes_until, has_paid, is_mixed, echoes_until);
+    }
   };
 
   struct Paces {
     std::array<Pace, 2> of;
     Time kept_until{};
+    uint64_t last_in_use = 0;  // of withdrawn routes, by a hash: the side whose copy was
+
+    template <class Archive>
+    void fields(Archive& archive) {
+      archive(of, kept_until);
+      archive.advisory(last_in_use);
+    }
   };
 
+  [[nodiscard]] size_t side_of(PeerId peer) const { return peer == sides_[0].peer ? 0 : 1; }
+  [[nodiscard]] bool has_lost_a_peer(size_t side) const { return now_ < sides_[side].lacks_a_peer_until; }
+  [[nodiscard]] Time end_of_hold(size_t side, uint16_t hold) const;
+  void expire_paces();
   Paces* find_paces(config::RouteDistinguisher rd);
   Paces& note_paces(config::RouteDistinguisher rd);
   void release_all(size_t side);

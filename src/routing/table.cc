@@ -156,6 +156,8 @@ uint32_t Table::flushed_routes(PeerId id) const {
   return peer.in.ipv4.flushed.received + peer.in.ipv6.flushed.received;
 }
 
+void Table::note_lost_peer_of(PeerId border) { state_->border_pair.note_lost_peer(border); }
+
 bool Table::outvote_stale(PeerId peer) { return state_->border_pair.outvote_stale(peer); }
 
 Time Table::review_borders(Time now, std::array<PeerId, 2> peers) {

@@ -84,6 +84,8 @@ class Table {
   // Call it before each slice of their routes, when one has lost its session, and by the time that it
   // returns.
   Time review_borders(Time now, std::array<PeerId, 2> peers);
+  // That border has lost a peer outside the site, or has given up its stale routes.
+  void note_lost_peer_of(PeerId border);
   // Whether all of a lost peer's stale routes may be flushed, as another is in step. For a border work()
   // finds that out, and otherwise removes those that may; see lost_border.h.
   bool outvote_stale(PeerId peer);

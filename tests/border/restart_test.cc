@@ -175,6 +175,46 @@ TEST_F(Restarts, OneThatReadsThemInTimeIsNot) {
   EXPECT_EQ(border().resets(), 0);
 }
 
+class PartingSites : public Restarts {
+ protected:
+  void join_and_part(bool shares_reflector) {
+    start();
+    add(kOtherSite);
+    run_for(1s);
+    announce(kOtherSite, 3, {{target(1)}}, 2, 2);
+    end_table(kOtherSite);
+    run_for(5s);
+    if (shares_reflector) send_copy();
+    Buffer hard_reset(16, 0xff);
+    append(hard_reset, std::array<uint8_t, 7>{0, 23, 3, 6, 9, 6, 2});  // for a shutdown
+    send(kOtherSite, hard_reset);
+    run_for(10ms);
+    at(kOtherSite).is_cut_off = true;
+    run_for(1s);
+  }
+
+  // Of the first of the other site's two routes.
+  void send_copy() {
+    announce(kReflector, 3, {.targets = {target(1)}, .cluster = kOtherSite}, 2);
+    run_for(1s);
+  }
+};
+
+TEST_F(PartingSites, ARouteStaysUntilTheReflectorHasSentItsCopy) {
+  join_and_part(/*shares_reflector=*/true);
+  EXPECT_EQ(reflector().refreshes, 2);
+  move();
+  send_copy();
+  EXPECT_EQ(at(office).withdrawn, 0);
+  run_for(30s);
+  EXPECT_EQ(at(office).withdrawn, 1);
+}
+
+TEST_F(PartingSites, TheRoutesGoAtOnceIfNoReflectorHasAny) {
+  join_and_part(/*shares_reflector=*/false);
+  EXPECT_EQ(at(office).withdrawn, 2);
+}
+
 TEST_F(Restarts, AReflectorsCopyOfASitesRouteCountsUntilThatSiteHasSentItsOwn) {
   start();
   const auto send_copy = [&] {

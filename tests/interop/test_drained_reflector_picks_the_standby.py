@@ -1,4 +1,4 @@
-"""One border's reflector is drained as RFC 8326 asks. The other's still prefers the main site, so packets must too."""
+"""One border's reflector is drained by a low LOCAL_PREF. The other's still prefers the main site, so packets must too."""
 
 import re
 import time
@@ -19,8 +19,8 @@ def route(pe, preference):
     return vpn_update([PREFIX], RDS[pe], [1], pe, preference=preference)
 
 
-@pytest.mark.parametrize("is_drained", [True, False], ids=["drained", "control"])
-def test_packets_stay_with_the_main_site(world, is_drained):
+@pytest.mark.parametrize("drained", [0, 10, None], ids=["drained", "preference_10", "control"])
+def test_packets_stay_with_the_main_site(world, drained):
     with closing(Network(world)) as net:
         net.add("acme")
         preferences = {MAIN: 200, STANDBY: 100}
@@ -35,6 +35,7 @@ def test_packets_stay_with_the_main_site(world, is_drained):
         eventually(lambda: pes() == {MAIN})
         time.sleep(2)
         for pe, preference in preferences.items():
-            net.sessions[0].offer(pe, route(pe, 0 if is_drained else preference))
-        time.sleep(15)
-        assert pes() == {MAIN}, net.site.perch(f"show routes acme {PREFIX}")
+            net.sessions[0].offer(pe, route(pe, preference if drained is None else drained))
+        for seconds in 1, 14:
+            time.sleep(seconds)
+            assert pes() == {MAIN}, net.site.perch(f"show routes acme {PREFIX}")

@@ -36,7 +36,6 @@ def losses_when_shut_down(world, borders):
         return losses(head.router, stream.began), losses(branch.router, stream.began), len(stream.lost)
 
 
-@pytest.mark.known_bug("LK5", "losses_when_shut_down")
 def test_routes_that_the_reflector_has_are_kept(world):
     assert losses_when_shut_down(world, "ab") == (0, 0, 0)
 

@@ -40,7 +40,6 @@ def test_a_route_that_has_left_a_pe_stays_away(world, preference):
 
 
 @pytest.mark.long
-@pytest.mark.known_bug("XD6", "the route went back")
 def test_a_route_that_moved_and_was_withdrawn_stays_away_through_a_long_lag(world):
     with closing(Network(world)) as net:
         net.add("acme")
@@ -53,3 +52,19 @@ def test_a_route_that_moved_and_was_withdrawn_stays_away_through_a_long_lag(worl
         fast.send(bgp.update(bgp.attribute(bgp.MP_UNREACH, VPNV4 + tagged(PREFIX, 9))))
         time.sleep(12)
         assert OLD_PE not in pes(net), "the route went back"
+
+
+@pytest.mark.long
+def test_but_the_other_copy_soon_takes_over_if_the_border_has_lost_its_reflector(world):
+    with closing(Network(world)) as net:
+        net.add("acme")
+        net.reflect("office", route(OLD_PE))
+        net.start()
+        time.sleep(2)
+        lost = net.sessions[1]
+        lost.send(route(NEW_PE))
+        eventually(lambda: pes(net) == {NEW_PE})
+        lost.is_away = True
+        lost.send(bgp.message(bgp.NOTIFICATION, b"\6\x09\6\2"))
+        time.sleep(12)
+        assert pes(net) == {OLD_PE}

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "../known_bug.h"
 #include "base/random.h"
 #include "base/tagged_archive.h"
 #include "fixtures.h"
@@ -17,6 +18,8 @@ using Version = uint32_t;
 constexpr Version kNone = 0;
 constexpr Version kLooping = 1000;  // which import filters
 constexpr Version kLongStale = 1001;
+constexpr Version kBetter = 2000;  // these two have another LOCAL_PREF, as every version above them
+constexpr Version kWorse = 3000;
 constexpr size_t kA = 0;
 constexpr size_t kB = 1;
 
@@ -25,6 +28,7 @@ ImportRules filtering(Version version) { return {.policy = Policy::accept_all(),
 Attributes attributes_of(Version version) {
   Attributes attributes = through({version});
   if (version == kLongStale) attributes.add(kLlgrStale);
+  if (version >= kBetter) attributes.local_pref = version >= kWorse ? 50 : 200;
   return attributes;
 }
 
@@ -45,9 +49,10 @@ class TwoBorders {
                         address(fmt::format("100.64.1.{}", pe_of(side, version))),
                         {},
                         config::Label{version}};
-      version == kNone
-          ? table.withdraw(borders[side], kRd, {&prefix, 1})
-          : table.announce(borders[side], {kRd, hop}, attributes_of(path_of(version)), {&prefix, 1});
+      Attributes attributes = attributes_of(path_of(version));
+      if (drains[side]) drains[side](attributes);
+      version == kNone ? table.withdraw(borders[side], kRd, {&prefix, 1})
+                       : table.announce(borders[side], {kRd, hop}, attributes, {&prefix, 1});
       look(route);
     }
   }
@@ -70,8 +75,11 @@ class TwoBorders {
     pe_of = [](size_t side, Version /*version*/) { return 1 + side; };
   }
 
+  [[nodiscard]] PathReport best() const { return table.read(slash24(0), 1).routes.at(0).paths.at(0); }
+
   std::function<size_t(size_t, Version)> pe_of = [](size_t /*side*/, Version /*version*/) { return 9; };
   std::function<Version(Version)> path_of = std::identity();
+  std::array<std::function<void(Attributes&)>, 2> drains;  // what each one's reflector does to its routes
   Table table;
   std::array<PeerId, 2> borders{};
   std::map<uint32_t, std::vector<Version>> seen;  // by which each route has forwarded
@@ -135,7 +143,7 @@ TEST_P(EitherLeads, MoreHoldsThanAreListedAllEnd) {
     wait(1s);
     table = copy_at_once(table).value();
   }
-  wait(10s);
+  wait(110s);
   EXPECT_EQ(table.counts(borders[fast], Family::ipv4).received, 0);
   for (uint32_t route = 0; route < kRoutes; ++route)
     ASSERT_EQ(raw(table.lookup(slash24(route).address).front().label), 1) << route;
@@ -175,6 +183,7 @@ TEST_P(EitherLeads, ARouteThatOneChangesAndLosesPassesToTheOtherWithNoGap) {
   for (const size_t side : {fast, slow}) send(side, {1});
   send(fast, {2});
   wait(2s);
+  table.note_lost_peer_of(borders[fast]);
   send(fast, {kNone, kNone});
   table = copy_at_once(table).value();
   table.set_import_rules(borders[fast], filtering(3));
@@ -187,6 +196,7 @@ TEST_P(EitherLeads, TheOtherMayChangeARouteThatIsPassingToIt) {
   for (const size_t side : {fast, slow}) send(side, {1});
   send(fast, {2, kNone});
   wait(5s);
+  table.note_lost_peer_of(borders[fast]);
   send(slow, {3});
   wait(5s);
   EXPECT_THAT(seen[0], ElementsAre(1, 2, 3));
@@ -195,11 +205,11 @@ TEST_P(EitherLeads, TheOtherMayChangeARouteThatIsPassingToIt) {
 TEST_P(EitherLeads, ACopyInDoubtTakesOverWithNoGap) {
   send(fast, {1, kNone}, /*route=*/1);
   for (const size_t side : {fast, slow}) send(side, {1});
-  send(slow, {2});
+  send(slow, {kBetter});
   wait(5s);
   send(fast, {kNone});
   wait(5s);
-  EXPECT_THAT(seen[0], ElementsAre(1, 2));
+  EXPECT_THAT(seen[0], ElementsAre(1, kBetter));
 }
 
 TEST_P(EitherLeads, AFilteredCopyHidesNoOther) {
@@ -306,6 +316,161 @@ TEST_P(EitherLeads, ACopyWhosePeFallsSilentHidesNoneByAnotherPe) {
   EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
 }
 
+TEST_P(EitherLeads, NorDoesAStandIn) {
+  let_only_the_pe_change();
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kNone});
+  table.set_import_rules(borders[fast],
+                         {.policy = Policy::accept_all(), .silent_next_hops = {address("100.64.1.2").v4()}});
+  wait(1s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+TEST_P(EitherLeads, ARouteThatWasChangedAndWithdrawnOutlastsALongLag) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, 3, kNone});
+  wait(50s);
+  send(slow, {2});
+  wait(50s);
+  send(slow, {kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 3, kNone));
+}
+
+TEST_P(EitherLeads, AStandInKeepsThePromiseCountedFromItsAnnouncement) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2});
+  wait(100s);
+  send(fast, {kNone});
+  wait(10s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, 1));
+}
+
+TEST_P(EitherLeads, AStateThatTheFasterSkippedDoesNotFollowItsWithdrawal) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {3});
+  send(slow, {2});
+  send(fast, {kNone});
+  send(slow, {kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, 3, kNone));
+}
+
+TEST_P(EitherLeads, BadNewsWaitsForBothAndKeepsItsPlace) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {kWorse});
+  EXPECT_THAT(seen[0], ElementsAre(1));
+  table = copy_at_once(table).value();
+  table.set_import_rules(borders[slow], filtering(9));
+  wait(200s);
+  send(fast, {kBetter, 2});
+  send(slow, {kWorse, kBetter, 2});
+  EXPECT_THAT(seen[0], ElementsAre(1, kBetter, 2));
+}
+
+TEST_P(EitherLeads, AWorseRouteHidesABetterCopyForTenSecondsAtMost) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2, kWorse});
+  wait(10s);
+  EXPECT_THAT(seen[0], ElementsAre(1, 2, kWorse, 1));
+}
+
+TEST_P(EitherLeads, ADrainedReflectorHidesNoCopyOfTheOther) {
+  const std::array<std::function<void(Attributes&)>, 3> ways{
+      [](Attributes& attributes) { attributes.local_pref = 10; },
+      [](Attributes& attributes) { attributes.as_path.prepend(64500); },
+      [](Attributes& attributes) { attributes.origin = Origin::incomplete; }};
+  for (const auto& way : ways) {
+    TwoBorders site;
+    for (const size_t side : {fast, slow}) site.send(side, {1});
+    site.drains[fast] = way;
+    site.send(fast, {1});
+    EXPECT_EQ(site.best().peer_id, site.borders[slow]);
+    for (const size_t side : {fast, slow}) site.send(side, {2});
+    EXPECT_EQ(site.best().peer_id, site.borders[slow]);
+    EXPECT_THAT(site.seen[0], ElementsAre(1, 2));
+  }
+}
+
+TEST_P(EitherLeads, NorDoesOneWhoseNewRoutesComeFirstWithALowerPreference) {
+  drains[fast] = [](Attributes& attributes) { attributes.local_pref = 10; };
+  for (const Version version : {1U, 2U, kNone, 3U}) {
+    for (const size_t side : {fast, slow}) send(side, {version});
+    ASSERT_TRUE(version == kNone || best().peer_id == borders[slow]) << version;
+  }
+}
+
+TEST_P(EitherLeads, OneThatGetsItsRoutesAgainBringsNoWithdrawnOneBack) {
+  constexpr uint32_t kRoutes = 3;
+  for (uint32_t late = 0; late < kRoutes; ++late) {
+    TwoBorders site;
+    for (uint32_t route = 0; route < kRoutes; ++route) {
+      for (const size_t side : {fast, slow}) site.send(side, {1}, route);
+      site.send(slow, {kNone}, route);
+    }
+    site.wait(5s);
+    for (uint32_t route = 0; route < kRoutes; ++route) {
+      if (route == late) site.send(fast, {kNone}, late);
+      site.send(slow, {1}, route);
+    }
+    site.wait(3s);
+    site.send(slow, {kNone}, late);
+    EXPECT_THAT(site.seen[late], ElementsAre(1, kNone)) << late;
+  }
+}
+
+TEST_P(EitherLeads, NorTheOnlyRouteOfAnRdIfItHasSaidThatItLostAPeer) {
+  for (const size_t first : {fast, slow}) {
+    TwoBorders site;
+    for (const size_t side : {fast, slow}) site.send(side, {1});
+    site.table.note_lost_peer_of(site.borders[slow]);
+    for (const size_t side : {first, 1 - first}) site.send(side, {kNone});
+    site.send(slow, {1, kNone});
+    EXPECT_THAT(site.seen[0], ElementsAre(1, kNone));
+  }
+}
+
+TEST_P(EitherLeads, RoutesThatBothHaveLostComeBackAtOnceWithEither) {
+  for (const size_t returns : {fast, slow}) {
+    TwoBorders site;
+    for (const Version version : {1U, kNone}) {
+      for (const size_t side : {fast, slow}) {
+        if (version == kNone) site.table.note_lost_peer_of(site.borders[side]);
+        for (const uint32_t route : {0, 1}) site.send(side, {version}, route);
+      }
+    }
+    site.send(returns, {1});
+    EXPECT_THAT(site.seen[0], ElementsAre(1, kNone, 1));
+  }
+}
+
+TEST_P(EitherLeads, AWithdrawalThatIsOwedForOneRouteExcusesNoneOfAnother) {
+  for (const size_t side : {fast, slow}) send(side, {1}, /*route=*/1);
+  send(slow, {kNone}, /*route=*/1);
+  for (const size_t side : {fast, slow}) send(side, {1, kNone});
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone));
+}
+
+TEST_P(EitherLeads, ALostBordersRoutesStayIfTheOtherHadOnlyLostTheirPeer) {
+  for (const size_t side : {fast, slow}) send(side, {1});
+  table.note_lost_peer_of(borders[fast]);
+  send(fast, {kNone});
+  wait(45s);
+  table.mark_stale(borders[slow], Family::ipv4);
+  wait(0s);
+  EXPECT_FALSE(table.outvote_stale(borders[slow]));
+  wait(1s);
+  EXPECT_THAT(seen[0], ElementsAre(1));
+}
+
+TEST_P(EitherLeads, ALostTableLeavesNoWalkToMake) {
+  for (uint32_t route = 0; route < 20'000; ++route) {
+    for (const size_t side : {fast, slow}) send(side, {1}, route);
+  }
+  for (uint32_t route = 0; route < 20'000; ++route) send(fast, {kNone}, route);
+  const Cost before = table.spent();
+  wait(200s);
+  EXPECT_EQ(table.spent(), before);
+}
+
 // As a release that knows no holds reads it.
 struct EarlierLedger : Ledger {
   template <class Archive>
@@ -385,6 +550,58 @@ TEST_P(AnyNextHops, NoRouteGoesBackHoweverTheBordersTakeTurns) {
       ASSERT_EQ(seen.empty() ? kNone : seen.back(), last[route]) << story;
     }
   }
+}
+
+// Each may skip a state that has been replaced, as a border does whose client is slow.
+TEST(BorderPair, NoRouteGoesBackThoughStatesAreSkippedOrWorse) {
+  constexpr uint32_t kRoutes = 2;
+  for (uint64_t seed = 1; seed <= 20'000; ++seed) {
+    Random random{mix(seed)};
+    std::vector<std::pair<uint32_t, Version>> changes;
+    std::array<Version, kRoutes> last{};
+    for (Version version = 1; version <= 8; ++version) {
+      const auto route = static_cast<uint32_t>(random.below(kRoutes));
+      const Version merit = std::array{0U, kBetter, kWorse}[random.below(3)];
+      last[route] = last[route] != kNone && random.chance(0.3) ? kNone : merit + version;
+      changes.emplace_back(route, last[route]);
+    }
+    TwoBorders site;
+    std::string story;
+    std::array<size_t, 2> sent{};
+    for (size_t side = kA; sent[kA] + sent[kB] < 2 * changes.size(); side ^= random.chance(0.4) ? 1 : 0) {
+      if (sent[side] == changes.size()) continue;
+      const auto [route, version] = changes[sent[side]++];
+      const bool is_replaced = std::ranges::count(std::span(changes).subspan(sent[side]), route,
+                                                  &std::pair<uint32_t, Version>::first) != 0;
+      if (is_replaced && random.chance(0.3)) continue;
+      site.send(side, {version}, route);
+      story += fmt::format(" {}:{}={}", side == kA ? 'A' : 'B', route, version);
+    }
+    for (auto [route, seen] : site.seen) {
+      ASSERT_EQ(seen.empty() ? kNone : seen.back(), last[route]) << story;
+      for (Version& version : seen) version %= 1000;
+      ASSERT_TRUE(is_in_order(seen)) << fmt::format("route {} was {} after{}", route, fmt::join(seen, " "),
+                                                    story);
+    }
+  }
+}
+
+TEST_P(EitherLeads, NoRouteGoesBackThoughEachIsAheadWithAnother) {
+  send(fast, {1});
+  send(slow, {1, kNone}, /*route=*/1);
+  send(fast, {kNone, 2});
+  send(slow, {1, kNone, 2});
+  EXPECT_THAT(seen[0], ElementsAre(1, kNone, 2));
+}
+
+TEST_P(EitherLeads, NorThoughTheFasterLosesItsSessionWhileTheOtherLags) {
+  const KnownBug bug("XD6b", "seen");
+  for (const size_t side : {fast, slow}) send(side, {1});
+  send(fast, {2});
+  table.flush(borders[fast], Family::ipv4);
+  wait(1s);
+  send(slow, {2});
+  EXPECT_THAT(seen[0], ElementsAre(1, 2));
 }
 
 TEST_P(AnyNextHops, NoRouteIsLostHoweverTheBordersDiffer) {

@@ -72,3 +72,24 @@ def test_every_rule_of_a_restart_is_needed(weakening):
 def test_nor_does_a_sender_that_is_lost_while_it_tells_a_peer(options):
     done = check(options)
     assert done.returncode == 0, done.stdout + done.stderr
+
+
+WORLDS = {"lag": "-DWORLD=1", "flaps": "-DFLAPS=1 -DCHANGES=6", "drain": "-DWORLD=2", "return": "-DWORLD=3",
+          "notice": "-DWORLD=3 -DNOTICE=1", "differ": "-DWORLD=4", "stall": "-DWORLD=5"}
+
+
+@pytest.mark.parametrize("world", WORLDS)
+def test_two_borders_make_no_route_older_or_worse(world):
+    done = check(f"borders {WORLDS[world]}")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("weakening", range(1, 13))
+def test_every_rule_of_the_pair_is_needed(weakening):
+    special = {1: "drain", 2: "drain", 4: "return", 7: "differ", 8: "differ", 10: "return", 11: "notice", 12: "notice"}
+    assert_caught(f"borders {WORLDS[special.get(weakening, 'lag')]}", weakening)
+
+
+@pytest.mark.parametrize("rule, world", [(1, "lag"), (2, "drain"), (2, "stall"), (3, "return")])
+def test_no_other_design_of_the_pair_holds(rule, world):
+    assert "assertion violated" in check(f"borders {WORLDS[world]} -DRULE={rule}").stdout
