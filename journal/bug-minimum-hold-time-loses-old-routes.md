@@ -19,6 +19,6 @@ Bug R42. Fixed. Effect: routing.
 A replacement that is later than that clears the F bits, as before. Some such time holds for every design. If the replacement falls silent just before End-of-RIB, the router keeps the old routes for its hold time more,
 so with a hold time of H it must be rid of them by 120 s − H. Of that, 15 s go to the restart time, without which the session would lose its routes at the next crash, and 10 s to the usual margin.
 
-**Test.** `tests/bgp/restart_test.cc`: `Offer.LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes` and `Offer.ThatIsLongerForAMinimumHoldTimeBringsEndOfRibForward`.
+**Test.** `tests/bgp/restart_test.cc`: `Offer.LetsARouterWithAMinimumHoldTimeKeepTheOldRoutes` and `Offer.ThatIsLongerForAMinimumHoldTimeBringsEndOfRibForward`. With FRR, `tests/interop/test_minimum_hold_time.py`.
 
 **Cost.** Up to three refused OPENs in place of one. The session then has the shorter offer until it is next reset.

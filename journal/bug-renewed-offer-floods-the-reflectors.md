@@ -13,6 +13,13 @@ Bug LX2. Fixed. Effect: routing.
 **Fix.** B resets the session once the reflector has acknowledged everything, and remembers what that holds. So it goes on withdrawing routes by name, at once, while the table goes again within the budget.
 What is left after 80 s goes at full speed, before End-of-RIB.
 
-**Test.** `tests/border/budget_test.cc`: `HoldsWhileAReplacementRenewsItsOffer`, and the three after it.
+At half the budget that copy made the recovery too long. So B asks A for its half twice a second, and A, if it has nothing to pace, pauses for a second and says so.
+
+| the scenario at a tenth of its routes and budget, in the simulator; one run each | the busiest second, of 40,000 | recovered after |
+| --- | --- | --- |
+| the third copy at B's half | 41,206 | 100 s |
+| with A's half too | 41,195 | 77 s |
+
+**Test.** `tests/border/budget_test.cc`: `HoldsWhileAReplacementRenewsItsOffer`, and the three after it; `tests/border/pacing_test.cc`: `PacingOfBoth`.
 
 **Cost.** The third copy is still sent. Until it has reached a table's end, a new or changed route of that table reaches the reflectors only by A.

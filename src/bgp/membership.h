@@ -28,6 +28,8 @@ enum class Notice : uint16_t {
   joined_border,  // one of a list, which ends with the address zero
   heeds_ages,     // these two are between sites; see border/aged_rds.h
   aged_rd,
+  share_wanted,  // these two are between a site's borders again
+  share_lent,
 };
 
 constexpr config::ExtendedCommunity notice(Notice kind, Ipv4Address address) {

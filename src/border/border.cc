@@ -383,6 +383,7 @@ void Border::conclude(Time now) {
   }
   release_held_peers();
   if (restart_.active()) advance_restart(now);
+  if (sibling_.take_wish_for_share()) lend_share_if_idle(now);
   end_pause_if_due(now);
 }
 

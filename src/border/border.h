@@ -199,6 +199,7 @@ class Border {
   void tell_ages(Time now, const Peer& client);
   void advance_restart(Time now);
   void send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allowance);
+  void lend_share_if_idle(Time now);
   void end_pause_if_due(Time now);
   [[nodiscard]] bool is_paced(const Peer& peer, Lane lane) const {
     return peer.is_reflector() && (lane == Lane::held || restart_.active());

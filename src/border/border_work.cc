@@ -77,7 +77,10 @@ void Border::send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allo
     peer.send_updates(context, lane, allowance, SIZE_MAX);
     return;
   }
-  const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / config::kBorderIds.size(), 1)};
+  // Only a renewal holds a feed. It follows the sibling's restart too, so the other half is usually idle.
+  const bool has_both_shares =
+      lane == Lane::held && rib_.is_feeding(peer.address()) && sibling_.borrow_share(context.now);
+  const Rate pace{std::max<uint64_t>(site().recovery_updates_per_s / (has_both_shares ? 1 : 2), 1)};
   const size_t most = std::min(kPacedPrefixes, pace.per_s / 10 + 1);
   pace_.charge(context.now, pace, peer.send_updates(context, lane, allowance, most));
   if (pace_.is_ready(context.now, pace)) return;
@@ -87,6 +90,16 @@ void Border::send_updates(PeerContext& context, Peer& peer, Lane lane, Cost allo
 
 bool Border::can_send_updates(const Peer& peer, Lane lane) const {
   return peer.can_send_updates(rib_, lane) && !(is_paced(peer, lane) && paused_until_ != kNever);
+}
+
+void Border::lend_share_if_idle(Time now) {
+  const bool needs_it = std::ranges::any_of(outside_, [&](Ipv4Address address) {
+    return peers_.at(address).peer.is_reflector() && (restart_.active() || rib_.has_held_updates(address));
+  });
+  if (needs_it) return;
+  sibling_.lend_share(now);
+  paused_until_ = now + Sibling::kLoanTime;
+  for (const Ipv4Address address : outside_) update_status(address);
 }
 
 void Border::end_pause_if_due(Time now) {

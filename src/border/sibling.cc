@@ -42,6 +42,9 @@ class Sibling::Listener final : public bgp::SessionListener {
       if (each.target == notice(Notice::lost_client, peer)) sibling_.asked_clients_.insert(peer);
       if (each.target == notice(Notice::covered_client, peer)) sibling_.covered_clients_[peer] = true;
       if (each.target == notice(Notice::client_covered_inside, peer)) sibling_.covered_clients_[peer] = false;
+      if (each.target == notice(Notice::share_wanted, {})) sibling_.wants_share_ = true;
+      if (each.target == notice(Notice::share_lent, {}))
+        sibling_.share_ours_until_ = sibling_.share_asked_at_ + kLoanTime;
       if (each.target == notice(Notice::joined_border, {})) {
         sibling_.its_joined_ = std::exchange(sibling_.named_joined_, {});
         sibling_.has_joined_changed_ = true;
@@ -116,6 +119,16 @@ void Sibling::name_joined(Time now, Peers joined) {
 void Sibling::send_joined(Time now) {
   for (const Ipv4Address border : own_joined_) send(now, Notice::joined_border, border, true);
   send(now, Notice::joined_border, {}, true);
+}
+
+// The loan runs from the question, and the lender's pause from its answer, so the pause covers it.
+bool Sibling::borrow_share(Time now) {
+  const bgp::Channel* channel = session_.established();
+  if (now >= share_asked_at_ + kLoanTime / 2 && channel != nullptr && channel->tcp().unacknowledged() == 0) {
+    share_asked_at_ = now;
+    send(now, Notice::share_wanted, {}, true);
+  }
+  return now < share_ours_until_;
 }
 
 bool Sibling::is_settled(Time now) const {

@@ -11,6 +11,8 @@
 //
 // Each also names the other sites' borders whose routes it has first-hand, so that neither takes a
 // reflector's copy of those.
+//
+// And one may lend the other its share of the recovery's budget, for a second at a time.
 
 #include <map>
 #include <set>
@@ -26,6 +28,8 @@ namespace perch::border {
 class Sibling {
  public:
   using Peers = std::set<Ipv4Address>;
+
+  static constexpr Duration kLoanTime = 1s;
 
   explicit Sibling(uint64_t seed) : random_{seed} {}
 
@@ -56,13 +60,18 @@ class Sibling {
   [[nodiscard]] const std::optional<Peers>& joined() const { return its_joined_; }
   bool take_joined_change() { return std::exchange(has_joined_changed_, false); }
 
+  // Asks for more time when that is due. Returns whether we have its share now.
+  bool borrow_share(Time now);
+  bool take_wish_for_share() { return std::exchange(wants_share_, false); }
+  void lend_share(Time now) { send(now, bgp::Notice::share_lent, {}, true); }
+
   // It has been up for so long that every peer which reaches both borders has had time to connect.
   [[nodiscard]] bool is_settled(Time now) const;
 
   template <class Archive>
   void fields(Archive& archive) {
     archive(session_, lost_, covered_, questions_, random_);
-    archive.advisory(own_joined_, its_joined_, named_joined_);
+    archive.advisory(own_joined_, its_joined_, named_joined_, share_asked_at_, share_ours_until_);
   }
 
  private:
@@ -79,11 +88,14 @@ class Sibling {
   Peers own_joined_;
   std::optional<Peers> its_joined_;
   Peers named_joined_;  // of a list that has yet to end
+  Time share_asked_at_{};
+  Time share_ours_until_{};
 
   // These are empty between inputs.
   Peers asked_clients_;
   std::map<Ipv4Address, bool> covered_clients_;
   bool has_joined_changed_ = false;
+  bool wants_share_ = false;
 };
 
 }  // namespace perch::border

@@ -73,5 +73,52 @@ TEST_F(Pacing, WhatIsLeftAfter80SecondsGoesAtFullSpeed) {
   EXPECT_EQ(at_reflector(), kRoutes + kTable);
 }
 
+class PacingOfBoth : public Pacing {
+ protected:
+  void SetUp() override {
+    Pacing::SetUp();
+    edit_west_borders([](config::Site& site) {
+      site.borders->peers[1].role = config::PeerRole::reflector;
+      site.borders->peers[1].vpns = config::Vpns::all;
+    });
+    set_routes(west, kLargeTable);
+    run_for(15s);
+  }
+
+  // Returns when B's reflector has had its table twice. No second may exceed the budget.
+  Duration replace_b_and_then_a(Duration a_after) {
+    const Time began = now;
+    const uint64_t resets = seen_outside(1)["resets"];
+    const auto replace = [&](Router* border) {
+      border->crash();
+      replace_border(border, 0s);
+    };
+    replace(borders[1]);
+    std::array<uint64_t, 2> stale{};
+    while (now < began + 60s && (seen_outside(1)["resets"] < resets + 2 || stale[1] != 0)) {
+      if (now >= began + a_after) {
+        replace(borders[0]);
+        a_after = 1h;
+      }
+      run_for(1s);
+      uint64_t sent = 0;
+      for (const uint32_t border : {0, 1}) {
+        const uint64_t before = std::exchange(stale[border], seen_outside(border)["stale"]);
+        sent += before - std::min(before, stale[border]);
+      }
+      EXPECT_LE(sent, 2500);
+    }
+    return now - began;
+  }
+
+  static constexpr uint32_t kLargeTable = 9700;  // with the others, 10 s of one share
+};
+
+TEST_F(PacingOfBoth, BRenewsItsOfferWithTheShareThatADoesNotNeed) {
+  EXPECT_LE(replace_b_and_then_a(0s), 18s);
+}
+
+TEST_F(PacingOfBoth, AndWithOnlyItsOwnWhileARestarts) { EXPECT_GE(replace_b_and_then_a(9s), 19s); }
+
 }  // namespace
 }  // namespace perch::test
