@@ -698,6 +698,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PF6 | [With both hosts lost, any change to an import policy ends its neighbours' last routes](bug-harmless-change-ends-last-routes.md) | fixed |
 | PT1 | [A host that left a slow RPKI cache never reached the next, and `perch patch` stopped waiting for its data](bug-slow-cache-is-never-left.md) | fixed |
 | PX1 | [One gateway of two that answers ARP but forwards nothing, or no BGP, parts a VPN](bug-half-dead-gateway-parts-a-vpn.md) | fixed |
+| PX1b | [Flows stay on a core gateway that drops only MPLS in UDP](bug-gateway-that-drops-only-tunnels.md) | open |
 | PX2 | [A gateway with a smaller MTU stalls routes, and sessions to the borders reset every 9 s](bug-narrow-gateway-stalls-routes.md) | fixed |
 | PX3 | [An export policy undid graceful shutdown, and a floating route's low preference](bug-export-policy-undoes-graceful-shutdown.md) | fixed |
 | PX4 | [A working static route is withdrawn when its router's BFD changes its source address](bug-bfd-is-matched-by-source.md) | fixed |
