@@ -976,6 +976,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ZD5 | [An outage that ends while no controller leads is recorded as lasting until one does](bug-time-without-a-leader-counts-as-outage.md) | fixed |
 | ZD6 | [A billing counter falls unmarked when a stalled gate takes over from a successor that died with the owner](bug-counter-falls-with-no-mark.md) | fixed |
 | ZD7 | [An outage in which gate and owner both fell silent and both came back was recorded only as lost protection](bug-common-stall-leaves-no-incident.md) | fixed |
+| ZD7b | [If a gate is cut off while its owner stalls, and both come back, no outage is on record](bug-unheard-gate-leaves-no-outage.md) | open |
 | ZF4 | [A circuit that a file shuts down is shown with the reason of an earlier `perch disable` that was undone](bug-old-reason-of-a-circuit.md) | fixed |
 
 ### A drain or patch does not finish, or disturbs a customer

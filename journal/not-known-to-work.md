@@ -29,4 +29,4 @@ A dead router and a faulty switch give the same inputs. As a problem, that would
 
 ## Outages
 
-A gate now reports its own stalls. The leader still dates the outages of a gate that is gone, cut off or never back, as that gate says nothing. Those figures are upper bounds.
+A gate now reports its own stalls. The leader still dates the outages of a gate that is gone, cut off or never back, as that gate says nothing. Those figures are upper bounds. [A gate that runs without a lease](bug-unheard-gate-leaves-no-outage.md) does not measure that yet.

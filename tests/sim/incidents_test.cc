@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "operations_fixture.h"
 
 namespace perch::sim {
@@ -122,6 +123,20 @@ TEST_F(OnRecord, AStallOfGateAndOwnerIsAnOutageAsLongAsTheGateMeasuredIt) {
   const Json row = row_in(incidents().at(0));
   EXPECT_EQ(row["effect"], "was_down") << row;
   EXPECT_NEAR(row.value("outage_s", 0.0), 3, 0.1) << row;
+}
+
+TEST_F(OnRecord, AGateThatRunsUnheardWhileItsOwnerStallsIsAnOutage) {
+  const KnownBug bug("ZD7b", "no outage is on record");
+  const Json seats = get(customer);
+  const Ipv4Address gate = machine(seats["gate"]).address();
+  machine(seats["owner"]).pause();
+  for (const Machine* other : site.all()) underlay.cut(gate, other->address());
+  timeline.run_for(3s);
+  for (const Machine* other : site.all()) underlay.mend(gate, other->address());
+  machine(seats["owner"]).resume();
+  timeline.run_for(5s);
+  const Json row = row_in(incidents().at(0));
+  EXPECT_GT(row.value("outage_s", 0.0), 2) << "no outage is on record: " << row;
 }
 
 TEST_F(OnRecord, TheStallOfAGateThatWasReplacedIsNoOutageThoughTheLeaderSleptToo) {
