@@ -53,6 +53,16 @@ TEST_F(JoinedSite, NeedsNoWordForWhatACustomerHas) {
   EXPECT_EQ(call("POST", "/v1/tenants/bank/rename", {{"to", "group"}}).status, 200);
 }
 
+TEST_F(JoinedSite, NeedsAWordForAllThatItGaveOutWhileItWasAlone) {
+  const Json joined = get("/v1/site")["config"];
+  Json alone = joined;
+  alone["borders"].erase("peers");
+  ASSERT_EQ(call("POST", "/v1/apply", {{"site", alone}}).status, 200);
+  ASSERT_EQ(apply({online("bank", "198.51.100.0/24")}).status, 200);
+  EXPECT_EQ(code_of(call("POST", "/v1/apply", {{"site", joined}})), "uncompared");
+  EXPECT_EQ(call("POST", "/v1/apply?compared=true", {{"site", joined}}).status, 200);
+}
+
 TEST_F(JoinedSite, ChecksThePrefixesOfANewTenant) {
   claims.push_back({{"prefix", "203.0.113.0/24"},
                     {"next_hop", "192.0.2.1"},

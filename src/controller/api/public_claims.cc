@@ -15,16 +15,30 @@ using Wish = std::pair<Prefix, const config::Customer*>;
 
 using Wishes = std::map<Family, std::vector<Wish>>;
 
+// Any reflector may lead to another site.
+bool has_backbone(const config::Site* site) {
+  return site != nullptr && site->borders && std::ranges::any_of(site->borders->peers, [](const auto& peer) {
+           return peer.role != config::PeerRole::internet;
+         });
+}
+
+// None of a lone site's has been compared, so all are new when it gets a backbone.
 Wishes new_prefixes(const config::Document& document, Cell& cell) {
+  const bool joins = document.site && has_backbone(&*document.site) && !has_backbone(cell.site.get());
   Wishes wishes;
-  for (const config::Customer& customer : document.customers) {
+  const auto add = [&](const config::Customer& customer, const Customer* stored) {
+    const bool is_same = stored != nullptr && stored->config().tenant_or_name() == customer.tenant_or_name();
     for (const Prefix& prefix : customer.public_prefixes) {
-      const Customer* stored = cell.find(customer.name);
-      if (stored == nullptr || stored->config().tenant_or_name() != customer.tenant_or_name() ||
-          !config::is_public(stored->config(), prefix))
+      if (joins || !is_same || !config::is_public(stored->config(), prefix))
         wishes[prefix.family()].emplace_back(prefix.network(), &customer);
     }
+  };
+  auto others = joins ? cell.ids : decltype(cell.ids)();
+  for (const config::Customer& customer : document.customers) {
+    add(customer, cell.find(customer.name));
+    others.erase(customer.name);
   }
+  for (const auto& [name, id] : others) add(cell.customers.at(id).config(), nullptr);
   return wishes;
 }
 
@@ -36,14 +50,8 @@ Prefix space_of(const std::vector<Wish>& wishes) {
   return space.network();
 }
 
-// Any reflector may lead to another site.
 std::optional<Response> ask_for_comparison(const config::Site* site, const Wishes& wishes) {
-  const auto leads_out = [](const config::BorderPeer& peer) {
-    return peer.role != config::PeerRole::internet;
-  };
-  if (wishes.empty() || site == nullptr || !site->borders ||
-      std::ranges::none_of(site->borders->peers, leads_out))
-    return std::nullopt;
+  if (wishes.empty() || !has_backbone(site)) return std::nullopt;
   Json details{{"customers", Json::array()}, {"joined_borders", Json::array()}};
   for (const auto& [family, of_family] : wishes) {
     for (const auto& [prefix, customer] : of_family) {
