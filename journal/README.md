@@ -1205,5 +1205,6 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | KN113 | [The lab excused any loss while a reflector was cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
 | LD9 | [The lab called a paused gate's one allowed batch a second owner](bug-lab-convicts-the-allowed-late-batch.md) | fixed |
+| LX1b | [The lab called a right packet from the backbone misdelivered](bug-lab-convicts-a-packet-from-the-backbone.md) | fixed |
 | R24 | [The audit took the routes that must go, when every host is dead, for false withdrawals](bug-audit-convicts-the-peers-timers.md) | fixed |
 | R30 | [The audit convicts the withdrawal of a router's routes, though the router stays away](bug-audit-convicts-an-absent-routers-withdrawal.md) | fixed |

@@ -207,7 +207,8 @@ bool Traffic::changes_lead_to(const SentPacket& packet, Exit taken) const {
     const bool is_in_doubt = routes.is_in_doubt_since(route, packet.at);
     if (!is_in_doubt && routes.state_of(route).withdrawn) return false;
     leads_there |= exit_of(customer.plan(), set.origin) == taken;
-    return !is_in_doubt;
+    // One from the backbone may take the longest match among the customer's own routes instead.
+    return !is_in_doubt && !(packet.direction() == Direction::down && set.origin.is_backbone());
   });
   return leads_there;
 }

@@ -478,6 +478,22 @@ TEST_F(UnheardChanges, ExcuseNoSandboxThatHasStoppedReading) {
   EXPECT_GT(total.packets_misdelivered + total.packets_lost, 0);
 }
 
+// It is not sent on to another PE if it comes from one whose routes have gone.
+TEST(UnreadChanges, LetAPacketFromTheBackbonePassOverTheBackbonesRoutes) {
+  Rig rig("[{group: a, count: 40, routes: 300, from_backbone: 0.5, sessions: 6}]",
+          "{pps: 50000, churn_per_s: 5000, customer_skew: 0, prefix_skew: 0}");
+  rig.begin();
+  rig.shard().set_running(rig.now(), {0, Role::reflector, 0}, Running::killed);
+  for (int round = 0; round < 8; ++round) {
+    rig.sandboxes_work = round % 2 == 0;
+    rig.run_for(700ms);
+  }
+  rig.sandboxes_work = true;
+  rig.run_for(3s);
+  const Record record = rig.finish();
+  EXPECT_EQ(record.total().packets_misdelivered, 0) << evidence_in(record);
+}
+
 TEST(UnreadChanges, OfOneLostReflectorLeaveItsRoutesInUse) {
   Rig rig("[{group: a, count: 1, routes: 200, from_backbone: 0.5, full_feeds: 0}]",
           "{pps: 4000, churn_per_s: 400, prefix_skew: 0}");
