@@ -41,8 +41,8 @@ without end.
 references and decides nothing, so a copy with a cold one behaves the same.
 
 **Sweeps stack.** If the policy changes again in mid-sweep, finishing the old sweep first would go on sending routes
-that the operator has just forbidden. So the peer's prefixes are cut into stretches, each with its own view. At eight,
-the next sweep does wait.
+that the operator has just forbidden. So the peer's prefixes are cut into stretches, each with its own view. At first
+a ninth sweep waited, [which was unsafe](take-away-first.md).
 
 **Each policy knows the longest prefix that it can accept.** A peer that gets only a default route is stepped past other
 changes as they are logged, and never wakes.

@@ -27,23 +27,21 @@ constexpr size_t kLead = 6;  // prefixes between the steps of prefetching
 // the present offer, and the latest view would send just the same. The withdrawal of a prefix never waits.
 bool Exporter::awaits_sweep(const Prefix& prefix, PathId path) {
   const Stretch& held = stretch_of(prefix);
-  if (&held == &latest() || !held.view->families[prefix.family()] || seen_by(table_, id_, path) == kNoPath)
+  const Stretch& due = out_.stretches.front();
+  if (&held == &due || !held.view->families[prefix.family()] || seen_by(table_, id_, path) == kNoPath)
     return false;
   const Entry entry(table_.entries.get(prefix));
-  return !table_.paths.same_offer(path, table_.paths.offer_of(entry)) || awaits_import(prefix, entry) ||
-         is_outdated({held, path}, prefix);
+  if (!table_.paths.same_offer(path, table_.paths.offer_of(entry)) || awaits_import(prefix, entry))
+    return true;
+  if (held.view == due.view) return false;
+  const Bytes earlier = attributes({held, path}, prefix);
+  held_.assign(earlier.begin(), earlier.end());
+  return text_of(held_) != text_of(attributes({due, path}, prefix));
 }
 
 // Nor may any view judge a path that a config has taken away, or tags otherwise.
 bool Exporter::awaits_import(const Prefix& prefix, Entry entry) {
   return is_taking_away(table_) && (!table_.unwritten_routes.empty() || awaits_walk(table_, prefix, entry));
-}
-
-bool Exporter::is_outdated(Sight sight, const Prefix& prefix) {
-  if (sight.stretch.view == latest().view) return false;
-  const Bytes earlier = attributes(sight, prefix);
-  held_.assign(earlier.begin(), earlier.end());
-  return text_of(held_) != text_of(attributes({latest(), sight.path}, prefix));
 }
 
 Exporter::Exporter(TableState& table, PeerId peer, Renderer render, BatchSink sink, PullLimit limit)
@@ -258,13 +256,7 @@ void Exporter::sweep_prefix(const Prefix& prefix, Entry entry) {
   const auto seen = backlog_.empty() ? std::nullopt : take_from_backlog(table_, id_, prefix);
   if (seen) overtake_feed(table_, id_, prefix, kNoPath, offer);
   if (feed_ != nullptr && !has_fed(table_, *feed_, prefix, offer)) return;
-  const Sight had{held, seen ? **seen : offer};
-  const Sight due{out_.stretches[0], offer};
-  // With too many sweeps to start another, even this one's view is an earlier config's.
-  if (!out_.waiting || !is_outdated(due, prefix))
-    return reconcile(prefix, had, due, held.resend[prefix.family()]);
-  reconcile(prefix, had, {due.stretch, kNoPath}, false);
-  defer(table_, id_, prefix, {.after = offer, .family = prefix.family()});
+  reconcile(prefix, {held, seen ? **seen : offer}, {out_.stretches[0], offer}, held.resend[prefix.family()]);
 }
 
 void Exporter::reconcile(const Prefix& prefix, Sight held, Sight due, bool resend) {

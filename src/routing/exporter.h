@@ -50,7 +50,6 @@ class Exporter {
   void prefetch(const PrefixMap::Slice& slice, size_t index) const;
   bool awaits_sweep(const Prefix& prefix, PathId path);
   bool awaits_import(const Prefix& prefix, Entry entry);
-  bool is_outdated(Sight sight, const Prefix& prefix);  // the latest view would send something else
   void sweep_prefix(const Prefix& prefix, Entry entry);
 
   // exporter_feed.cc
@@ -66,9 +65,6 @@ class Exporter {
   std::optional<Bytes> attributes_of_all(PathId path, const Change& change);
   Bytes attributes(Sight sight, const Prefix& prefix);
   [[nodiscard]] const Stretch& stretch_of(const Prefix& prefix) const;
-  [[nodiscard]] const Stretch& latest() const {
-    return out_.waiting ? *out_.waiting : out_.stretches.front();
-  }
 
   TableState& table_;
   PeerId id_;

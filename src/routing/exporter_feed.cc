@@ -53,7 +53,7 @@ class Exporter::Announcements {
 // The peer holds nothing, and is owed more than default routes.
 bool Exporter::is_due_a_feed() const {
   const auto& stretches = out_.stretches;
-  return table_.feeds_by_attributes && stretches.size() == 2 && !out_.has_begun() && !out_.waiting &&
+  return table_.feeds_by_attributes && stretches.size() == 2 && !out_.has_begun() &&
          table_.entries.size() > kFeedFrom && std::max(out_.length_limit.ipv4, out_.length_limit.ipv6) > 1 &&
          backlog_.empty() && !table_.feeds.of.contains(id_);
 }

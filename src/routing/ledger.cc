@@ -112,7 +112,7 @@ void Ledger::load(TaggedLoader& in, const Policies& known) {
     in.require(next < settings.places.size() && settings.places[next] < list.size());
     if (in.ok()) user = list[settings.places[next++]];
   });
-  for (Peer& peer : peers) renew_digests(peer.out);
+  for (Peer& peer : peers) finish_loading(peer.out);
 }
 
 }  // namespace perch::routing

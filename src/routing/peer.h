@@ -56,12 +56,10 @@ struct Stretch {
 // one before the first change that it has not read; failing that, the table's offer. During a feed it
 // holds nothing for prefixes that it has not been fed.
 struct Outbound {
-  static constexpr size_t kMostStretches = 8;
-
   // None while the session is down, and one when it is in step. A sweep grows the first at the others'
   // expense.
   absl::InlinedVector<Stretch, 1> stretches;
-  std::unique_ptr<Stretch> waiting;  // the next sweep, while there are too many stretches to start it
+  std::unique_ptr<Stretch> waiting;  // only as loaded from release 0.2.1, which put off a ninth sweep
   uint64_t cursor = 0;               // in the change log
   uint64_t overtaken_by = 0;         // the logged prefixes that have gone before the present sweep or feed
   Prefix backlog_from;               // the backlog is served round and round, so that no prefix starves

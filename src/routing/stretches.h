@@ -22,7 +22,7 @@ void advance_sweep(Outbound& out, const std::optional<Prefix>& end);
 // Whether loaded state is such as the functions above could have made.
 bool is_well_formed(const Outbound& out);
 
-// For one that was loaded. They are not saved, as another build may compute them otherwise.
-void renew_digests(Outbound& out);
+// The digests are not saved, as another build may compute them otherwise.
+void finish_loading(Outbound& out);
 
 }  // namespace perch::routing

@@ -173,7 +173,7 @@ TEST_F(RenumberedOffice, SendsNoRouteBackInARefresh) {
 }
 
 // Each sweep gets a little less far than the one before, so they pile up.
-TEST_F(RenumberedOffice, SendsNoRouteBackThroughMoreRevisionsThanThereMayBeSweeps) {
+TEST_F(RenumberedOffice, SendsNoRouteBackThroughManyRevisions) {
   start_with_routes();
   for (int number = 8; number < 24; ++number) {
     set_site_of_origin(number);

@@ -82,6 +82,25 @@ TEST_F(TableTest, SendsNoRouteBackToItsSiteThroughTwoRevisions) {
   }
 }
 
+// Each sweep gets less far than the one before, so they pile up.
+TEST_F(TableTest, WithdrawsNothingFromAPeerThatIsManyRevisionsBehind) {
+  table.set_feeds_by_attributes(false);
+  const PeerId sender = add_peer();
+  const PeerId reader = add_peer();
+  AdjRibOut sent;
+  feed(sender, 5000);
+  for (uint32_t revision = 0; revision < 20; ++revision) {
+    table.set_export_view(reader, view_of(Policy({.terms = {{.set = {.med = revision}}}})));
+    revision == 0 ? sent.catch_up(table, reader) : sent.pull(table, reader, 400 - 10 * revision);
+  }
+  table = copy_at_once(table).value();
+  const size_t before = sent.announced;
+  sent.catch_up(table, reader);
+  EXPECT_EQ(sent.withdrawn, 0);
+  EXPECT_LT(sent.announced - before, 5000) << "no route is sent under an earlier view first";
+  EXPECT_EQ(sent.routes.size(), 5000);
+}
+
 // Default routes: a floating one, another PE's of the same distance, and the Internet's.
 class FloatingDefault : public TableTest {
  protected:
