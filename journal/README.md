@@ -286,6 +286,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | SX2, SX11 | [The API gave two tenants one public prefix, during a fault or a trial](bug-public-prefix-check-fails-open.md) | fixed |
 | SX3 | [A partner that was no longer imported could send for 120 s](bug-removed-partner-still-sends.md) | fixed |
 | SX9 | [A service's sandbox answered a one-way partner's packets to a stranger](bug-one-way-partner-reaches-a-stranger.md) | fixed |
+| SX9b | [Within one tenant, a one-way PE can have a sandbox answer to another PE](bug-service-that-looks-like-a-spoke.md) | open |
 | SX10 | [Undoing a sale sent the seller's router the buyer's routes](bug-undone-sale-leaks.md) | fixed |
 | U1 | [A restore forgot the labels and route targets that were held for deleted customers](bug-restore-forgets-holds.md) | fixed |
 | V21 | [BMP showed routes of another VPN under a customer's name](bug-bmp-shows-foreign-routes.md) | fixed |
@@ -477,6 +478,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RC12 | [With gate and owner silent a customer has no owner, and with no host nobody withdraws its routes](bug-no-owner-and-no-withdrawal.md) | open |
 | RV6 | [A drain during a recovery leaves a standby without the last routes, and the customer is still called `protected`](bug-new-standby-lacks-last-routes.md) | fixed |
 | S5 | [A leader that reaches no node leads for ever](bug-deaf-leader.md) | fixed |
+| SX3b | [A new `vpn.import_policy` cuts off a PE that has no route at that moment](bug-new-policy-ends-a-pes-grace.md) | open |
 | SX8 | [A partner with many routes lost them all for another's smaller leak](bug-partner-pays-for-a-leak.md) | fixed |
 | SX8b | [A partner loses its routes if another has all but filled a shared service's memory](bug-partner-pays-for-memory.md) | open |
 | TL8 | [A replaced machine that booted again took its name back at an election](bug-replaced-machine-takes-its-name-back.md) | fixed |

@@ -12,10 +12,10 @@ The exporter had three tests of its own for whether a sweep was a revision's, an
 
 A circuit is the unit of a party. Every packet goes between two ends, circuits or PEs, that one and the same revision has. Every announcement is of a path, and by a view, that one and the same revision allows.
 
-| part | how | without it, in `tests/bgp/take_away_first_test.cc` and its kin |
+| part | how | without it; the figures are from `tests/bgp/take_away_first_test.cc`, with that part alone taken out |
 | --- | --- | --- |
-| a first table | does not move during the walk | the buyer's router is sent the seller's routes |
-| a sweep | stays behind the walk, for flushed and discarded paths too | the seller's routes go out under the buyer's target |
+| a first table | does not move during the walk | the buyer's router is sent 29,227 of the seller's 40,000 routes |
+| a sweep | stays behind the walk, for flushed and discarded paths too | the seller's routes go out under the buyer's target, and a refresh sends 5,130 of 20,000 back to their site |
 | a change ahead of a sweep | waits unless it is the present offer, and both views render it alike | the buyer's routes go out under the seller's target |
 | a new circuit, in the sandbox | `Ledger::dark_circuits`, until the walk ends | packets both ways |
 | a new circuit, at the gate | is punted until the table has been through the last config that removed something | the gate has a config before its owner, and forwards by the old routes |
@@ -41,5 +41,5 @@ The walk is counted apart from other revisits (`revision_laps`), or a next hop t
 - Ahead of a sweep, a route whose attributes the revision changes is announced when the sweep comes, and not at once.
 - A ninth unfinished sweep used to wait, while the eighth went on by an earlier config's view. Our first answer withdrew what that view would send otherwise than the latest, which interrupted wanted routes.
   Now sweeps stack without a bound. Each that stays has moved, and less far than the one before, and its policy counts toward the customer's memory. Release 0.2.1 takes no customer over while a peer has more than eight.
-- The last route of a PE is not kept, so a new `vpn.import_policy` revokes every PE that has none.
+- The last route of a PE is not kept, so a new `vpn.import_policy` [revokes every PE that has none](bug-new-policy-ends-a-pes-grace.md).
 - A handover to or from 0.2.1 in the middle of a walk forgets what was dark.

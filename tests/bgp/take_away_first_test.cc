@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "../known_bug.h"
 #include "bgp/message.h"
 #include "sim.h"
 
@@ -157,7 +158,10 @@ TEST_F(RenumberedOffice, SendsNoRouteBackInAFirstTable) {
   neighbour(1).shutdown = true;
   start_with_routes();
   neighbour(1).shutdown = false;
-  renumber(8, 0s);
+  renumber(8, 1ms);
+  ce(1).connect();
+  run_for(20ms);
+  ASSERT_TRUE(ce(1).established && table().is_revising());
   expect_each_office_to_have_its_routes();
 }
 
@@ -247,6 +251,15 @@ TEST_F(FormerPartner, IsRevokedThoughItHadWithdrawnItsRoutesAndAnotherKeepsItsGr
   EXPECT_FALSE(is_known(kFlorist));
   EXPECT_TRUE(is_known(kBank, 119s));
   EXPECT_FALSE(is_known(kBank, 120s));
+}
+
+TEST_F(FormerPartner, KeepsItsGraceThroughAPolicyThatWouldAcceptItsRoutes) {
+  const KnownBug bug("SX3b", "the bank is cut off");
+  withdraw_all();
+  config.customer.policies.push_back({"preference", {{.set = {.local_pref = 50}}}});
+  config.customer.vpn.import_policy = "preference";
+  reconfigure();
+  EXPECT_TRUE(is_known(kBank)) << "the bank is cut off";
 }
 
 TEST_F(FormerPartner, IsRevokedThoughItsWithdrawalOvertakesTheWalk) {
