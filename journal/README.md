@@ -642,6 +642,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | K11 | [A dead core gateway blackholed its flows for 12 s beside a live one](bug-dead-core-gateway.md) | fixed |
 | K15, M10 | [Routes stayed stale for over 120 s after a restore and a loss of power, or after a clock stood still](bug-outage-dated-too-late.md) | fixed |
 | KN13 | [Routes that only one border had go at once when it restarts](bug-lost-borders-own-routes-go-at-once.md) | fixed |
+| KN13b | [A lost border's routes went at once, if the other had lost their peer shortly before](bug-second-lost-border-drops-live-routes.md) | fixed |
 | KN20 | [While a customer has no host, packets over a circuit's MTU are lost](bug-large-packets-need-a-host.md) | fixed |
 | KN21 | [Behind a border that is a quarter full, a new customer lacks its VPN's routes for up to a minute](bug-new-customer-waits-for-a-refresh.md) | open |
 | KN22 | [A stranger at another vendor's PE hides a customer's routes, if it has the same RD](bug-other-pe-with-the-same-rd.md) | open |

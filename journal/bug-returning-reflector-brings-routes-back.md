@@ -7,6 +7,7 @@ Bug LX1. Fixed. Effect: routing.
 **How it showed.** 10 to 61 packets followed a route whose withdrawal the customer's routers had already heard, while one border took its reflector's table in again.
 
 **Cause.** The border that lost the reflector withdrew every route, which the sandbox counted as withdrawals that the other border owed. So a true withdrawal by the other looked late, and not early.
+Or the other's came first, and the lost border's looked like its echo.
 The returning reflector's table, seconds old by then, brought that route back.
 
 **Fix.** Rules 7 and 10 of [the pair](../src/border/rules.md): such a route waits for the other border's copy, and the withdrawal catches up with it.

@@ -47,11 +47,13 @@ Each is a weakening in the model, which fails without it.
 - **"To be older, a copy would have had to miss a state."** Borders do skip states, as their table is their queue. The model's third counterexample was that; the random test had never skipped one.
 - **A count of owed withdrawals is enough.** Three patches to the count each failed in the model, before the mark replaced them.
 - **The lagging border loses a tie,** and then **the latest evidence wins.** Both passed the model with four changes, and failed the random test with twenty.
+- **A returning table is taken after the sandbox has read the withdrawals.** The model assumed so and held, and the lab still misdelivered. The border is seconds behind, so its withdrawal can be the second.
 - **Evidence from held copies can go.** It is not needed for safety, but without it the slower border was taken for the faster.
 
 ## Cost
 
-`routing/border_pair` grew by about a quarter, and nothing was deleted. A change for the worse now takes as long as the slower border, as a withdrawal always did. The first of two withdrawals writes the route twice.
+`routing/border_pair` grew from 503 lines to 676, and nothing was deleted. A change for the worse now takes as long as the slower border, as a withdrawal always did. The first of two withdrawals writes the route twice.
+In a table of 300,000 routes on a busy machine, both borders' withdrawals of a route took 1.5 to 1.6 µs against 0.4 to 0.8, their changes 2.6 to 2.7 against 1.5 to 2.5, and a new route 1.1 against 0.9 to 1.1 (three runs each).
 If only one reflector changes a route's PE and then loses the route, while its border keeps the session, the withdrawn copy is used for up to 110 s where it was 10.
 
 ## What no design can do

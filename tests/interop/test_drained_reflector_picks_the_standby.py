@@ -1,4 +1,4 @@
-"""One border's reflector is drained by a low LOCAL_PREF. The other's still prefers the main site, so packets must too."""
+"""One border's reflector is drained by a low LOCAL_PREF. The other's still prefers the main site, as packets must."""
 
 import re
 import time

@@ -455,9 +455,10 @@ TEST_P(EitherLeads, ALostBordersRoutesStayIfTheOtherHadOnlyLostTheirPeer) {
   send(fast, {kNone});
   wait(45s);
   table.mark_stale(borders[slow], Family::ipv4);
-  wait(0s);
-  EXPECT_FALSE(table.outvote_stale(borders[slow]));
-  wait(1s);
+  for (const Duration pause : {0s, 1s}) {  // the second answer follows the walks
+    wait(pause);
+    EXPECT_FALSE(table.outvote_stale(borders[slow]));
+  }
   EXPECT_THAT(seen[0], ElementsAre(1));
 }
 
