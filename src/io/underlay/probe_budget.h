@@ -17,6 +17,8 @@ inline constexpr int kFromOthers = 5;
 inline constexpr int kExtraProbes =
     7;  // for each of three: the gates, the others, and standbys that are asked
 inline constexpr Duration kPaddedProbeGap = 2s;  // 36 kbit/s of jumbo frames
+// A probe that is too long for its path never reaches the router, so it takes nothing from this budget.
+inline constexpr Duration kTooLongProbeGap = kPaddedProbeGap / 2;
 
 // ---- For one node. Only what BFD needs comes on top, which is at most twice what BFD itself sends.
 

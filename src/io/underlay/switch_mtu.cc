@@ -13,7 +13,7 @@ constexpr int kMostSearches = 3;  // until the path counts as measured, since a 
 void SwitchMtu::recheck(bool is_in_doubt) {
   if (is_in_doubt) is_measured_ = false;
   is_routine_ = false;
-  due_at_ = {};
+  due_at_ = pair_due_at_ = {};
 }
 
 ProbedRouter* SwitchMtu::send(Time now, std::span<ProbedRouter> routers, SendPadded send_padded) {
@@ -27,8 +27,8 @@ ProbedRouter* SwitchMtu::send(Time now, std::span<ProbedRouter> routers, SendPad
   ProbedRouter* router = choose_router(routers, phase_ == Phase::confirm ? fails_ : size);
   if (router == nullptr) return nullptr;
   if (phase_ == Phase::confirm) send_padded(*router, kLongerProbeAddress, fails_);
-  send_padded(*router, kPaddedProbeAddress, size);
-  sent_ = Sent{router->target, now, size};
+  sent_ = Sent{router->target, now, size, false, false, phase_ == Phase::confirm && now < pair_due_at_};
+  if (!sent_->is_only_longer) send_padded(*router, kPaddedProbeAddress, size);
   return router;
 }
 
@@ -56,6 +56,12 @@ void SwitchMtu::on_padded_reply(const ProbedRouter& router, uint8_t address) {
 void SwitchMtu::on_answer(Time now, const ProbedRouter& router, std::span<const ProbedRouter> routers,
                           const Conditions& conditions) {
   if (!sent_ || sent_->to != router.target || router.proven_at() < sent_->at) return;
+  if (sent_->is_only_longer) {
+    is_routine_ = !sent_->has_longer_passed;
+    if (!is_routine_) enter(Phase::verify);
+    due_at_ = is_routine_ ? std::min(pair_due_at_, now + kTooLongProbeGap) : now + conditions.step_gap;
+    return sent_.reset();
+  }
   changes_router_ = !sent_->has_passed || phase_ == Phase::confirm;
   if (sent_->has_passed && limit_) limit_ = std::max(*limit_, sent_->size);
   Next next = phase_ == Phase::verify ? Next::retry : Next::step;
@@ -72,6 +78,8 @@ void SwitchMtu::on_answer(Time now, const ProbedRouter& router, std::span<const 
   if (is_routine_) searches_ = 0;
   if (is_routine_ && phase_ == Phase::verify && !limit_) port_ = port_after(port_);
   due_at_ = now + std::array{conditions.step_gap, conditions.retry_gap, conditions.recheck_gap}.at(raw(next));
+  pair_due_at_ = due_at_;
+  if (phase_ == Phase::confirm && limit_ == passes_) due_at_ = std::min(due_at_, now + kTooLongProbeGap);
 }
 
 SwitchMtu::Next SwitchMtu::verify(bool is_lossy) {

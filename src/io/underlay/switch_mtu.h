@@ -59,6 +59,7 @@ class SwitchMtu {
     size_t size = 0;
     bool has_passed = false;
     bool has_longer_passed = false;
+    bool is_only_longer = false;
   };
 
   ProbedRouter* choose_router(std::span<ProbedRouter> routers, size_t size);
@@ -84,6 +85,7 @@ class SwitchMtu {
   bool is_measured_ = false;
   bool is_routine_ = false;
   Time due_at_{};
+  Time pair_due_at_{};  // until then a known limit is tried only with the probe that is too long
 };
 
 }  // namespace perch::io
