@@ -85,9 +85,7 @@ def learned_gates(host):
     return [entry[2] for entry in entries if not entry[0].startswith(("00:00:00:00:00:00", "0e:50"))]  # flooding, and probes
 
 
-@pytest.mark.parametrize("learning", [
-    pytest.param(True, id="learns"),
-    pytest.param(False, id="always_floods", marks=pytest.mark.known_bug("G622", r"\b0 lost and [12] repeated"))])
+@pytest.mark.parametrize("learning", [True, False], ids=["learns", "always_floods"])
 def test_a_switch_follows_the_gate_without_loss_or_duplicates(world, learning):
     with closing(Backbone(world, Bird)) as backbone:
         site, acme = backbone.site, backbone.add_customer("acme")

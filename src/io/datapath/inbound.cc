@@ -270,7 +270,9 @@ void Inbound::admit(Time now, Customer& customer, const Circuit& circuit, const 
                                                  Plane plane, const wire::Frame& frame) {
   if (!customer.straggling.empty() && !is_multicast(frame)) note_direct(customer, frame);
   if (is_duplicate(now, customer, frame, DuplicateFilter::kDirect)) return drop(Drop::not_our_customer);
-  const bool may_overtake = customer.merge && plane == Plane::data && customer.steering != Kind::closed;
+  // A node that has yet to stop relaying from its last turn must not keep a frame which the other gate has
+  // too.
+  const bool may_overtake = customer.merge && plane == Plane::data && customer.is_gate();
   if (!may_overtake) return dispatcher_.steer(now, customer, circuit, plane, frame);
   customer.merge->hold(now, frame);
   dispatcher_.note_withheld(customer);
