@@ -166,6 +166,17 @@ PERCH_FIB_INLINE bool may_forward(const Memory& memory, const VrfRecord& vrf, St
 }
 
 template <class Memory>
+PERCH_FIB_INLINE bool would_overtake(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
+  if (p.stage != Stage::kernel || (once(vrf.stages) & Takeover::kInStages) == 0) return false;
+  const Ref takeover = p.vrf + __builtin_offsetof(VrfBlock, takeover);
+  Nanos& passed_at = memory.template at<Nanos>(takeover + __builtin_offsetof(Takeover, passed_at) +
+                                               p.hash % Takeover::kFlows * sizeof(Nanos));
+  if (once(passed_at) <= once(memory.template at<Nanos>(takeover))) return false;
+  __sync_lock_test_and_set(&passed_at, p.now);
+  return true;
+}
+
+template <class Memory>
 PERCH_FIB_INLINE bool is_for_sandbox(const Memory& memory, const VrfRecord& vrf, const Packet& p) {
   const u32 bit = local_filter_bit(p.destination);
   const Ref word = p.vrf + __builtin_offsetof(VrfRecord, local_filter) + bit / 64 * sizeof(u64);
@@ -239,7 +250,7 @@ PERCH_FIB_INLINE Verdict admit(const Memory& memory, const Frame& frame, Packet&
       is_for_sandbox(memory, vrf, p))
     return Verdict::punt;
   if (p.is_unusual == 0) p.is_unusual = !read_flow(frame, p.core_address, p);
-  return Verdict::undecided;
+  return would_overtake(memory, vrf, p) ? Verdict::punt : Verdict::undecided;
 }
 
 // --- Step 3: the longest match of the destination in this trie, which is `route`.

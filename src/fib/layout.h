@@ -333,10 +333,21 @@ struct alignas(64) VrfRecord {
   PuntBucket resolutions[kResolutionBuckets];  // by destination, so that one dead host starves few others
 };
 
+// The kernel takes a customer over from user space flow by flow, so that it overtakes no packet: it goes on
+// passing a flow's packets up until the last that it has passed has been sent.
+struct Takeover {
+  static constexpr u32 kInStages = 1 << 2;  // the bit that says that one is under way
+  static constexpr u32 kFlows = 32;
+
+  Nanos sent_until;         // user space has sent all that was passed up to then
+  Nanos passed_at[kFlows];  // by a flow's hash
+};
+
 // What is allocated for a VrfRecord. It is too long for the kernel to take as one record.
 struct VrfBlock {
   VrfRecord vrf;
   PuntBucket by_source[kSourceBuckets];  // of packets from the backbone
+  Takeover takeover;
 };
 
 }  // namespace perch::fib

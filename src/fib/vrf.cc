@@ -131,13 +131,39 @@ void Vrf::set_usable(bool is_usable) {
 
 void Vrf::allow_kernel(bool is_allowed) {
   allows_kernel_ = is_allowed;
+  takeover_began_at_.reset();
   publish_stages();
+}
+
+Takeover& Vrf::takeover() { return fib_.arena_.at<VrfBlock>(circuits_.vrf()).takeover; }
+
+// What was passed up before has no date, so every flow waits until this moment is covered.
+void Vrf::begin_takeover(absl::FunctionRef<Time()> now) {
+  publish(takeover().sent_until, 0);
+  for (Nanos& passed_at : takeover().passed_at) publish(passed_at, 1);
+  allows_kernel_ = true;
+  takeover_began_at_ = kNever;
+  publish_stages();
+  takeover_began_at_ = now();
+}
+
+void Vrf::note_sent(Time passed_until) {
+  if (!takeover_began_at_ || passed_until < *takeover_began_at_) return;
+  const Nanos until = passed_until.time_since_epoch().count();
+  publish(takeover().sent_until, until);
+  const auto is_over = [&] {
+    return std::ranges::all_of(takeover().passed_at, [&](const Nanos& at) { return once(at) <= until; });
+  };
+  if (!is_over()) return;
+  fib_.arena_.wait_for_lanes();  // which may be passing a packet up by the time before
+  if (is_over()) allow_kernel(true);
 }
 
 void Vrf::publish_stages() {
   const uint32_t before = record_.stages;
-  const uint32_t allowed = 1U << raw(Stage::user_space) | uint32_t{allows_kernel_ && !has_overflowed_}
-                                                              << raw(Stage::kernel);
+  const uint32_t allowed = 1U << raw(Stage::user_space) |
+                           uint32_t{allows_kernel_ && !has_overflowed_} << raw(Stage::kernel) |
+                           (is_taking_over() ? Takeover::kInStages : 0);
   const uint32_t stages = is_usable_ && table_ ? allowed : 0;
   if (stages != before) publish(record_.stages, stages);
   if ((before & ~stages) != 0) fib_.arena_.wait_for_lanes();

@@ -61,6 +61,10 @@ class Vrf {
   void set_dark(std::vector<Vni> circuits) { circuits_.set_dark(std::move(circuits)); }
   // Whether kernel programs may forward too, or the I/O node must see every frame. False at first.
   void allow_kernel(bool is_allowed);
+  // Allows them, but each flow only once note_sent() covers all that they have passed up; see Takeover.
+  void begin_takeover(absl::FunctionRef<Time()> now);
+  void note_sent(Time passed_until);
+  [[nodiscard]] bool is_taking_over() const { return takeover_began_at_.has_value(); }
   void set_lease(const Lease& lease);
   void fence() { set_lease({}); }
 
@@ -101,6 +105,7 @@ class Vrf {
   [[nodiscard]] bool would_fit_block() const;
   void refresh();
   void publish_stages();
+  Takeover& takeover();
 
   Fib& fib_;
   Circuits circuits_;
@@ -111,6 +116,7 @@ class Vrf {
   bool is_usable_ = false;
   bool allows_kernel_ = false;
   bool has_overflowed_ = false;
+  std::optional<Time> takeover_began_at_;
 };
 
 }  // namespace perch::fib

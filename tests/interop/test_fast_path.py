@@ -4,7 +4,9 @@ import json
 import re
 import signal
 import socket
-from contextlib import closing
+import threading
+import time
+from contextlib import closing, suppress
 
 import pytest
 from backbone import Backbone
@@ -84,6 +86,36 @@ def test_both_families_stay_in_the_kernel_and_moves_lose_nothing(vpn):
     for ping, address in zip(pings, addresses):
         ping.stop()
         eventually(lambda: vpn.is_forwarded_in_kernel(address))
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("started_vpn", ["tc"], indirect=True)
+def test_the_kernel_takes_over_from_a_new_gates_thread_in_order(vpn):
+    """With XDP on these virtual links, about one packet in a thousand is out of order with no move."""
+    numbers, stop = [], threading.Event()
+    with vpn.east.udp("ipv4") as receiver, vpn.west.udp("ipv4") as out:
+        receiver.setblocking(False)
+
+        def stream():
+            sent = 0
+            while not stop.is_set():
+                for sent in range(sent + 1, sent + 65):
+                    out.sendto(sent.to_bytes(8, "big"), receiver.getsockname())
+                time.sleep(0.0005)
+                with suppress(BlockingIOError):
+                    while True:
+                        numbers.append(int.from_bytes(receiver.recv(8), "big"))
+
+        (thread := threading.Thread(target=stream)).start()
+        try:
+            for _ in range(60):
+                vpn.site.move("acme", "gate")
+                eventually(lambda: vpn.is_forwarded_in_kernel(vpn.east.address["ipv4"]))
+        finally:
+            stop.set()
+            thread.join()
+    assert len(numbers) > 10_000
+    assert [(one, other) for one, other in zip(numbers, numbers[1:]) if one >= other] == []
 
 
 @pytest.mark.parametrize("started_vpn", ["tc"], indirect=True)

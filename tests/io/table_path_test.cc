@@ -132,6 +132,32 @@ TEST_F(TablePath, KeepsTheKernelOutWhileFramesCouldBeOvertakenOrMustBeSeen) {
   EXPECT_TRUE(customer.vrf->allows_kernel());
 }
 
+TEST_F(TablePath, LetsTheKernelOvertakeNoFrameThatItHasPassedUp) {
+  const auto is_passed_up = [&](uint16_t flow) {
+    const test::Sent frame = fib::from_west({"10.1.0.1", "10.2.0.1", flow});
+    fib::Packet packet{.now = network.time.time_since_epoch().count(),
+                       .vni = raw(frame.port.vni),
+                       .via = frame.port.via.value,
+                       .frame_bytes = static_cast<uint32_t>(frame.bytes.size()),
+                       .stage = fib::Stage::kernel};
+    return fib::decide(fib.memory(), fib::UserFrame{frame.bytes}, packet) == fib::Verdict::punt;
+  };
+  fib.renew(owner, kNever);
+  offer(1);
+  EXPECT_TRUE(is_passed_up(1)) << "after this round has read its socket";
+  end_round();
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_TRUE(is_passed_up(1)) << "the one before is on its way";
+    network.time += 50us;
+    end_round();
+  }
+  EXPECT_FALSE(is_passed_up(2)) << "another flow need not wait";
+  network.time += 1ms;
+  end_round();
+  EXPECT_FALSE(is_passed_up(1));
+  EXPECT_FALSE(customer.vrf->is_taking_over());
+}
+
 // As a new gate finds it, whose socket would never be empty again.
 TEST_F(TablePath, GivesTheKernelACustomerThatKeepsUserSpaceBehindUnlessFramesComeTwice) {
   fib.renew(owner, kNever);

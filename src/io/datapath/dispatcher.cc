@@ -39,6 +39,10 @@ constexpr size_t kLightBytes = 64 << 10;
 constexpr Duration kShedAfter = 200ms;
 constexpr Duration kReleaseSlice = 50us;
 
+// A driver hands on the frames of one poll together, of which there can be 64.
+constexpr Duration kFromHookToSocket = 100us;
+constexpr Duration kLongestWaitForOrder = 10ms;  // in the socket; half of the delay that a move may cause
+
 constexpr Duration kAllPools = 32ms;  // at one host
 static_assert(kAllPools < ownership::kEchoSlack, "a host that is so far behind must still count as heard");
 constexpr Cost kLeastWindow = 50 * kMicrosecond;
@@ -71,6 +75,8 @@ bool awaits_lease(const Customer& customer) {
   return !customer.goes_by_table && !customer.is_left_to_owner && customer.vrf && customer.vrf->is_usable() &&
          (!customer.backlog.empty() || customer.parked.unanswered() != 0);
 }
+
+bool is_taking_over(const Customer* customer) { return customer->vrf && customer->vrf->is_taking_over(); }
 
 // An owner that is recovering would drop packets for which the table still has the old route.
 bool must_go_by_table(const Customer& customer) {
@@ -188,10 +194,17 @@ void Dispatcher::cancel_review(Customer& customer) {
   if (std::exchange(customer.awaits_review, false)) std::erase(in_review_, &customer);
 }
 
+Time Dispatcher::drained_at() {
+  if (!drained_at_) drained_at_ = network_.drained_at(runtime::Socket::outside);
+  return *drained_at_;
+}
+
 // A frame that the kernel forwards would overtake those that wait here or in the socket, and no capture would
-// see it. But one customer can send ten times what this thread can read, and loss is worse than either. So
-// the kernel takes a customer that keeps this thread from the end of its socket.
+// see it. So it takes each flow only once that has none here. But one customer can send ten times what this
+// thread can read, and loss is worse than either. So it takes at once a customer that keeps the thread far
+// from the end of its socket.
 void Dispatcher::finish_reviews(Time now) {
+  drained_at_.reset();
   std::erase_if(in_review_, [&](Customer* customer) {
     const bool is_too_busy = (load_.is_overloaded || (load_.is_behind && customer->spell == spell_)) &&
                              customer->passed_in_spell > kFramesInSpell;
@@ -199,9 +212,19 @@ void Dispatcher::finish_reviews(Time now) {
     const bool is_wanted_here = customer->capture || customer->bypass || customer->merge ||
                                 now < customer->sampled_until ||
                                 (!customer->backlog.empty() && !load_.is_overloaded);
-    if (customer->goes_by_table && now >= customer->inspected_until && (is_too_busy || !is_wanted_here))
-      customer->set_kernel_forwarding(true);
-    customer->awaits_review = awaits_lease(*customer);
+    if (customer->goes_by_table && now >= customer->inspected_until && (is_too_busy || !is_wanted_here)) {
+      const bool is_new = !std::exchange(customer->may_use_kernel, true);
+      if (load_.is_overloaded || (is_too_busy && now - drained_at() > kLongestWaitForOrder)) {
+        customer->vrf->allow_kernel(true);
+      } else if (is_new) {
+        customer->vrf->begin_takeover([this] { return network_.now(); });
+      } else if (!is_wanted_here && is_taking_over(customer)) {
+        customer->vrf->note_sent(drained_at() - kFromHookToSocket);
+      }
+    } else if (is_taking_over(customer)) {
+      customer->set_kernel_forwarding(false);
+    }
+    customer->awaits_review = awaits_lease(*customer) || is_taking_over(customer);
     return !customer->awaits_review;
   });
 }
@@ -488,7 +511,8 @@ Time Dispatcher::poll(Time now) {
     ++spell_;
     spell_began_at_ = now;
   }
-  return std::min({release_at, sweep(now), punting_.empty() ? kNever : now + kLongestHold});
+  const Time review_at = std::ranges::any_of(in_review_, is_taking_over) ? now + kFromHookToSocket : kNever;
+  return std::min({release_at, review_at, sweep(now), punting_.empty() ? kNever : now + kLongestHold});
 }
 
 // The dynamic threshold of a shared-buffer switch: a customer may use as much as the pool has left.

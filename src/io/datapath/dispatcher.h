@@ -144,6 +144,7 @@ class Dispatcher final : private TableForwarder::Listener {
   void punt(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
   void release_punted(Time now);
   void finish_reviews(Time now);
+  Time drained_at();
   void readmit(Customer& customer, const wire::FrameQueue& frames, auto visit);
   bool has_had_its_share(Customer& customer) const;
   bool pass_on(Time now, Customer& customer, Plane plane, const wire::Frame& frame);
@@ -175,6 +176,7 @@ class Dispatcher final : private TableForwarder::Listener {
   TableForwarder tables_;
   std::vector<Customer*> punting_;    // those with punted frames that wait
   std::vector<Customer*> in_review_;  // those whose path may be about to change
+  std::optional<Time> drained_at_;    // as of this round, once asked
 
   runtime::Load load_;  // as of the last round
   uint32_t spell_ = 0;
