@@ -14,13 +14,17 @@ class EgressTest : public ::testing::Test, runtime::Network {
 
   Time clock = Time{} + 1h;
   size_t sent = 0;
+  Duration paused_in_next_send{};
   Drops drops;
   wire::SwitchMtus mtus;
   Egress egress{*this, 1400, mtus, drops};
 
  private:
   [[nodiscard]] Time now() const override { return clock; }
-  void send(runtime::Socket, std::span<const Datagram> datagrams) override { sent += datagrams.size(); }
+  void send(runtime::Socket, std::span<const Datagram> datagrams) override {
+    clock += std::exchange(paused_in_next_send, {});
+    sent += datagrams.size();
+  }
   runtime::StreamId connect(Endpoint) override { return {}; }
   void send(runtime::StreamId, Bytes) override {}
   void close(runtime::StreamId) override {}
@@ -33,6 +37,14 @@ TEST_F(EgressTest, SendsWhatWaitedOutAShortStall) {
   clock += 450ms;
   egress.flush();
   EXPECT_EQ(sent, 500);
+}
+
+TEST_F(EgressTest, SendsAtMost64DatagramsLate) {
+  egress.note_check(clock);
+  add(500);
+  paused_in_next_send = 8s;
+  egress.flush();
+  EXPECT_EQ(sent, 64);
 }
 
 TEST_F(EgressTest, DropsWhatWasCheckedBeforeALongPauseAndSendsWhatComesAfter) {

@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kSegmentsKeepPortFor = 200ms;  // no longer than TCP waits to send one again
 
+// Behind one reading of the clock, and so all that a node which was paused just then sends too late.
+constexpr size_t kMostLateDatagrams = 64;
+
 // In any other state a packet must not be overtaken by the next.
 bool is_bfd_that_is_up(const wire::IpPacket& packet) {
   return std::ranges::any_of(std::array{wire::kBfdPort, wire::kMultihopBfdPort}, [&](uint16_t port) {
@@ -44,7 +47,6 @@ void Egress::finish_control_frame(Endpoint to, CircuitKey circuit, uint8_t traff
 void Egress::send(std::span<const Datagram> datagrams) {
   // A full batch leaves early, and the rest of the bundle at hand begins the next.
   const Time checked_at = std::exchange(first_check_, last_check_);
-  if (network_.now() - ownership::kExpiry > checked_at) return drops_.count(Drop::expired, datagrams.size());
   if (advice_ != nullptr && !advice_->detours.empty()) [[unlikely]] {
     diverted_.assign(datagrams.begin(), datagrams.end());
     for (Datagram& datagram : diverted_) {
@@ -53,7 +55,13 @@ void Egress::send(std::span<const Datagram> datagrams) {
     }
     datagrams = diverted_;
   }
-  network_.send(runtime::Socket::outside, datagrams);
+  while (!datagrams.empty()) {
+    if (network_.now() - ownership::kExpiry > checked_at)
+      return drops_.count(Drop::expired, datagrams.size());
+    const size_t count = std::min(datagrams.size(), kMostLateDatagrams);
+    network_.send(runtime::Socket::outside, datagrams.first(count));
+    datagrams = datagrams.subspan(count);
+  }
 }
 
 }  // namespace perch::io
