@@ -255,6 +255,8 @@ void Circuits::take_counts(absl::FunctionRef<void(const Counts&)> add) {
   const bool has_dropped = __atomic_exchange_n(&vrf.has_dropped, 0, __ATOMIC_RELAXED) != 0;
   fib_.arena_.wait_for_lanes();  // for those that saw the flags still set, and have yet to count
   for (auto& [vni, entry] : entries_) add_if_any(take_counts(vni, entry, has_dropped));
+  for (Entry& entry : removed_)  // by a config that did not fit
+    add_if_any(take_counts(Vni{account_.at<CircuitRecord>(entry.record).vni}, entry, has_dropped));
 }
 
 Counts Circuits::take_counts(Vni vni, Entry& entry, bool with_drops) {

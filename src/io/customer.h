@@ -1,8 +1,8 @@
 #pragma once
 
+#include "io/counting/counter_transfer.h"
 #include "io/datapath/forwarding_state.h"
 #include "io/diagnostics/interruptions.h"
-#include "io/handover/counter_transfer.h"
 #include "io/handover/crash_watch.h"
 #include "io/handover/handover_state.h"
 #include "io/handover/table_lease.h"

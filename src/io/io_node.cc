@@ -13,6 +13,7 @@
 #include "config/admission_digest.h"
 #include "config/bfd_timers.h"
 #include "io/capacity_meter.h"
+#include "io/counting/counter_keeper.h"
 #include "io/datapath/inbound.h"
 #include "io/datapath/neighbour_proxy.h"
 #include "io/datapath/outbound.h"
@@ -27,7 +28,6 @@
 #include "io/tables/table_receiver.h"
 #include "io/underlay/path_users.h"
 #include "node/agenda.h"
-#include "node/counter_page.h"
 #include "node/dropped_customers.h"
 #include "node/metrics.h"
 #include "node/query.h"
@@ -87,8 +87,7 @@ class IoNode final : public node::Member {
   void release(Time now, const proto::Release& order);
 
   Result<nlohmann::json> read_capture(Time now, const proto::Query& query);
-  void scrape_counters(const proto::ScrapeCounters& request);
-  void read_counters(const proto::Query& query);
+  void read_counters(Time now, const proto::Query& query);
   void on_earlier_counts(const proto::EarlierCounts& order);
 
   Customer& find_or_add(CustomerId id);
@@ -123,6 +122,8 @@ class IoNode final : public node::Member {
   EvpnRoutes evpn_routes_{settings(), network()};
   StationHints station_hints_{classifier_, dispatcher_, reachability_};
   Captures captures_;
+  CounterKeeper counter_keeper_{fabric(),
+                                [this](const proto::FromNode& message) { send_to_leader(message); }};
   CapacityMeter capacity_;
   SiteClock clock_;
   LabelLog labels_;
@@ -278,6 +279,8 @@ bool IoNode::is_suppressed_arp(Time now, const Customer& customer, const wire::R
 }
 
 void IoNode::on_record_of_gate(Time now, const node::Bundle& bundle, const wire::Record& record) {
+  if (record.header.kind == wire::RecordKind::flooding && !record.payload.empty() && !bundle.from_host)
+    return counter_keeper_.on_record(now, bundle, record);
   const auto found = customers_.find(record.header.customer);
   if (found == customers_.end() || found->second->state == State::dropped)
     return drops_.count(Drop::stale_epoch);
@@ -346,8 +349,8 @@ void IoNode::on_order(Time now, const proto::FromController& order) {
   if (order.has_lead()) dispatcher_.set_io_nodes(order.lead().io_nodes());
   if (order.has_lead()) clock_.set(now, order.lead().unix_s());
   if (order.has_lead()) grantors_.on_lead(now, order.lead());
-  if (order.has_scrape_counters()) scrape_counters(order.scrape_counters());
-  if (order.has_read_counters()) read_counters(order.read_counters());
+  if (order.has_scrape_counters()) counter_keeper_.scrape(now, order.scrape_counters(), held_);
+  if (order.has_read_counters()) read_counters(now, order.read_counters());
   if (order.has_earlier_counts()) on_earlier_counts(order.earlier_counts());
   for (const uint32_t id : order.forget().customers()) forget(CustomerId{id});
   if (order.has_assign()) assign(now, order.assign());
@@ -376,10 +379,12 @@ void IoNode::assign(Time now, const proto::Assign& order) {
       customer.data_policer = {};
       customer.control_policer = {};
     }
+    collect_counts(customer);
     keep_removed_circuits(now, customer, std::exchange(customer.attachment, Attachment(*config)));
     classifier_.add(customer);
     customer.counters.configure(*config, clock_.unix_ms(now), order.disabled_circuits());
     configure_vrf(fib_, customer, *config);
+    collect_counts(customer);  // the last of the circuits that are gone
     customer.lease->follow_vrf(customer.gate);
     customer.has_forwarding_host = config->site.forwarding == config::Forwarding::host;
     fabric().doubt_busy_peers(customer.has_forwarding_host);
@@ -407,6 +412,8 @@ void IoNode::assign(Time now, const proto::Assign& order) {
   held_.insert(customer.id);
   dropped_.remove(customer.id);
   customer.counter_transfer.on_assign(term, settings().self.incarnation);
+  counter_keeper_.on_assign(customer, term);
+  if (config) counter_keeper_.name(customer, config->customer.name);
   customer.gate.keep_pledge(order.keeps_pledge());
   customer.crashes.set_short_hold(order.short_hold_s());
   evpn_routes_.on_order(now, customer, order);
@@ -429,6 +436,7 @@ void IoNode::release(Time now, const proto::Release& order) {
   if (customer.state == State::dropped || customer.state == State::deleted) return;
   if (order.deleted()) {
     customer.state = State::deleted;
+    counter_keeper_.on_deletion(customer);
     customer.gate.pass_on_deletion();
     customer.drop_by = now + ownership::kShutdownGrace;
   } else if (customer.state == State::assigned && customer.gate.release(now, Epoch{order.started_epoch()})) {
@@ -447,28 +455,14 @@ Result<nlohmann::json> IoNode::read_capture(Time now, const proto::Query& query)
   return Captures::read(now, customer, query);
 }
 
-void IoNode::scrape_counters(const proto::ScrapeCounters& request) {
-  send_to_leader(node::counter_page(request, held_, [&](CustomerId id, auto& entry) -> size_t {
-    Customer& customer = *customers_.at(id);
-    if (!customer.counter_transfer.is_readable()) return 0;
-    collect_counts(customer);
-    customer.counters.write(*entry.mutable_counts());
-    return entry.counts().circuits().size();
-  }));
-}
-
-void IoNode::read_counters(const proto::Query& query) {
+void IoNode::read_counters(Time now, const proto::Query& query) {
+  if (query.what() != "policers") return counter_keeper_.read(now, query.id(), CustomerId{query.customer()});
   proto::FromNode message;
   message.mutable_answer()->set_id(query.id());
   const auto found = customers_.find(CustomerId{query.customer()});
   if (found != customers_.end() && found->second->counter_transfer.is_readable()) {
     proto::Counts counts;
-    if (query.what() == "policers") {
-      write_policer_debts(network().now(), fib_, *found->second, counts);
-    } else {
-      collect_counts(*found->second);
-      found->second->counters.write(counts);
-    }
+    write_policer_debts(network().now(), fib_, *found->second, counts);
     message.mutable_answer()->set_counts(counts.SerializeAsString());
   }
   send_to_leader(message);
@@ -511,7 +505,8 @@ Time IoNode::work(Time now, bool liveness_changed) {
   const Time probe_at = reachability_.next_deadline();
   const Time fib_at = fib_.poll() || has_chunks ? now : kNever;
   return std::min({fib_at, inbound_.poll(now), dispatcher_.poll(now), agenda_.next(), captures_.poll(now),
-                   probe_at, broadcast_at, routes_at});
+                   probe_at, broadcast_at, routes_at,
+                   counter_keeper_.poll(now, clock_.unix_ms(now), !is_leaderless_)});
 }
 
 // A kernel program forwards on for as long as the deputy keeps its leases.
@@ -714,6 +709,8 @@ Time IoNode::retire(Time now, Customer& customer) {
   if (customer.state == State::deleted) customer.gate.release(now, Epoch{~0u});
   classifier_.remove(customer);
   labels_.let_go(now, customer.id);
+  if (customer.vrf) customer.vrf->clear();
+  counter_keeper_.on_drop(now, customer, clock_.unix_ms(now));
   customer.attachment = {};
   customer.remove_vrf();
   dispatcher_.cancel_review(customer);
@@ -754,6 +751,7 @@ void IoNode::report(Time now, proto::Report& report, bool all) {
   if (all) labels_.forget_expired(now);
   if (report.complete()) labels_.report(report);
   if (report.complete()) grantors_.on_new_leader();
+  if (report.complete()) counter_keeper_.on_new_leader();
   if (all) {
     shortest_bfd_silence_ = Duration::max();
     for (const CustomerId id : with_bfd_)

@@ -74,9 +74,11 @@ enum class RecordKind : uint8_t {
   // For parked frames; see wire/head.h.
   head,
   splice,
-  refusal,   // host to gate: the Ticket of a frame that it needs whole
-  sequel,    // host to gate: the Ticket of a frame that it has answered, then another frame that comes of it
-  flooding,  // gate to next gate, with no payload: the port's switch floods the customer's unicast frames
+  refusal,  // host to gate: the Ticket of a frame that it needs whole
+  sequel,   // host to gate: the Ticket of a frame that it has answered, then another frame that comes of it
+  // Gate to next gate, with no payload: the port's switch floods the customer's unicast frames. With no port,
+  // between a gate and its standby: a proto::CountsCopy.
+  flooding,
   last_words,      // host to gate, with no payload: it is crashing while it works for the customer
   silent_gateway,  // gate to owner, with no payload: the core's gateway at `port.via` has stopped answering
   stuck,           // host to gate, in a busy notice, with no payload: one call for the customer does not end

@@ -177,9 +177,12 @@ TEST_F(CircuitCounters, GoOnWithAGapAtAGatesCrash) {
   EXPECT_GT(last_rows.at("core")["sent_packets"], before.at("sent_packets"));
 }
 
-TEST_F(CircuitCounters, HaveOneDiscontinuityIfAGateCrashesWithTheLeader) {
+TEST_F(CircuitCounters, HaveOneDiscontinuityIfAGateCrashesWithItsStandbyAndTheLeader) {
   const Json before = last_rows.at("core");
+  Machine& standby = holder_of("standby");
   holder_of("gate").power_off();
+  standby.kill();
+  standby.start();
   switch_off_controllers();
   for (Machine* controller : site.controllers()) controller->start();
   poll_for(15s);
@@ -189,14 +192,14 @@ TEST_F(CircuitCounters, HaveOneDiscontinuityIfAGateCrashesWithTheLeader) {
   EXPECT_GT(last_rows.at("core")["sent_packets"], 0);
 }
 
-TEST_F(CircuitCounters, HaveADiscontinuityOnlyOnACircuitThatIsRemovedAndPutBack) {
+TEST_F(CircuitCounters, GoOnInACircuitThatIsRemovedAndPutBack) {
   Json without = lab_config();
   for (const char* list : {"circuits", "neighbours"}) without[list].erase(0);
   apply(without);
   poll_for(3s);
   apply(lab_config());
   poll_for(3s);
-  EXPECT_EQ(discontinuities, 1U);
+  EXPECT_EQ(discontinuities, 0U);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A billing system reads the counters now and then, and adds up what has grown.
 
+#include "../known_bug.h"
 #include "seats_fixture.h"
 
 namespace perch::sim {
@@ -46,6 +47,119 @@ TEST_F(BilledBytes, IncludeThoseThatNobodyHadReadBeforeAGatesCrash) {
   EXPECT_EQ(after.at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
   EXPECT_FALSE(before.contains("gap_time_ms"));
   EXPECT_TRUE(after.contains("gap_time_ms"));
+}
+
+enum class Loss : uint8_t {
+  crash,
+  crash_with_no_leader,
+  crash_cut_from_the_leader,
+  pause,
+  cut,
+  crash_of_the_only_gate
+};
+
+class LostGate : public BilledBytes, public testing::WithParamInterface<std::tuple<Loss, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(AfterMs, LostGate,
+                         testing::Combine(testing::Values(Loss::crash, Loss::crash_with_no_leader,
+                                                          Loss::crash_cut_from_the_leader, Loss::pause,
+                                                          Loss::cut, Loss::crash_of_the_only_gate),
+                                          testing::Values(6200, 8800)));
+
+TEST_P(LostGate, CostsUnderASecondOfPacketsAndBillsNoneTwice) {
+  const auto [loss, after_ms] = GetParam();
+  start_customers();
+  Machine& gate = holder_of("gate");
+  const Json before = get(customer + "/show/circuits");
+  Site::Machines others = site.all();
+  std::erase(others, &gate);
+  if (loss == Loss::crash_with_no_leader) switch_off_controllers();
+  if (loss == Loss::crash_cut_from_the_leader) cut(gate, site.controllers());
+  for (Machine* node : loss == Loss::crash_of_the_only_gate ? site.io_nodes() : Site::Machines{}) {
+    if (node != &gate) node->kill();
+  }
+  timeline.run_for(after_ms * 1ms);
+  loss == Loss::pause ? gate.pause() : loss == Loss::cut ? cut(gate, others) : gate.power_off();
+  timeline.run_for(4s);
+  for (const Machine* other : loss == Loss::cut ? others : Site::Machines{})
+    mend(gate.address(), other->address());
+  if (loss == Loss::pause) gate.resume();
+  if (loss == Loss::crash_of_the_only_gate) gate.start();
+  for (Machine* each : loss == Loss::crash_with_no_leader ? site.controllers() : Site::Machines{})
+    each->start();
+  timeline.run_for(15s);
+  const lab::Figures total = finish();
+  const Json after = get(customer + "/show/circuits");
+  const uint64_t delivered = total.packets_sent - total.packets_lost;
+  EXPECT_GT(after.at("forwarded_packets"), delivered - 1000);
+  EXPECT_LE(after.at("forwarded_packets"), total.packets_sent);
+  EXPECT_EQ(after.at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+}
+
+TEST_F(BilledBytes, DoNotFallWhenAGateAndTheLeaderDieJustAfterAReading) {
+  start_customers();
+  Machine& gate = holder_of("gate");
+  timeline.run_for(5100ms);
+  outside.shard().stop_load(timeline.now());
+  const Json before = core_circuit();
+  gate.power_off();
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(15s);
+  EXPECT_GE(core_circuit().at("received_bytes"), before.at("received_bytes"));
+  EXPECT_EQ(core_circuit().at("discontinuity_time_ms"), before.at("discontinuity_time_ms"));
+}
+
+TEST_F(BilledBytes, AreStillShownWhileTheOnlyStandbyIsCutOff) {
+  start_customers();
+  spare(site.io_nodes()).kill();
+  cut(holder_of("gate"), {&holder_of("standby")});
+  timeline.run_for(4s);
+  const uint64_t before = scraped_bytes("core").value();
+  timeline.run_for(1s);
+  EXPECT_GT(scraped_bytes("core"), before);
+}
+
+TEST_F(BilledBytes, OfARemovedCircuitAreStillScrapedAlsoAtTheNextGate) {
+  start_customers();
+  timeline.run_for(5s);
+  Json without = lab_config();
+  const std::string name = without["circuits"][0]["name"];
+  const uint64_t before = scraped_bytes(name).value();
+  timeline.run_for(300ms);
+  for (const char* list : {"circuits", "neighbours"}) without[list].erase(0);
+  apply(without);
+  timeline.run_for(3s);
+  const std::optional<uint64_t> last = scraped_bytes(name);
+  EXPECT_GT(last, before);
+  holder_of("gate").power_off();
+  timeline.run_for(5s);
+  EXPECT_EQ(scraped_bytes(name), last);
+}
+
+TEST_F(BilledBytes, OfADeletedCustomerAreStillScrapedAlsoFromTheNextLeader) {
+  start_customers();
+  const uint64_t before = scraped_bytes("core").value();
+  timeline.run_for(2s);
+  call("DELETE", customer);
+  timeline.run_for(12s);
+  const std::optional<uint64_t> last = scraped_bytes("core");
+  EXPECT_GT(last, before);
+  switch_off_controllers();
+  for (Machine* controller : site.controllers()) controller->start();
+  timeline.run_for(15s);
+  EXPECT_EQ(scraped_bytes("core"), last);
+}
+
+TEST_F(BilledBytes, OfADeletedCustomerOutliveAGateThatIsLostAsItIsDeleted) {
+  const KnownBug bug("SX4b", "never billed");
+  start_customers();
+  const uint64_t before = scraped_bytes("core").value();
+  timeline.run_for(3s);
+  holder_of("gate").pause();
+  call("DELETE", customer);
+  timeline.run_for(15s);
+  EXPECT_GT(scraped_bytes("core"), before) << "what came since the last scrape is never billed";
 }
 
 TEST_F(BilledBytes, IncludeThoseBeforeACircuitWasDisabled) {

@@ -1,6 +1,7 @@
 #include "controller/api/counter_metrics.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 
@@ -48,9 +49,10 @@ std::string seconds_in(uint64_t ms) {
 
 class CircuitFamilies {
  public:
-  void add(const std::string& customer, const proto::Counts::Circuit& circuit, uint64_t gap_ms) {
-    const std::string labels =
-        absl::StrCat("customer=\"", customer, "\",circuit=\"", label_of(circuit), "\"");
+  void add(const std::string& customer, const proto::Counts::Circuit& circuit, uint64_t gap_ms,
+           std::string_view more_labels = {}) {
+    const std::string labels = absl::StrCat("customer=\"", customer, "\",circuit=\"", label_of(circuit), "\"",
+                                            std::string(more_labels));
     received_bytes_.add(labels, circuit.received_bytes());
     received_packets_.add(labels, circuit.received_packets());
     sent_bytes_.add(labels, circuit.sent_bytes());
@@ -125,6 +127,18 @@ std::string metrics_text(const ScrapedCounters& counters) {
         circuits.add(named.mapped(), circuit, customer.counts().gap_ms());
       for (const proto::CounterPage::Peer& peer : customer.peers()) peers.add(named.mapped(), peer);
     }
+  }
+  // A series goes to the latest customer of its name.
+  absl::flat_hash_set<std::string> names;
+  for (const auto& [id, name] : counters.names) names.insert(name);
+  for (auto each = counters.deleted.rbegin(); each != counters.deleted.rend(); ++each) {
+    const auto& [name, at_ms, serialized] = **each;
+    proto::Counts counts;
+    if (!counts.ParseFromString(serialized)) continue;
+    const std::string more =
+        names.insert(name).second ? "" : absl::StrCat(",deleted=\"", seconds_in(at_ms), "\"");
+    for (const auto& [key, circuit] : counts.circuits())
+      circuits.add(escaped(name), circuit, counts.gap_ms(), more);
   }
   std::string text = absl::StrCat(
       "# HELP perch_scrape_missing_customers Those that this scrape lacks, as they were moving or down.\n"

@@ -2,6 +2,7 @@
 
 // The counters of circuits and peers in Prometheus's text format. docs/counters.md lists them.
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -9,9 +10,16 @@
 
 namespace perch::controller {
 
+struct DeletedCustomer {
+  std::string name;
+  uint64_t at_ms = 0;
+  std::string counts;  // serialized proto::Counts
+};
+
 struct ScrapedCounters {
   std::vector<std::pair<CustomerId, std::string>> names;  // of all that were asked for
   std::vector<std::string> pages;                         // serialized proto::CounterPage, as they arrived
+  std::vector<std::shared_ptr<const DeletedCustomer>> deleted;  // the earliest first
 };
 
 // Slow, and safe on any thread.

@@ -33,6 +33,9 @@ void Scrapes::start(const Request& request, Role counted_by, const Customer* onl
     for (const auto& [id, customer] : cell_.customers)
       scrape.counters->names.emplace_back(id, customer.name());
   }
+  if (only == nullptr && counted_by == Role::io) {
+    for (const auto& [key, deleted] : deleted_) scrape.counters->deleted.push_back(deleted.second);
+  }
   ask_all(scrape, counted_by, only);
   finish_complete();
 }
@@ -83,7 +86,30 @@ void Scrapes::review(const std::string& node, std::string& page) {
   page = outline.SerializeAsString();
 }
 
+void Scrapes::keep(runtime::StreamId stream, proto::KeptCounts& kept) {
+  const auto is_sender = [&](const auto& entry) {
+    return entry.second.stream == stream && entry.second.record.role == Role::io;
+  };
+  const auto nodes = cell_.fleet.nodes();
+  const auto sender = std::ranges::find_if(nodes, is_sender);
+  if (sender == nodes.end()) return;
+  const CustomerId id{kept.customer()};
+  if (kept.has_deletion()) {
+    const proto::KeptCounts::Deletion& deletion = kept.deletion();
+    deleted_[{deletion.at_ms(), id}] = {
+        cell_.now() + deletion.shown_for_s() * 1s,
+        std::make_shared<DeletedCustomer>(DeletedCustomer{deletion.name(), deletion.at_ms(), kept.counts()})};
+    return;
+  }
+  Customer* customer = cell_.find(id);
+  const Epoch term{kept.last_term()};
+  if (customer != nullptr && customer->links.contains(sender->first) &&
+      term >= customer->copy_of_counts.first)
+    customer->copy_of_counts = {term, std::move(*kept.mutable_counts())};
+}
+
 void Scrapes::on_answer(runtime::StreamId stream, proto::Answer& answer) {
+  if (answer.has_kept_counts()) return keep(stream, *answer.mutable_kept_counts());
   const auto scrape =
       std::ranges::find(open_, answer.id(), [](const Scrape& each) { return each.question.id(); });
   if (scrape == open_.end() || !scrape->awaited.contains(stream)) return;
@@ -105,6 +131,7 @@ void Scrapes::tick() {
              cell_.now() >= entry.second.deadline || (scrape.abandoned && *scrape.abandoned);
     });
   }
+  while (!deleted_.empty() && cell_.now() >= deleted_.begin()->second.first) deleted_.erase(deleted_.begin());
   read_unasked();
   finish_complete();
 }

@@ -5,8 +5,9 @@
 // Each node is asked for one short page after another. The leader's thread only sees whose counters a page
 // has: the client's own thread turns them into text. See journal/customer-counters.md.
 //
-// The leader also reads the circuits' counters unasked, which bounds what a gate's crash can lose; see
-// site/counter_relay.h.
+// The leader also reads the circuits' counters unasked, which bounds what the loss of a gate with its standby
+// can cost; see site/counter_relay.h. A deleted customer's last are pushed by its gate, to each new leader
+// too.
 
 #include <list>
 
@@ -52,12 +53,15 @@ class Scrapes {
   void review(const std::string& node, std::string& page);
   void ask(Scrape& scrape, runtime::StreamId stream, uint32_t first_customer);
   void finish_complete();
+  void keep(runtime::StreamId stream, proto::KeptCounts& kept);
 
   Cell& cell_;
   RateLimits& rate_limits_;
   Queries& queries_;
   std::list<Scrape> open_;
   Time read_at_{};
+  std::map<std::pair<uint64_t, CustomerId>, std::pair<Time, std::shared_ptr<const DeletedCustomer>>>
+      deleted_;  // the earliest first, each with the end of its showing
 };
 
 }  // namespace perch::controller

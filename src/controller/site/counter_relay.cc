@@ -32,6 +32,8 @@ void pass_on(Cell& cell, const Customer& customer, const Link& gate) {
   const bool surely_leads = cell.now() < cell.ledger.confirmed_at() + Election::kTakeover;
   if (!may_get_more && customer.last_read_counts && surely_leads)
     order.set_last_read(*customer.last_read_counts);
+  if (!may_get_more && customer.copy_of_counts.first != Epoch{} && surely_leads)
+    order.set_copy(customer.copy_of_counts.second);
   send_to(cell, gate, order);
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
-// Passes a customer's counters from its former gates to its present one; see io/handover/counter_transfer.h.
+// Passes a customer's counters from its former gates to its present one; see io/counting/counter_transfer.h.
 //
 // The leader stores none of them. A former gate reports its counts until it is told to forget them, so an
 // election only delays this.
 //
-// A gate that has crashed reports nothing, and its successor goes on from the last counts that this leader
-// has read. Every client's reading passes through here, so none has seen higher ones.
+// A gate that has crashed reports nothing. Its successor is given the last counts that this leader has read,
+// and the last copy that it has been sent. Every client's reading passes through here, so none has seen
+// higher ones.
 
 #include "controller/site/cell.h"
 

@@ -74,7 +74,8 @@ struct ObservedState {
   std::optional<Failover> untold_failover;
   std::string down_cause;
   Time captured_until = Time::min();
-  std::optional<std::string> last_read_counts;  // serialized proto::Counts; see counter_relay.h
+  std::optional<std::string> last_read_counts;   // serialized proto::Counts; see counter_relay.h
+  std::pair<Epoch, std::string> copy_of_counts;  // the same, with its last term
 };
 
 }  // namespace perch::controller

@@ -5,6 +5,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/time.h"
 #include "config/site.h"
 #include "fib/counts.h"
 #include "proto/control.pb.h"
@@ -14,10 +15,15 @@ namespace perch::io {
 
 class CircuitCounters {
  public:
-  // A circuit keeps its counts for as long as it keeps its VNI and its name, also while it is among the
-  // `disabled`, which `config` lacks. Any other starts from zero at `unix_ms`.
+  // For so long a removed circuit or a deleted customer is still scraped, so that its last packets are
+  // billed.
+  static constexpr Duration kShownFor = 1h;
+
+  // Counts belong to a circuit's name, as a series does. A name that is neither in `config` nor among the
+  // `disabled` is kept as removed. A new one starts from zero at `unix_ms`.
   void configure(const config::Router& config, uint64_t unix_ms,
                  const google::protobuf::Map<uint64_t, std::string>& disabled = {});
+  void forget_removed(uint64_t unix_ms);
 
   // `circuit` is a Circuit::index.
   void count_received(size_t circuit, size_t bytes) { traffic_[circuit].received.add(1, bytes); }
@@ -34,8 +40,16 @@ class CircuitCounters {
   void note_gap(uint64_t unix_ms) { gap_ms_ = std::max(gap_ms_, unix_ms); }
 
   // Adds what earlier gates counted, and takes over their times of discontinuity.
-  void add(const proto::Counts& earlier);
+  void add(const proto::Counts& earlier, uint64_t unix_ms);
   void write(proto::Counts& counts) const;
+
+  // The same in pieces. A row is a circuit, and keeps its number for as long as layout() stays the same.
+  [[nodiscard]] uint32_t layout() const { return layout_; }
+  [[nodiscard]] size_t rows() const { return traffic_.size(); }
+  [[nodiscard]] uint64_t sum_of(size_t row) const;  // grows with each of its counters
+  // Returns its key.
+  uint64_t write_row(size_t row, proto::Counts::Circuit& circuit) const;
+  void write_rest(proto::Counts& counts) const;
 
  private:
   struct Traffic {
@@ -60,11 +74,15 @@ class CircuitCounters {
     Vni vni{};
     std::string name;
     uint64_t discontinuity_ms = 0;
+    uint64_t removed_ms = 0;  // if it has been
+    uint64_t dropped = 0;     // the sum of `drops`
     Traffic least_received;
     DropCounts drops;
   };
 
   [[nodiscard]] Traffic received(size_t circuit) const;
+  [[nodiscard]] absl::flat_hash_map<std::string, size_t> rows_by_name() const;
+  void add_drops(size_t row, uint32_t reason, uint64_t count);
 
   std::vector<BothWays> traffic_;
   uint64_t forwarded_ = 0;
@@ -72,6 +90,9 @@ class CircuitCounters {
   DropCounts drops_;               // of all circuits, past ones too
   uint64_t discontinuity_ms_ = 0;  // of those drops, and of forwarded_
   uint64_t gap_ms_ = 0;            // as in proto::Counts
+  uint32_t layout_ = 0;
+  // A table's last counts for a VNI come after the config that has removed it.
+  std::vector<std::pair<Vni, size_t>> former_rows_;
 };
 
 }  // namespace perch::io

@@ -5,10 +5,10 @@
 // A new gate counts from zero. A gate that has left reports its final counts, with the terms that they cover,
 // and the leader passes them on (controller/site/counter_relay.h). The new gate adds them if they reach up to
 // the last term that ran before its own, so nothing is added twice and no gap goes unnoticed. Until then, or
-// until the leader says that they are lost, its counters cannot be read. It then goes on from what the leader
-// last read, if anything, and notes the gap.
+// until the leader says that they are lost, its counters cannot be read. It then goes on from the standby's
+// copy (counter_copy.h) or the leader's last reading, whichever is higher, and notes the gap.
 
-#include "io/datapath/circuit_counters.h"
+#include "io/counting/counter_copy.h"
 #include "ownership/signal_port.h"
 #include "ownership/signals.h"
 #include "ownership/term.h"
@@ -32,7 +32,17 @@ class CounterTransfer {
   void doubt_silent_terms(const ownership::Peers& peers);
 
   void on_order(const proto::EarlierCounts& order);
+  // No more earlier counts will come. False if the counters cannot go on from those that clients were shown.
+  bool give_up(const proto::EarlierCounts& order = {});
   void discard();
+
+  // Nothing unless this node counts.
+  [[nodiscard]] std::optional<Epoch> counted_term() const {
+    return state_ == State::counting ? std::optional(last_term_) : std::nullopt;
+  }
+  [[nodiscard]] proto::Counts terms() const;  // with no figures
+  [[nodiscard]] proto::Counts counts() const;
+  KeptCopy& copy() { return copy_; }  // of another gate's
 
   void report_state(proto::GateReport& report) const;
   void report_counts(Time now, proto::GateReport& report) const;
@@ -47,10 +57,11 @@ class CounterTransfer {
     final,  // this node has ceased to be the gate
   };
 
-  [[nodiscard]] proto::Counts final_counts() const;
+  void add(const proto::Counts& counts);
   [[nodiscard]] bool follows(const proto::Counts& counts) const;
 
   CircuitCounters& counters_;
+  KeptCopy copy_;
   State state_ = State::empty;
   Epoch first_term_{};  // of those that `counters_` cover
   Epoch last_term_{};
