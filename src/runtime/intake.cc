@@ -82,6 +82,7 @@ Result<Intake> Intake::open(Endpoint fabric, std::optional<Endpoint> outside) {
 }
 
 Intake::Intake(Ports ports, std::function<Time()> clock) : clock_(std::move(clock)) {
+  read_at_ = clock_();
   for (size_t i = 0; i < kSources; ++i) sources_[i].port = std::move(ports[i]);
 }
 
@@ -131,8 +132,13 @@ bool Intake::catch_up(Node& node) {
 void Intake::read_batch(Node& node, size_t index) {
   Source& source = sources_[index];
   const Time now = clock_();
+  if (index == kData && !withheld_.empty()) {
+    if (has_woken_) return void(source.has_more = false);
+    node.on_datagrams(Socket::outside, std::exchange(withheld_, {}));
+  }
   const auto datagrams = source.port->receive();
   datagrams_read_ += datagrams.size();
+  has_woken_ |= now - std::exchange(read_at_, now) > kLongestWait;
   source.has_more = !source.port->drained();
   source.wait = source.has_more ? source.port->waited(datagrams.size() - 1) : Duration{};
 
@@ -144,6 +150,8 @@ void Intake::read_batch(Node& node, size_t index) {
     if (index == kControl) stale_control_ += datagrams.size();
   } else if (is_sorted && index == kData && holds_up_others(datagrams, diversions_, source.wait)) {
     pass_all_but_excess(node, datagrams);
+  } else if (has_woken_ && index == kData) {
+    pass_after_pause(node, datagrams);
   } else if (!datagrams.empty()) {
     node.on_datagrams(socket_of(index), datagrams);
   }
@@ -162,6 +170,16 @@ void Intake::read_batch(Node& node, size_t index) {
 
 // What a heavy sender had queued before it was diverted is ahead of everybody's data. If it were all dealt
 // with, that would grow stale behind it.
+// Until it is next polled, a node that has been paused drops all that comes from outside as too old. So what
+// is not waits for the next round, in the port's own memory.
+void Intake::pass_after_pause(Node& node, std::span<const Datagram> datagrams) {
+  size_t old = 0;
+  while (old < datagrams.size() && sources_[kData].port->waited(old) > kLongestWait) ++old;
+  if (old != 0) node.on_datagrams(Socket::outside, datagrams.first(old));
+  withheld_ = datagrams.subspan(old);
+  if (!withheld_.empty()) sources_[kData].has_more = false;
+}
+
 void Intake::pass_all_but_excess(Node& node, std::span<const Datagram> datagrams) {
   std::vector<Datagram> kept;
   for (const Datagram& datagram : datagrams) {
@@ -194,6 +212,8 @@ void Intake::on_standing(Time now, size_t source) {
 }
 
 void Intake::end_round(Time now, bool more_work) {
+  has_woken_ = false;
+  if (!withheld_.empty()) sources_[kData].has_more = true;
   if (!more_work && is_drained()) idle_at_ = now;
   if (!is_overloaded()) return;
   // An I/O node that sheds keeps its queues short, but has no time to spare. Nor has a host with long work.

@@ -90,6 +90,7 @@ class Intake {
   void read_excess(Node& node, Duration slice);
   void read_batch(Node& node, size_t source);
   void pass_all_but_excess(Node& node, std::span<const Datagram> datagrams);
+  void pass_after_pause(Node& node, std::span<const Datagram> datagrams);
   void sample(const Node& node, Queue queue, std::span<const Datagram> datagrams);
   void on_standing(Time now, size_t source);
   void sort();
@@ -99,6 +100,9 @@ class Intake {
   std::array<Source, kSources> sources_;
   std::unique_ptr<Port> deputys_port_;
   size_t datagrams_read_ = 0;
+  Time read_at_{};
+  bool has_woken_ = false;  // in this round
+  std::span<const Datagram> withheld_;
   uint64_t rounds_ = 0;
   Time overloaded_since_ = kNever;
   Time overloaded_at_{};  // the latest sign of it

@@ -25,13 +25,11 @@ run_s: {2 + 5 * PAUSES}
 """)["steps"][1::3]
 
 
-@pytest.mark.known_bug("LD9b", "late batches of")
 def test_a_late_batch_is_small(tmp_path):
     sizes = [each["late_frames"] for each in wakings(tmp_path, 120_000) if each["late_frames"]]
     assert max(sizes, default=0) <= MOST_FRAMES, f"late batches of {sizes} frames"
 
 
-@pytest.mark.known_bug("LD9b", "lost after late batches")
 def test_a_late_batch_costs_no_packet(tmp_path):
     losses = [each["packets_lost"] for each in wakings(tmp_path, 40_000) if each["late_frames"]]
     assert not any(losses), f"{losses} packets were lost after late batches"

@@ -66,6 +66,24 @@ TEST_F(ExcessQueue, GetsAWholeSliceOnceTheOtherQueuesAreEmpty) {
   EXPECT_EQ(read_beside(5, /*is_timer_due=*/true), 40);
 }
 
+using PausedNode = ExcessQueue;
+
+TEST_F(PausedNode, GetsWhatHasJustComeOnlyOnceItHasBeenPolled) {
+  std::array<size_t, Intake::kSources> waiting{};
+  Intake::Ports ports;
+  for (size_t i = 0; i < ports.size(); ++i) ports[i] = std::make_unique<QueuePort>(waiting[i]);
+  Intake intake(std::move(ports), [this] { return now_; });
+  const Time woke_at = now_ += 2s;
+  waiting[Intake::kData] = 3;
+  intake.note_readable(Intake::kData);
+  intake.read(*this, 400us);
+  EXPECT_FALSE(intake.catch_up(*this));
+  EXPECT_EQ((now_ - woke_at) / 10us, 0) << "it would drop them";
+  intake.end_round(now_, false);
+  intake.read(*this, 400us);
+  EXPECT_EQ((now_ - woke_at) / 10us, 3);
+}
+
 TEST_F(ExcessQueue, WaitsWhileOtherSendersDo) { EXPECT_EQ(read_beside(100, /*is_timer_due=*/false), 0); }
 
 TEST_F(ExcessQueue, AndDataGetNoneOfTheTimeThatALongRoundEarnsControl) {
