@@ -84,6 +84,7 @@ To read only three, take [terms and gates](terms-and-gates.md), [the journal of 
 | [baseline](baseline.md) | The commit against which later speed is measured, and its figures. |
 | [bounding-cost](bounding-cost.md) | Slices end by a cost that is computed from sizes, memory is counted as allocated, and a config that would take too long is refused. A fuzzer checks the bounds. |
 | [bundles](bundles.md) | Nodes put many frames in one datagram, as the kernel's cost is by the datagram. Switches still get standard VXLAN. |
+| [counters-at-the-standby](counters-at-the-standby.md) | A gate copies its counters to its standby every 0.4 s, and shows only figures that the standby has. Counters belong to a circuit's name, and outlive it by an hour. |
 | [counting-at-the-gate](counting-at-the-gate.md) | The gate keeps the counters of `perch show circuits`, and the leader relays them to the next gate. If a gate's counts are lost, they start again under a new time of discontinuity. |
 | [event-loop](event-loop.md) | Our own loop on epoll, to control the order and size of the work in a round. |
 | [evpn](evpn.md) | With `site.evpn`, each I/O node announces its sandboxes' MAC addresses by BGP, with the epoch as the mobility sequence. A virtual VTEP address, and routes placed beforehand by the standby, were measured and lost. |
@@ -668,7 +669,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | LD5 | [With borders, `recovery_updates_per_s` causes the flood that it is meant to prevent, and does not bound it](bug-pacing-floods-the-reflectors.md) | fixed |
 | LD7, RC8 | [The slower border brought back routes that had been replaced or withdrawn](bug-route-goes-back-in-time.md) | fixed |
 | LD8 | [A low `recovery_updates_per_s` is accepted and exceeded sixfold](bug-budget-has-a-hidden-floor.md) | fixed |
-| LD9b | [A replaced gate that wakes from a pause can send a large late batch, and its customer then loses packets](bug-late-batch-costs-packets.md) | open |
+| LD9b | [A replaced gate that woke from a pause could send a large late batch, and its customer then lost packets](bug-late-batch-costs-packets.md) | fixed |
 | LK1, ZA2, ZC1 | [One member of a gate's bond that was dead both ways reset a protected customer's sessions](bug-link-dead-both-ways.md) | fixed |
 | LK1b | [One dead member of a gate's wide bond can reset sessions with BFD at 3 x 300 ms](bug-dead-link-outruns-bfd.md) | open |
 | LK2 | [One narrow link among several lost a share of the long packets for good, while the site was `healthy`](bug-one-narrow-link-of-four.md) | fixed |
@@ -925,7 +926,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | ST7 | [The export counted the borders as customers](bug-export-counts-borders.md) | fixed |
 | ST10 | [A repeated `apply --prune --wait` said "in effect" too early](bug-repeated-prune-does-not-wait.md) | fixed |
 | ST11 | [`perch events` shows nothing for the whole fleet while one site still runs 0.1.0](bug-events-in-a-mixed-fleet.md) | fixed |
+| SX4 | [A gate's loss cost seconds of billed packets, and more with no leader](bug-lost-gate-loses-seconds-of-billing.md) | fixed |
+| SX4b | [A customer that is deleted as its gate is lost is not billed for its last packets](bug-deleted-as-its-gate-is-lost.md) | open |
 | SX12 | [Just after a restore, running customers were listed as `unplaced` at epoch 0](bug-restored-customers-are-unplaced.md) | fixed |
+| SX13 | [A change of config lost billed packets](bug-config-change-loses-billed-packets.md) | fixed |
 | T15 | [A shadow counted as protection before it had acknowledged anything, so a drain could end too soon](bug-shadow-trusted-before-first-ack.md) | fixed |
 | U15 | [The advice to wait for a drain again drops `--unprotected`](bug-advice-to-wait-drops-unprotected.md) | fixed |
 | U17 | [A patch said that all nodes were patched, and ran no command](bug-kept-log-skips-a-patch.md) | fixed |
@@ -999,9 +1003,10 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G386 | [A gate that had just been moved to gave the customer straight back](bug-new-gate-hands-straight-back.md) | fixed |
 | G411 | [A busy customer lost packets for seconds after its gate had moved](bug-busy-customer-stays-in-user-space.md) | fixed |
 | G551 | [A patch stops if a customer is deleted meanwhile](bug-deleted-customer-stops-a-patch.md) | fixed |
+| G615 | [A drain stayed blocked for seconds after a narrow path had been mended](bug-audit-convicts-a-drain-after-a-narrow-path.md) | fixed |
 | G619 | [A border whose copy took over 20 s was copied again for ever, so its host could not be drained](bug-slow-copy-of-a-border-never-ends.md) | fixed |
 | G621 | [A customer that keeps its owner busy can hold up the drain of that host](bug-endless-work-holds-up-a-drain.md) | open |
-| G622 | [Behind a switch that floods unicast, a gate's third move in quick succession can duplicate a packet](bug-quick-moves-duplicate-flooded-frames.md) | open |
+| G622 | [Behind a switch that floods unicast, a gate's third move in quick succession could duplicate a packet](bug-quick-moves-duplicate-flooded-frames.md) | fixed |
 | I1 | [A move could give a customer an owner that could not reach its shadow](bug-new-owner-cut-from-shadow.md) | fixed |
 | I4 | [Packets that waited for a neighbour's answer were lost in a move](bug-move-loses-waiting-packets.md) | fixed |
 | K9, M14 | [One customer's churn, or a source that slows, held up a drain for ever](bug-churn-holds-up-drain.md) | fixed |
@@ -1033,6 +1038,7 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | PT2 | [A command that restarts `perchd` and then reboots makes a patch take two controllers down together](bug-command-restarts-twice.md) | fixed |
 | Q10 | [A gate's move blackholed a circuit whose switch had missed the announcements](bug-switch-misses-new-gate.md) | fixed |
 | R3 | [A drain reset the sessions of customers that were near their memory limit](bug-copy-charged-to-customer.md) | fixed |
+| SX14 | [A gate's planned move reordered packets as the kernel took over](bug-kernel-overtakes-user-space.md) | fixed |
 | T13 | [A switch that begins to flood just after a gate's move has frames pass twice](bug-flooding-begins-after-move.md) | limit |
 | U10 | [A switch that is probed through only one customer can hold up the drain of that customer's gate](bug-lone-customer-blocks-drain.md) | open |
 | U13 | [A switch that began to flood just after a move kept the old gate relaying for ever](bug-late-flooding-prolongs-relay.md) | fixed |
@@ -1203,7 +1209,6 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | G600 | [A program whose code had a certain length could not be started](bug-program-does-not-load.md) | fixed |
 | G611 | [The lab convicted a packet that followed a route whose withdrawal had not arrived](bug-lab-convicts-a-hidden-unread-withdrawal.md) | fixed |
 | G612 | [The audit convicted a gate for lacking a route that had been withdrawn](bug-audit-dates-a-withdrawal-late.md) | fixed |
-| G615 | [The audit convicts a drain that is blocked until a mended path has been measured again](bug-audit-convicts-a-drain-after-a-narrow-path.md) | open |
 | G620 | [The lab gave up on a drain whose last copy took over 30 s](bug-lab-takes-a-long-copy-for-a-stuck-drain.md) | fixed |
 | KN113 | [The lab excused any loss while a reflector was cut off, and any loss or reset beside a lossy node](bug-lab-excuses-too-much.md) | fixed |
 | L9 | [The lab convicts a slow host of a route change that was last seen unread](bug-lab-takes-silence-for-reading.md) | fixed |
