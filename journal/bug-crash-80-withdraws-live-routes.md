@@ -4,10 +4,26 @@ Bug KN120, KN10. Open. Effect: routing.
 
 **Found by** a reading of the project's own records, KN120, KN10.
 
-**How it showed.** [Its run](every-scenario.md#what-still-fails) with direct peering, beside two other labs, withdrew 106,851 routes. It was never played alone, or with borders. Nor has `crash-80` a whole run with borders.
+**How it showed.** [Its run](every-scenario.md#what-still-fails) with direct peering, beside two other labs, withdrew 106,851 routes. A node had waited for a core for 53 of the 170 s.
 
-**Cause.** Not traced. The last tables took 78 to 80 s, so End-of-RIB was probably forced before they were whole. See also [LD1](bug-budget-goes-to-idle-hosts.md).
+**Cause.** The hosts lacked CPU. Ten million routes to two reflectors take 49 s of the budget, and End-of-RIB is forced at 80 s. So the replacements may lose 30 s to reading their tables and to being slow, and no more.
+
+These are runs of `perch-sim --scenario` with few packets, one each; seed 29505 with direct peering, and 770569 with borders. "A tenth" has a tenth of the routes and of the budget, on cores that are ten times slower.
+The lab has no key for the budget, so it was lowered in `lab/model/config.cc`.
+
+| size | backbone | CPU, against the simulator's usual | recovered after | withdrawn |
+| --- | --- | --- | --- | --- |
+| whole | direct | all of it | 55 s | 0 |
+| a tenth | direct | all | 56 s | 0 |
+| a tenth | direct | a half | 62 s | 0 |
+| a tenth | direct | a third | 70 s | 0 |
+| a tenth | direct | a quarter, for the hosts, from the crash | 115 s | 2,369 |
+| a tenth | borders | all | 80 s | 0 |
+
+The small runs overstate what sessions cost, as they have all 2,400. With borders the tables are back after about 50 s, and the rest is [B's second copy](bug-renewed-offer-floods-the-reflectors.md), which has no such deadline.
+
+**The fix is capacity:** cheaper route changes at the hosts. A later End-of-RIB would break the 120 s ([rule 4](../docs/restarts.md)).
 
 **Until it is fixed.** Spread full tables over hosts and racks, and leave hosts CPU to spare.
 
-**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k crash-80-no-copy`. It needs the whole machine, and has not been played: its symptom is from the earlier run, which later fixes may have changed.
+**Test.** `tests/scenarios/test_failing_scenarios.py`, with `-k crash-80-no-copy`. It needs the whole machine, and has not been played. By the first row it should pass on a quiet one, and its mark would then have to go.

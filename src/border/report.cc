@@ -44,12 +44,17 @@ bgp::PeerStatistics Peer::statistics(Time now, const Rib& rib) const {
 }
 
 bgp::Summary Border::summary() const {
+  // Clients time our stale routes themselves, so a second fault would then not have to be dated by the first.
+  const bool waits_only_for_absent_clients =
+      restart_.stage() == Restart::Stage::awaiting_outside && !restart_.awaits_every_target() &&
+      std::ranges::none_of(outside_,
+                           [&](Ipv4Address each) { return peers_.at(each).peer.may_hold_stale_routes(); });
   return {.revision = config_->outline().revision,
           .sessions = static_cast<uint32_t>(outside_.size()),
           .established = established_,
           .sessions_lost = sessions_lost_,
           .memory_bytes = rib_.memory_bytes() + buffered_bytes_ + peers_.size() * sizeof(Entry),
-          .recovering = restart_.active()};
+          .recovering = restart_.active() && !waits_only_for_absent_clients};
 }
 
 uint32_t Border::resets() const {
@@ -71,7 +76,8 @@ bgp::SessionStates Border::session_states() const {
     }
   }
   if (restart_.active() && restart_.stage() >= Restart::Stage::awaiting_outside) {
-    states.untold.emplace();
+    // Our own address stands for the clients. A replacement takes an empty list for none at all.
+    states.untold = {key_of(sibling_.session().settings().router_id).digest()};
     for (const Ipv4Address address : outside_) {
       if (peers_.at(address).peer.may_hold_stale_routes()) states.untold->push_back(key_of(address).digest());
     }

@@ -146,6 +146,21 @@ TEST_F(Restarts, ASecondFaultIsDatedByTheFirstOnlyForThePeerThatStayedAway) {
   EXPECT_TRUE(late.session.established()->received().graceful_restart->forwarding.empty());
 }
 
+TEST_F(Restarts, NorForAnyPeerIfAllWereToldWhileOneHadYetToSendItsTable) {
+  add(kOtherSite);
+  start();
+  replace(60s, told);
+  run_for(4s);
+  for (const Ipv4Address each : {office, kOtherSite}) import(each, target(1));
+  send_tables();
+  run_for(30s);
+  ASSERT_TRUE(border().summary().recovering);
+  told.but_for = border().session_states().untold.value();
+  replace(96s, told);
+  reconnect_after_restart();
+  EXPECT_TRUE(is_reflector_asked_to_keep_routes());
+}
+
 TEST_F(Restarts, AReflectorThatDoesNotReadTheWithdrawalsOfDeadRoutesIsReset) {
   start();
   at(office).is_cut_off = true;

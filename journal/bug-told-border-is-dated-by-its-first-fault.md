@@ -1,0 +1,16 @@
+# A border that was replaced twice withdrew live routes, though every peer had had End-of-RIB in between
+
+Bug RW2. Fixed. Effect: routing.
+
+**Found by** drawn faults in two joined sites, in virtual time: seed 1496, the only one of 700 fresh seeds that failed.
+
+**How it showed.** An office died for good, and border A was replaced a minute later. It gave up on the office at 75 s, and sent End-of-RIB. At 106 s it was replaced again, and the other site dropped its live routes at once.
+
+**Cause.** For its other clients' sake, the border still waited for the office, and so called itself recovering. The second fault was then dated by the first, and that by the office's death, so the F bits were clear.
+The leader does pass on which peers are still untold. But a replacement took an empty list for no list.
+
+**Fix.** A border that waits only for absent clients is not recovering. And the list always has one entry that stands for the clients, so that a replacement of release 0.2.1 heeds it too.
+
+**Test.** `tests/border/drawn_losses_test.cc` with that seed, and `tests/border/restart_test.cc`: `NorForAnyPeerIfAllWereToldWhileOneHadYetToSendItsTable`.
+
+**Cost.** None known.
