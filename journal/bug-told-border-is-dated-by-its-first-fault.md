@@ -11,6 +11,9 @@ The leader does pass on which peers are still untold. But a replacement took an 
 
 **Fix.** A border that waits only for absent clients is not recovering. And the list always has one entry that stands for the clients, so that a replacement of release 0.2.1 heeds it too.
 
-**Test.** `tests/border/drawn_losses_test.cc` with that seed, and `tests/border/restart_test.cc`: `NorForAnyPeerIfAllWereToldWhileOneHadYetToSendItsTable`.
+Of 900 more seeds, two failed. One is [RW3](bug-sandbox-back-with-one-border-drops-the-others-routes.md). In 2512 a second replacement started 0.3 s before it had to give up on its clients, and ended its table before they were back.
+A replacement that has so little time opens its sessions outside 5 s later, but it did so only within 30 s of the first fault. It now does so whenever that still leaves it the F bits.
 
-**Cost.** None known.
+**Test.** `tests/border/drawn_losses_test.cc` with those seeds, and `tests/border/restart_test.cc`: `NorForAnyPeerIfAllWereToldWhileOneHadYetToSendItsTable`.
+
+**Cost.** A border that starts 70 to 75 s after its fault is 5 s later in connecting.

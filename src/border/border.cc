@@ -229,8 +229,8 @@ void Border::restart(Time now, std::optional<Duration> outage, const std::option
   // A client that was lost long before us can leave no time to wait for the others once a session is open.
   // Until then the peer's own timer bounds what it keeps.
   const Time clients_back = now + kClientsReturnWithin;
-  const bool connects_late =
-      restart_.active() && restart_.next_deadline() < clients_back && clients_back < fault + kShortOffer;
+  const bool connects_late = restart_.active() && restart_.next_deadline() < clients_back &&
+                             clients_back < std::max(fault + kShortOffer, restart_.fault() + kEndOfRibAfter);
   for_each_peer([&](Peer& peer) {
     if (has_lost_state) {
       history_.add(now, IpAddress::from(peer.address()), bgp::ChangeKind::state_lost, bgp::Initiator::perch,

@@ -1,5 +1,6 @@
 // What happens to routes when a border returns, or when one loss meets another.
 
+#include "../known_bug.h"
 #include "border/timing.h"
 #include "sites.h"
 
@@ -49,6 +50,17 @@ TEST_F(SecondLosses, BordersThatResumeAfterALongSilenceWaitForTheirClients) {
   for (Router* each : {west, west_annex, stranger}) each->resume_shadow(now);
   EXPECT_EQ(watch(east, 15s), 2 * kRoutes);
   EXPECT_TRUE(is_whole());
+}
+
+TEST_F(SecondLosses, ASandboxThatIsBackFirstWithTheBorderThatLostItsPeerKeepsTheOthersRoutes) {
+  const KnownBug bug("RW3", "a live route is missing");
+  run_for(10s);
+  borders[2]->crash();
+  run_for(30s);
+  cut_sessions(west);
+  EXPECT_EQ(watch(west, 11s), 2 * kRoutes);
+  cut_sessions(west, borders[1]);
+  EXPECT_EQ(watch(west, 7s), 2 * kRoutes) << "a live route is missing";
 }
 
 TEST_F(SecondLosses, ASandboxThatIsLostWithBorderAHas70SecondsAllTheSame) {
