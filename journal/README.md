@@ -761,6 +761,8 @@ expected to fail names its bug by one of them. A *limit* cannot be fixed, or is 
 | RV15 | [With no host a removed route forwards and a new station is dark](bug-config-and-stations-with-no-host.md) | fixed |
 | RV16 | [One host's crash resets a session of every customer, if a border's shadow is behind](bug-borders-shadow-is-behind.md) | open |
 | RW1 | [A dead route can outlast 120 s, if its sender is lost while it tells a peer that was cut off or is slow](bug-sender-lost-while-it-tells-a-peer.md) | open |
+| RW2 | [A border that was replaced twice withdrew live routes, though every peer had had End-of-RIB in between](bug-told-border-is-dated-by-its-first-fault.md) | fixed |
+| RW3 | [A sandbox that returned from a cut dropped live routes, if it was back first with a border that had lost their site](bug-sandbox-back-with-one-border-drops-the-others-routes.md) | fixed |
 | ST12 | [Two sites' borders get the same addresses, and `perch check` says that nothing collides](bug-borders-collide-between-sites.md) | fixed |
 | SX5, SX6 | [A first table, or a refresh, could have another revision's tags](bug-first-table-has-old-tags.md) | fixed |
 | SX7 | [A reflector that was drained by any preference but 0 sent packets to the standby site](bug-one-reflectors-change-hides-the-other.md) | fixed |

@@ -169,7 +169,12 @@ void Speaker::flush_stale_reflectors(PeerContext& context) {
   }
   for (Peer& peer : peers_) {
     if (!peer.is_reflector()) continue;
-    if (up_since < peer.stale_since() && peer.fresh_routes(table_) != peer.received_routes(table_) &&
+    // If we have lost both, the one that is not back yet soon will be.
+    const bool is_expected =
+        peer.is_border() && context.now - kWaitForLateClients < up_since && up_since != kNever;
+    const bool has_stale_routes = peer.fresh_routes(table_) != peer.received_routes(table_);
+    if (is_expected && has_stale_routes) review_at_ = std::min(review_at_, up_since + kWaitForLateClients);
+    if ((up_since < peer.stale_since() || is_expected) && has_stale_routes &&
         !table_.outvote_stale(peer.id()))
       continue;
     for (const Family family : kFamilies) {

@@ -95,7 +95,7 @@ TEST_P(DrawnLosses, LeaveNoDeadRouteAndCostNoLiveOne) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DrawnLosses, testing::Range<uint64_t>(1, 101));
-INSTANTIATE_TEST_SUITE_P(RareSeeds, DrawnLosses, testing::Values(182, 675, 773, 1496, 2512));
+INSTANTIATE_TEST_SUITE_P(RareSeeds, DrawnLosses, testing::Values(182, 675, 773, 1496, 2394, 2512));
 
 }  // namespace
 }  // namespace perch::test
