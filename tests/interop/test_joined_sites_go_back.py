@@ -1,4 +1,4 @@
-"""The hosts of one of two joined sites go back to the last release, and up again. Their borders heed ages only in this one."""
+"""The hosts of one of two joined sites go back to the last release, and up again."""
 
 from contextlib import closing
 
