@@ -14,4 +14,7 @@ The returning reflector's table, seconds old by then, brought that route back.
 
 **Test.** `OneThatGetsItsRoutesAgainBringsNoWithdrawnOneBack` and the test after it, in `tests/routing/border_pair_test.cc`; the scenario; world 3 of `spec/borders.pml`.
 
+**Runs** of the scenario, on eleven cores that were too busy each time. With seed 4101, 0.2.1 misdelivered 31 packets, and the fix passed. Seeds 4102 and 610484 got only two thirds of their load, and failed for lost packets.
+The first misdelivered none. The second misdelivered one, by a route that no peer hears of, while changes took over a minute; it was not traced.
+
 **Cost.** In such an RD, a new route that only the returning border has waits 10 s. A withdrawal that follows its route by longer than that [is too late](two-borders-copies.md#what-no-design-can-do).
