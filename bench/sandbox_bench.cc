@@ -203,23 +203,9 @@ std::vector<Sent> traffic(size_t packets) {
   return frames;
 }
 
-constexpr size_t kGroupFrames = 25;  // about a bundle
-
-void forward(sandbox::Sandbox& sandbox, Time now, std::span<const wire::Frame> group,
-             forwarding::Express& express, Ring& out) {
-  std::array<const forwarding::Shortcut*, kGroupFrames> shortcuts{};
-  for (size_t i = 0; i < group.size(); ++i) shortcuts[i] = sandbox.find_shortcut(group[i], express);
-  express.run();
-  for (size_t i = 0; i < group.size(); ++i) {
-    if (shortcuts[i] == nullptr || !sandbox.take(now, *shortcuts[i], out))
-      sandbox.on_frame(now, group[i], {out, out});
-  }
-}
-
 // A host meets frames that the kernel has just copied, so each batch is copied before it is timed.
 double seconds_to_forward(sandbox::Sandbox& sandbox, Time now, std::span<const Sent> frames) {
-  constexpr size_t kBatchFrames = 20 * kGroupFrames;
-  forwarding::Express express;
+  constexpr size_t kBatchFrames = 500;
   Ring received;
   Ring out;
   std::vector<wire::Frame> batch;
@@ -230,8 +216,7 @@ double seconds_to_forward(sandbox::Sandbox& sandbox, Time now, std::span<const S
     batch.push_back({frame.port, room});
     if (batch.size() < kBatchFrames) continue;
     seconds += cpu_seconds([&] {
-      for (size_t at = 0; at < batch.size(); at += kGroupFrames)
-        forward(sandbox, now, std::span(batch).subspan(at, kGroupFrames), express, out);
+      for (const wire::Frame& each : batch) sandbox.on_frame(now, each, {out, out});
     });
     batch.clear();
   }

@@ -1,4 +1,4 @@
-// What a packet from the backbone costs on the fast path, by the number of known PEs. journal/known-pes.md
+// What a packet from the backbone costs at a host, by the number of known PEs. journal/known-pes.md
 // has results.
 
 #include <deque>
@@ -24,7 +24,6 @@ void add_pes(routing::Table& table, uint64_t count) {
 }
 
 void from_the_backbone(benchmark::State& state) {
-  constexpr size_t kGroup = forwarding::Express::kMostFrames;
   std::deque<Edge> customers(state.range(0));
   const auto pes = static_cast<uint64_t>(state.range(1));
   for (Edge& customer : customers) add_pes(customer.table, pes);
@@ -36,16 +35,10 @@ void from_the_backbone(benchmark::State& state) {
                                                udp({"10.9.0.1", "10.1.0.1"}))));
   }
   sandbox::Discard out;
-  forwarding::Express express;
-  std::array<std::pair<Edge*, const forwarding::Shortcut*>, kGroup> group;
   const Time now = customers.front().now;
-  while (state.KeepRunningBatch(kGroup)) {
-    for (auto& [customer, shortcut] : group) {
-      customer = &customers[random.below(customers.size())];
-      shortcut = express.add(customer->forwarder, frames[random.below(frames.size())].frame());
-    }
-    express.run();
-    for (const auto& [customer, shortcut] : group) PERCH_CHECK(customer->forwarder.take(now, *shortcut, out));
+  while (state.KeepRunning()) {
+    forwarding::Forwarder& forwarder = customers[random.below(customers.size())].forwarder;
+    benchmark::DoNotOptimize(forwarder.on_frame(now, frames[random.below(frames.size())].frame(), out));
   }
 }
 BENCHMARK(from_the_backbone)

@@ -92,7 +92,7 @@ the copy and the journal, and asked whether anything from outside can reach it.
 | `host/page.cc` | It reads only the sandbox's own slices, and checks the type of `limit`. |
 | `sandbox/show_trace.cc`: four `.value()` on the frames that a trace makes | A customer chooses these. None fired for 100,000 combinations of awkward addresses, protocols, ports and sizes, which are now a test. |
 | `base/writer.h`, `wire/batcher.cc`: room for a frame or a datagram | The gate and the sandbox drop frames over 9,216 bytes first. Echoes and errors are compared with the MTU before they are written, and `bundle_bytes` is clamped. |
-| `forwarding/express.cc`, `node/seals.cc` | They parse again what has just been parsed or written. The size of a group is the host's own. |
+| forwarding/express.cc (of 0.2.1), `node/seals.cc` | They parse again what has just been parsed or written. The size of a group is the host's own. |
 | `forwarding/interfaces.cc`, `links.cc` | The controller always fills in an identity, and a copy's config is checked for one. The interface was found by the subnet that is then asked for. |
 | `sandbox/query.cc`, `arguments.h`, `io/diagnostics/captures.cc`, `controller/api/*`: JSON `get` and `at` | Each follows a test of the type or the key. Bodies are cut off at 64 kB and at a depth of two. |
 | `catalog.cc`, `handlers_config.cc`, `history.cc`: places in a backup, a document or the history | A restore checks that its lists have one length, and apply refuses a backup. The other places come from our own loops and look-ups. |

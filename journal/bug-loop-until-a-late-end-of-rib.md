@@ -13,7 +13,7 @@ A reflector that returns after the sandbox has stopped waiting is sent routes be
 **Fix.** A packet from the backbone that a withheld path would send back there follows the path that is offered in its place (`Table::lookup_from_backbone`). It is that offer which drew it.
 Packets from the customer's circuits still follow the copy, as graceful restart asks (RFC 4724, 4.2), and are delivered when the other PE returns them. To offer nothing instead would have brought B35 back.
 
-**Test.** `tests/forwarding/express_test.cc`: `APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne`.
+**Test.** tests/forwarding/express_test.cc (of 0.2.1): `APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne`.
 `tests/bgp/restart_test.cc`: `DrawsNoPacketsFromALateReflectorThatItWouldSendBack` now asks for the route of a packet from the backbone. The loop was never shown on processes, and nor is its end.
 
 **Cost.** A packet that comes from the backbone and leaves to it takes a second lookup. While the best path is withheld, such packets use one next hop, not several.

@@ -15,7 +15,7 @@ which is steadier than the rate.
 | --- | --- | --- | --- |
 | routes fetched two and four packets ahead | 1,100,000 | held, at 94% of a core | 13.8 |
 | all lookups of a group a level at a time, then each packet's `Passage` (`experiments/lookahead`) | 1,700,000 | 1,414,000 delivered | 11.0 |
-| **the same, and a short way for ordinary packets** (`forwarding/express.h`) | 2,000,000 | 1,974,000 delivered | 8.5 |
+| **the same, and a short way for ordinary packets** (forwarding/express.h (of 0.2.1)) | 2,000,000 | 1,974,000 delivered | 8.5 |
 | searches in loops of their own, records read in place, no string instructions | 2,000,000 | held, barely | 8.5 |
 | the same with the heap in huge pages | 2,000,000 | 1,779,000 delivered | 7.6 |
 

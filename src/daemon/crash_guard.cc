@@ -34,7 +34,7 @@ struct Relaunch {
   size_t customer_at = 0;
   timespec delay{};
   pid_t thread = 0;
-  alignas(16) std::array<char, 256 << 10> stack{};  // handlers nest, and a Lineup is walked on it
+  alignas(16) std::array<char, 256 << 10> stack{};  // handlers nest
 };
 Relaunch* relaunch = nullptr;
 
@@ -83,10 +83,7 @@ void relaunch_and_blame() {
 }
 
 void on_fatal_signal(int number) {
-  if (gettid() == relaunch->thread) {
-    host::Lineup::walk();  // its culprit comes back here
-    relaunch_and_blame();
-  }
+  if (gettid() == relaunch->thread) relaunch_and_blame();
   signal(number, SIG_DFL);
   raise(number);
 }
@@ -94,16 +91,9 @@ void on_fatal_signal(int number) {
 void on_watchdog(int /*number*/) {
   static host::Suspect::Current before;
   static int ticks = 0;
-  static volatile bool walking_lineup = false;
   const host::Suspect::Current current = host::Suspect::current();
   ticks = std::exchange(before, current) == current ? ticks + 1 : 1;
-  if ((ticks >= kTicksUntilHung || walking_lineup) && current.customer != CustomerId{})
-    on_fatal_signal(SIGABRT);
-  if (ticks != kTicksUntilHung - 1) return;
-  // The last tick then finds its culprit hanging again.
-  walking_lineup = true;
-  host::Lineup::walk();
-  walking_lineup = false;
+  if (ticks >= kTicksUntilHung && current.customer != CustomerId{}) on_fatal_signal(SIGABRT);
 }
 
 void handle(int number, void (*handler)(int)) {

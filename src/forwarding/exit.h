@@ -1,6 +1,6 @@
 #pragma once
 
-// How a packet leaves, once its route is known. Both Passage and Express go by this.
+// How a packet leaves, once its route is known.
 
 #include "forwarding/meters.h"
 #include "forwarding/neighbours.h"
@@ -91,20 +91,19 @@ inline std::optional<Drop> choose_exit(const Interfaces& interfaces, const Neigh
   return std::nullopt;
 }
 
-// Returns the room for the first `written` bytes of an IP packet, behind whatever it needs in order to leave.
+// Returns the room for an IP packet, behind whatever it needs in order to leave.
 inline MutableBytes add_packet(wire::FrameSink& out, const Interfaces& interfaces, const Exit& exit,
-                               const wire::Hop& hop, Family family, uint8_t traffic_class, size_t size,
-                               size_t written) {
+                               const wire::Hop& hop, Family family, uint8_t traffic_class, size_t size) {
   constexpr uint8_t kLabelTtl = 255;
-  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), written);
-  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + written));
+  if (exit.tunnel == nullptr) return wire::add_ethernet_frame(out, hop, wire::ether_type(family), size);
+  Writer room(wire::add_ethernet_frame(out, hop, wire::EtherType::ipv4, wire::kMplsInUdpBytes + size));
   const uint8_t outer_class = wire::transit_class(traffic_class);
   // The label has room only for the IP precedence, which a gateway to a plain MPLS backbone goes by.
   const wire::MplsEntry entry{raw(exit.tunnel->label), kLabelTtl, static_cast<uint8_t>(outer_class >> 5)};
   Writer headers(room.extend(wire::kMplsInUdpBytes));
   wire::write_mpls_in_udp(
       headers, {interfaces.core_address(), exit.tunnel->address.v4(), exit.flow, entry, outer_class}, size);
-  return room.extend(written);
+  return room.extend(size);
 }
 
 // The traffic class differs from the packet's if a tunnel has brought a congestion mark.

@@ -32,7 +32,6 @@ Forwarder::Forwarder(const Links& links, const routing::Table& table)
 }
 
 void Forwarder::configure() {
-  close_shortcuts();
   const auto before = std::exchange(interfaces_, links_.interfaces());
   interfaces_->carry_over(*before, meters_.circuits);
   const config::Limits& limits = interfaces_->config().outline().customer.limits;

@@ -7,7 +7,7 @@
 
 #include "base/result.h"
 #include "base/shared_rate.h"
-#include "forwarding/express.h"
+#include "forwarding/exit.h"
 #include "forwarding/gate_routes.h"
 #include "forwarding/links.h"
 #include "forwarding/meters.h"
@@ -43,9 +43,6 @@ class Forwarder {
   // Forwards, or says by ICMP why not. Refers nothing, and drops what is for the sandbox itself.
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
-  // In place of either of those. False, with nothing changed, if the frame needs them after all.
-  [[nodiscard]] bool take(Time now, const Shortcut& shortcut, wire::FrameSink& out);
-
   // The gate has kept frames waiting for up to `held`, and the policers are to judge them as of their
   // arrival.
   void expect_late_frames(Time now, Duration held);
@@ -56,9 +53,6 @@ class Forwarder {
   // At a promotion the gate sends again the packets that waited at the last owner, which has policed them.
   // They bear no mark, so the policers of data are given the most that they can cost.
   void expect_repeated_frames(Time now);
-
-  // Before the links or the table change.
-  void close_shortcuts() { ++generation_; }
 
   // After the links have changed: sends the packets that waited for a neighbour, or gives up on them.
   void release_waiting(Time now, wire::FrameSink& out);
@@ -113,7 +107,6 @@ class Forwarder {
   [[nodiscard]] bool set_meters(Meters meters);  // false unless they are for as many circuits
 
  private:
-  friend class Express;
   friend class Passage;
 
   // What the last count of the waiting packets showed, so that a flood does not count them over and over.
@@ -158,12 +151,6 @@ class Forwarder {
   bool shows_a_move(Time now, const wire::Frame& frame);
 
   bool has_room_to_wait_for(Vni from, Vni circuit, const IpAddress& neighbour);
-  // Of a packet, and of its tunnel.
-  struct Classes {
-    uint8_t inner = 0;
-    uint8_t tunnel = 0;
-  };
-  std::optional<Classes> police(Time now, const Shortcut& shortcut);
 
   [[nodiscard]] Rate control_rate() const;
   [[nodiscard]] Duration longest_wait(Time now) const {
@@ -179,16 +166,9 @@ class Forwarder {
   // What one PE is guaranteed of the answers, though all come by the core circuit. See fib::source_bucket().
   bool take_from_share_of(Time now, Ipv4Address pe, TokenBucket Guarantees::*bucket, Rate rate);
 
-  void prefetch(const Interface& interface) const {
-    prefetch_object(interface);
-    const CircuitMeters& meters = meters_.circuits[interfaces_->index_of(interface)];
-    prefetch_line(&meters.policers);
-  }
-
   const Links& links_;
   const routing::Table& table_;
   std::shared_ptr<const Interfaces> interfaces_;
-  uint64_t generation_ = 0;                  // rises whenever the links or the table may change
   std::shared_ptr<GateRoutes> gate_routes_;  // shared with the twin of a trace
   uint32_t data_pps_ = 0;
   Time late_frames_until_{};

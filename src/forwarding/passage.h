@@ -9,8 +9,6 @@
 //   hints.cc     what EVPN routes say of neighbours
 //   dhcp_relay.cc
 //
-// Most packets take a shortcut instead; see express.h.
-//
 // Customers are kept from the core, and from each other, by what is absent. A packet from a customer's
 // circuit is looked up in that customer's table, which has no route to the core subnet, and reaches the core
 // circuit only under a label from that table. A packet from the core circuit is forwarded only from a known

@@ -221,7 +221,7 @@ Passage::Outcome Passage::wait_for(const Exit& exit) {
 MutableBytes Passage::add_packet(const Exit& exit, const wire::Hop& hop, const wire::IpHeader& header,
                                  size_t size) {
   return forwarding::add_packet(out_, interfaces_, exit, hop, header.family(),
-                                tunnel_class_.value_or(header.traffic_class), size, size);
+                                tunnel_class_.value_or(header.traffic_class), size);
 }
 
 // Before the label goes on, so that no PE has to reassemble (RFC 7510, 4).

@@ -2,7 +2,6 @@
 
 // Where a sandbox writes frames for its gate: straight into the bundle that is open for it.
 
-#include "forwarding/express.h"
 #include "node/fabric.h"
 #include "tcp/mss_clamp.h"
 #include "wire/head.h"
@@ -65,25 +64,6 @@ class GateSink final : public wire::FrameSink {
   node::Link* gate_ = nullptr;
   CustomerId customer_{};
   Epoch epoch_{};
-};
-
-// The new headers of a frame that is parked at the gate.
-class SpliceSink final : public wire::FrameSink {
- public:
-  SpliceSink(const GateSink& gate, wire::Ticket ticket, const forwarding::Shortcut& shortcut)
-      : gate_(gate),
-        splice_{ticket, static_cast<uint8_t>(shortcut.packet_at + forwarding::Shortcut::kRewrittenBytes),
-                static_cast<uint16_t>(shortcut.packet_at + shortcut.packet_bytes)} {}
-
-  [[gnu::flatten]] MutableBytes add_frame(wire::Port port, size_t size) override {
-    return gate_.add_splice(port, splice_, size);
-  }
-
-  [[nodiscard]] size_t path_mtu(Ipv4Address its_switch) const override { return gate_.path_mtu(its_switch); }
-
- private:
-  const GateSink& gate_;
-  wire::Splice splice_;
 };
 
 // What comes of a parked frame that is here whole. The first frame leaves in its place, and the others are

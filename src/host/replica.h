@@ -36,22 +36,6 @@ class Replica final : public ownership::ReplicaControl {
     return take_long_way(now, gate, epoch, frame, sink);
   }
 
-  // False if the frame needs on_frame() after all.
-  bool take(Time now, node::Link& gate, Epoch epoch, const forwarding::Shortcut& shortcut) {
-    return runs_for(gate, epoch) && holding_.sandbox()->take(now, shortcut, outbox_.output().frames);
-  }
-
-  // The same for a frame that is parked at the gate. False if it needs on_head() after all.
-  bool take(Time now, node::Link& gate, Epoch epoch, const forwarding::Shortcut& shortcut,
-            const wire::Head& head) {
-    if (refused_series_ == head.series || !runs_for(gate, epoch)) [[unlikely]]
-      return false;
-    refused_series_.reset();
-    const GateSink to_gate(host_.fabric, gate, port_.customer, epoch);
-    SpliceSink sink(to_gate, head.ticket, shortcut);
-    return holding_.sandbox()->take(now, shortcut, sink);
-  }
-
   // Deals with a parked frame if `start` is all of it, or else asks for it. False as for on_frame().
   bool on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head, const wire::Frame& start);
 

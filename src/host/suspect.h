@@ -6,8 +6,6 @@
 #include <atomic>
 #include <utility>
 
-#include <absl/functional/function_ref.h>
-
 #include "base/ids.h"
 
 namespace perch::host {
@@ -47,31 +45,6 @@ class Suspect {
 
   static inline std::atomic<uint64_t> state_;
   CustomerId outer_;
-};
-
-// For work that interleaves several customers too finely to name each, and that changes nothing. If it fails,
-// it is done again for one Suspect at a time, until one of them fails by itself.
-class Lineup {
- public:
-  explicit Lineup(absl::FunctionRef<void()> one_at_a_time) : one_at_a_time_(one_at_a_time) { announce(this); }
-  ~Lineup() { announce(nullptr); }
-  Lineup(const Lineup&) = delete;
-
-  // Does nothing unless one lives, and only once.
-  static void walk() {
-    if (const Lineup* lineup = current_.exchange(nullptr)) lineup->one_at_a_time_();
-  }
-
- private:
-  static void announce(const Lineup* lineup) {
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    current_.store(lineup, std::memory_order_relaxed);
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-  }
-
-  static inline std::atomic<const Lineup*> current_;
-  Suspect nobody_{CustomerId{}};
-  absl::FunctionRef<void()> one_at_a_time_;
 };
 
 }  // namespace perch::host

@@ -54,7 +54,6 @@ void log_static_routes(const config::Packed& config, routing::FibLog& log) {
 
 uint32_t Sandbox::State::apply(Time time, const Input& input, Output out,
                                routing::OriginValidator* validator) {
-  forwarder.close_shortcuts();
   // The targets decide which routes allow transit between PEs.
   const auto* change = std::get_if<input::Configure>(&input);
   if (change != nullptr &&
@@ -298,15 +297,6 @@ Result<> Sandbox::replay(Time now, Bytes batch) {
 
 void Sandbox::stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out) {
   state_->forwarder.stand_in(state_->clock(now), frame, out);
-}
-
-bool Sandbox::take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out) {
-  return state_->forwarder.take(state_->clock(now), shortcut, out);
-}
-
-const forwarding::Shortcut* Sandbox::find_shortcut(const wire::Frame& frame, forwarding::Express& express,
-                                                   std::optional<size_t> missing) const {
-  return express.add(state_->forwarder, frame, missing);
 }
 
 routing::FibLog& Sandbox::fib_log() { return state_->fib_log; }

@@ -20,7 +20,7 @@
 #include "bgp/told_peers.h"
 #include "config/packed.h"
 #include "forwarding/drop.h"
-#include "forwarding/express.h"
+#include "forwarding/exit.h"
 #include "forwarding/fib_source.h"
 #include "forwarding/trace.h"
 #include "wire/frame.h"
@@ -165,12 +165,6 @@ class Sandbox {
   void stand_in(Time now, const wire::Frame& frame, wire::FrameSink& out);
 
   // --- As either.
-
-  // The short way to forward, in place of on_frame() or stand_in(); see forwarding/express.h. Those must
-  // follow if there is no shortcut or it cannot be taken.
-  const forwarding::Shortcut* find_shortcut(const wire::Frame& frame, forwarding::Express& express,
-                                            std::optional<size_t> missing = {}) const;
-  [[nodiscard]] bool take(Time now, const forwarding::Shortcut& shortcut, wire::FrameSink& out);
 
   // For a forwarding::Publisher. The log is disabled at first.
   [[nodiscard]] routing::FibLog& fib_log();

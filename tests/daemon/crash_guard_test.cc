@@ -37,7 +37,7 @@ class CrashGuardDeathTest : public testing::Test {
   CrashGuardDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
 };
 
-// The bundle's second frame lies in memory that cannot be read, and the shortcut is the first to look at it.
+// The bundle's second frame lies in memory that cannot be read.
 void send_packet_of_death() {
   GateAndHost pair(/*host_owns=*/true);
   for (int round = 0; round < 300; ++round) pair.run_round();
@@ -58,23 +58,16 @@ void send_packet_of_death() {
   pair.host.deliver({start, bundle.size()});
 }
 
-TEST_F(CrashGuardDeathTest, APacketThatCrashesTheShortcutIsBlamedOnItsCustomer) {
+TEST_F(CrashGuardDeathTest, APacketThatCrashesTheHostIsBlamedOnItsCustomer) {
   EXPECT_EXIT(blame_for(send_packet_of_death), ExitedWithCode(raw(GateAndHost::kCustomer)), "");
 }
 
 void hang_among_three_customers() {
-  const auto work_for = [](uint32_t customer) {
+  for (const uint32_t customer : {1, 2, 3}) {
+    const Suspect suspect(CustomerId{customer});
     for (volatile bool spin = customer == 2; spin;) {
     }
-  };
-  const auto one_at_a_time = [&] {
-    for (const uint32_t customer : {1, 2, 3}) {
-      const Suspect suspect(CustomerId{customer});
-      work_for(customer);
-    }
-  };
-  const host::Lineup lineup(one_at_a_time);
-  for (const uint32_t customer : {1, 2, 3}) work_for(customer);
+  }
 }
 
 TEST_F(CrashGuardDeathTest, AHangInWorkForSeveralCustomersIsBlamedOnTheOneThatCausedIt) {

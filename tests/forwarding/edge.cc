@@ -63,7 +63,7 @@ config::Router edge_config() {
 }
 
 Edge::Edge(const config::Router& config)
-    : links(std::make_shared<config::Packed>(config), 1), forwarder(links, table), twin_(links, table) {
+    : links(std::make_shared<config::Packed>(config), 1), forwarder(links, table) {
   for (const char* address : {"192.0.2.2", "198.51.100.2", "198.51.100.3", "2001:db8:a::2", "2001:db8:b::2",
                               "2001:db8:b::3", "100.64.0.1", "100.64.0.2", "100.64.0.3"}) {
     stations[ip(address)] = {mac(static_cast<uint8_t>(stations.size() + 1))};
@@ -80,7 +80,6 @@ void Edge::configure(const config::Router& config) {
   while (table.has_work()) table.work();
   links.configure(now, std::make_shared<config::Packed>(config));
   forwarder.configure();
-  twin_.configure();
 }
 
 void Edge::run_for(Duration duration) {
@@ -97,40 +96,8 @@ std::vector<Sent> Edge::send(const Sent& frame) {
   return settle();
 }
 
-// A shortcut must do just what the passage would, or nothing. So must one that is found from the first
-// `shown` bytes alone, once the rest is put behind what it sends.
-bool Edge::check_shortcut(const Sent& frame, std::optional<size_t> shown) {
-  const Buffer head =
-      copy_of(Bytes(frame.bytes).first(std::min(frame.bytes.size(), shown.value_or(SIZE_MAX))));
-  forwarding::Express express;
-  const forwarding::Shortcut* shortcut = express.add(
-      twin_, {frame.port, head}, shown ? std::optional(frame.bytes.size() - head.size()) : std::nullopt);
-  express.run();
-  if (shortcut == nullptr) return false;
-  const auto outcome = [&](auto way) {
-    PERCH_CHECK(twin_.set_meters(forwarder.meters()));
-    Capture out;
-    way(out);
-    return std::pair(out.take(), save(twin_.meters()));
-  };
-  bool taken = false;
-  auto by_shortcut = outcome([&](Capture& out) { taken = twin_.take(now, *shortcut, out); });
-  if (taken && shown) {
-    append(by_shortcut.first.at(0).bytes, Bytes(frame.bytes)
-                                              .subspan(shortcut->packet_at, shortcut->packet_bytes)
-                                              .subspan(forwarding::Shortcut::kRewrittenBytes));
-  }
-  const auto expected = outcome([&](Capture& out) {
-    if (taken) std::ignore = twin_.on_frame(now, frame.frame(), out);
-  });
-  EXPECT_TRUE(by_shortcut == expected) << shown.value_or(0) << " of " << testing::PrintToString(frame.bytes);
-  return taken;
-}
-
 void Edge::receive(const Sent& frame) {
   using Kind = forwarding::Referral::Kind;
-  shortcuts_taken += check_shortcut(frame, std::nullopt) ? 1 : 0;
-  heads_taken += check_shortcut(frame, cuts_.below(120)) ? 1 : 0;
   const forwarding::Referral referral = forwarder.on_frame(now, frame.frame(), out_);
   if (referral.kind == Kind::control) links.on_frame(now, frame.frame(), out_, *this);
   if (referral.kind == Kind::moved)

@@ -51,8 +51,6 @@ class Edge : forwarding::LinkListener {
   std::map<IpAddress, Station> stations;
   std::vector<Sent> unanswered;  // sent during run_for()
   std::vector<bool> bfd_changes;
-  size_t shortcuts_taken = 0;
-  size_t heads_taken = 0;
   routing::Table table;
   forwarding::Links links;
   forwarding::Forwarder forwarder;
@@ -64,14 +62,11 @@ class Edge : forwarding::LinkListener {
     bfd_changes.push_back(up);
   }
 
-  bool check_shortcut(const Sent& frame, std::optional<size_t> shown);
   void receive(const Sent& frame);
   std::vector<Sent> settle();
   bool return_by_gateway(const Sent& frame);
   [[nodiscard]] std::optional<Sent> answer_of_station(const Sent& frame) const;
 
-  forwarding::Forwarder twin_;  // tries every frame both ways
-  Random cuts_{1};
   Capture out_;
 };
 

@@ -131,9 +131,7 @@ TEST(Neighbours, AreFollowedToTheSwitchThatTheirDataComesBy) {
   EXPECT_EQ(send_from(mac(0x77), kOtherSwitch), 1u);
   EXPECT_EQ(way_west(), kSwitch);
 
-  const size_t shortcuts = edge.shortcuts_taken;
   EXPECT_EQ(send_from(router, kOtherSwitch), 1u);
-  EXPECT_EQ(edge.shortcuts_taken, shortcuts + 1) << "only the other circuit's";
   EXPECT_EQ(way_west(), kOtherSwitch);
 }
 

@@ -297,6 +297,31 @@ TEST(StandIn, SendsTheErrorsThatTheOwnerWould) {
   }
 }
 
+TEST(BetweenPes, APacketFromTheBackboneFollowsThePathThatIsOfferedInThePlaceOfAWithheldOne) {
+  Edge edge;
+  const Buffer packet = udp({"10.1.0.1", "10.9.0.1"});
+  const Buffer tunnelled = labelled("203.0.113.9", "100.64.0.10", 100, packet);
+  const auto router =
+      edge.table.add_peer(ip("198.51.100.2"), routing::Protocol::ebgp, {routing::Policy::accept_all()});
+  const auto announce_worse_path = [&] {
+    routing::Attributes worse;
+    worse.origin = routing::Origin::incomplete;
+    const Prefix route = prefix("10.9.0.0/16");
+    edge.table.announce(router, {.next_hop = {routing::NextHop::Kind::neighbour, ip("198.51.100.2"), kEast}},
+                        worse, {&route, 1});
+  };
+  announce_worse_path();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kCore);
+
+  edge.table.mark_stale(router, Family::ipv4);
+  edge.table.withhold_received();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kCore);
+
+  announce_worse_path();
+  EXPECT_EQ(edge.send(kCore, tunnelled).at(0).port.vni, kEast);
+  EXPECT_EQ(edge.send(kWest, packet).at(0).port.vni, kCore);
+}
+
 // 1 kbit/s is how a circuit is throttled, as 0 is unlimited.
 TEST(RaisedPolicer, PassesPacketsAtOnce) {
   config::Router config = edge_config();

@@ -62,7 +62,6 @@ TEST_F(Strangers, TakeNoPacketsByALongerPrefix) {
   announce(kBank, "2001:db8:200::/64", {kBanks});
   EXPECT_EQ(from_acme("10.2.0.1"), "east to 198.51.100.2: udp 10.11.0.1 > 10.2.0.1 ttl 63");
   EXPECT_THAT(from_acme("2001:db8:200::1", "2001:db8:11::1"), MatchesRegex("east to 2001:db8:b::2: udp .*"));
-  EXPECT_EQ(edge.shortcuts_taken, 2);
 }
 
 TEST_F(Strangers, TakeNotTheServicesPacketsForEachOtherIfItsPolicySaysWhoseThePrefixIs) {
@@ -113,7 +112,6 @@ TEST_F(Strangers, AreBothReachedFromTheServicesCircuits) {
 TEST_F(Strangers, AreSentOnToAnotherSiteOfTheService) {
   announce(kSecondSite, "10.33.0.0/16", {kAcmes, kBanks});
   EXPECT_THAT(from_acme("10.33.0.1"), MatchesRegex(".* at 203.0.113.33, udp .*"));
-  EXPECT_EQ(edge.shortcuts_taken, 1);
 
   announce(kBank, "10.33.0.0/16", {kBanks});
   ASSERT_EQ(edge.table.lookup(ip("10.33.0.1")).size(), 2);

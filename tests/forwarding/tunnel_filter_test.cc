@@ -13,9 +13,7 @@ constexpr auto kStranger = "203.0.113.77";
 class TunnelSources : public testing::Test {
  protected:
   bool is_let_in(std::string_view pe) {
-    const size_t shortcuts_before = edge.shortcuts_taken;
     const auto sent = edge.send(kCore, labelled(pe, "100.64.0.10", 100, udp({"10.9.0.1", "10.1.0.1"})));
-    EXPECT_EQ(edge.shortcuts_taken - shortcuts_before, sent.size());
     return !sent.empty();
   }
 

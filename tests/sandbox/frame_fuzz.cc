@@ -39,16 +39,12 @@ void play(Reader script) {
   Time now{};
   const auto owner = Specimen::get().revive(now);
   const auto follower = Specimen::get().revive(now);
-  forwarding::Express express;
   Capture sent;
   while (!script.empty()) {
     const int pause = script.u8();
     now += pause * pause * 50us;
     const Sent frame = next_frame(script);
-    const forwarding::Shortcut* shortcut = owner->find_shortcut(frame.frame(), express);
-    express.run();
-    if (shortcut == nullptr || !owner->take(now, *shortcut, sent))
-      owner->on_frame(now, frame.frame(), {sent, sent});
+    owner->on_frame(now, frame.frame(), {sent, sent});
     owner->work(now, 100, {sent, sent});
     owner->poll(now, {sent, sent});
   }

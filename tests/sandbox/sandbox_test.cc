@@ -70,18 +70,6 @@ TEST_F(Sandbox, DoesNotJournalWhatItForwards) {
   EXPECT_FALSE(vpn.west.owner().has_journal());
 }
 
-TEST_F(Sandbox, ClosesItsShortcutsAtAnyInput) {
-  sandbox::Sandbox& owner = vpn.west.owner();
-  const Sent frame = vpn.packet(1, 0);
-  forwarding::Express express;
-  const forwarding::Shortcut* shortcut = owner.find_shortcut(frame.frame(), express);
-  express.run();
-  Capture out;
-  ASSERT_TRUE(shortcut != nullptr && owner.take(vpn.now, *shortcut, out));
-  owner.announce(vpn.now, {out, out});
-  EXPECT_FALSE(owner.take(vpn.now, *shortcut, out));
-}
-
 TEST_F(Sandbox, StandsInWithTheOwnersBytesAndThenGoesOnFollowing) {
   Capture by_owner;
   Capture by_shadow;

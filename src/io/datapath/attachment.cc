@@ -48,7 +48,7 @@ std::optional<Ipv4Address> source_of(const wire::EthernetFrame& frame) {
   return frame.type == wire::EtherType::ipv4 && in.ok() ? std::optional(source) : std::nullopt;
 }
 
-// A packet meets one ACL on its way in and one on its way out. One that has no shortcut meets them twice.
+// A packet meets one ACL on its way in and one on its way out.
 Cost acl_cost_of(const config::Customer& customer) {
   constexpr Cost kRuleCost = 10;
   absl::flat_hash_map<std::string_view, size_t> rules;
