@@ -8,7 +8,7 @@ Bug Q5. Fixed. Effect: outage.
 
 **Cause.** No forwarding table outlived both hosts.
 
-**Fix.** A third host keeps [a reserve](../docs/controller.md#reserves): a copy that follows the journal, and is no part of any term. If both members are lost, the
+**Fix.** A third host keeps a reserve: a copy that follows the journal, and is no part of any term. If both members are lost, the
 leader makes that host the replacement. To the rules of ownership it starts from config, but in place of an empty sandbox it restarts the reserve, as a
 shadow that is behind would. It does so only if the reserve has the very config that it was assigned, and was in step until 1 s before the fault.
 What is left is [T14](bug-no-reserve-drops-packets.md), when there is no reserve, and [T16](bug-gap-before-the-replacement.md), the seconds until the replacement starts.

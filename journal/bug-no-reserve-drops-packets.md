@@ -5,7 +5,7 @@ Bug T14. Fixed. Effect: routing.
 **Found by** a developer or a reviewer; which was not recorded.
 
 **How it showed.** In the simulator, when a customer's owner and shadow die and all other hosts restart at that moment. It is what [Q5](bug-no-copy-drops-packets.md) has left.
-A customer also had [no reserve](../docs/controller.md#reserves) in a site with two hosts, in one whose hosts are over a third full or short of CPU, or
+A customer also had no reserve in a site with two hosts, in one whose hosts are over a third full or short of CPU, or
 from a change of its term until the site's moves are over.
 
 **Cause.** No forwarding table outlived those hosts.

@@ -59,7 +59,7 @@ run from the first lost packet to the last.
 **The first hundred fixes cost a drain nothing that could be measured.** In three alternating runs of `drain-150.yaml` with seed 6113 it took 2.98 s (2.73 to 3.00) at 51a0c54,
 and 2.73 s (2.31 to 3.44) at d166386. CPU time rose by 2.5%.
 
-**The later ones cost CPU and memory,** most likely for [reserves](../docs/controller.md#reserves). These are three alternating runs on an idle 32-core machine, whose cores waited 20 to 111 s
+**The later ones cost CPU and memory,** most likely for reserves. These are three alternating runs on an idle 32-core machine, whose cores waited 20 to 111 s
 a run for real ones. No run lost a packet or a session.
 
 | | d166386 | eb4f8ed | median |

@@ -46,7 +46,7 @@ void Feed::on_cramped(runtime::StreamId stream, bool cramped) {
 void Feed::remove(runtime::StreamId stream) {
   const auto found = std::ranges::find(subscribers_, stream, &Subscriber::stream);
   if (found == subscribers_.end()) return;
-  if (found->host != reserve_) lost_ = found->host;
+  lost_ = found->host;
   subscribers_.erase(found);
 }
 
@@ -71,7 +71,6 @@ void Feed::pass(const ownership::Marker& marker, Incarnation host) {
 }
 
 Time Feed::poll(Time now, Epoch epoch, Incarnation shadow, Awaited awaited) {
-  dismiss_lagging_reserve(now);
   for (Subscriber& subscriber : subscribers_) {
     if (subscriber.state == State::asked && subscriber.request.epoch <= epoch) answer(now, subscriber);
   }
@@ -113,15 +112,6 @@ Time Feed::checkpoint_due_at(Awaited awaited) const {
         std::max(log->paced_until(), may_wait ? log->appended_at() + CheckpointLog::kLongestPause : Time{});
   }
   return due_at;
-}
-
-void Feed::dismiss_lagging_reserve(Time now) {
-  const auto found = std::ranges::find(subscribers_, reserve_, &Subscriber::host);
-  if (found == subscribers_.end() || found->state != State::following) return;
-  const Journal::Entry* next = journal_.find(found->applied + 1);
-  if (next == nullptr || now - std::max(found->joined_at, next->at) < kLongestLag) return;
-  channels_.send(found->stream, {customer_, NotServing{found->request.request}});
-  subscribers_.erase(found);
 }
 
 void Feed::answer(Time now, Subscriber& subscriber) {
@@ -171,7 +161,7 @@ bool Feed::send_next_batch(Subscriber& subscriber, bool behind) {
   const uint64_t far_head = lag_of(subscriber) > CatchUp::kClose ? journal_.head().index : 0;
   const Message batch{customer_, Batch{entry->previous, entry->position, journal_.first_index(), entry->bytes,
                                        entry->is_quick, journal_.checkpoints() != nullptr, far_head}};
-  if ((entry->position == unhurried_ || subscriber.host == reserve_) && !behind) {
+  if (entry->position == unhurried_ && !behind) {
     channels_.send_in_company(subscriber.stream, batch);
   } else {
     channels_.send(subscriber.stream, batch);
@@ -259,8 +249,8 @@ bool Feed::is_crowded(Time now) const {
     const bool is_far_behind =
         journal_.head().index - subscriber.applied > kCrowdedBatches ||
         journal_.cost_between(subscriber.applied + 1, journal_.head().index) > kCrowdedCost;
-    return !subscriber.catch_up && subscriber.is_working(now) && subscriber.host != reserve_ &&
-           next != nullptr && is_far_behind && now - next->at < kLongestLag;
+    return !subscriber.catch_up && subscriber.is_working(now) && next != nullptr && is_far_behind &&
+           now - next->at < kLongestLag;
   });
 }
 

@@ -21,10 +21,6 @@ class Feed {
   void on_closed(Time now, runtime::StreamId stream);
   void keep_only(const std::function<bool(Incarnation)>& may_follow);
 
-  // The host that keeps a reserve. Nothing waits for it, and it is dismissed if it falls behind.
-  void set_reserve(Incarnation host) { reserve_ = host; }
-  [[nodiscard]] Incarnation reserve() const { return reserve_; }
-
   // Nobody waits for the batch that was just written, so it need not travel alone.
   void let_head_wait() { unhurried_ = journal_.head(); }
 
@@ -91,7 +87,6 @@ class Feed {
   [[nodiscard]] Cost lag_of(const Subscriber& subscriber) const;
   void follow_catch_up(Time now, Subscriber& subscriber);
 
-  void dismiss_lagging_reserve(Time now);
   void answer(Time now, Subscriber& subscriber);
   void ask_to_copy(Subscriber& subscriber);
   bool send_batches(Subscriber& subscriber);
@@ -106,7 +101,6 @@ class Feed {
   Journal& journal_;
   Channels& channels_;
   std::vector<Subscriber> subscribers_;
-  Incarnation reserve_{};
   std::vector<Incarnation> targets_;
   Incarnation next_shadow_{};
   Position unhurried_;

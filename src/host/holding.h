@@ -32,11 +32,6 @@ class Holding {
   // The sandbox's present state was saved by another build.
   [[nodiscard]] bool is_from_other_build() const { return checkpoint_reader_ != nullptr; }
 
-  [[nodiscard]] std::unique_ptr<sandbox::Sandbox> take() {
-    mark_astray();
-    return std::move(sandbox_);
-  }
-
   // It still forwards, but nobody may resume from it or copy it.
   void mark_astray();
 

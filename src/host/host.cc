@@ -85,7 +85,6 @@ class Host final : public node::Member {
   void try_hosts(const proto::Trials& trials);
   void assign(Time now, const proto::Assign& order);
   void release(Time now, const proto::Release& order);
-  void keep_reserve(Time now, const proto::Reserve& order);
   void forget(CustomerId id);
   void start_query(Time now, const proto::Query& query);
   [[nodiscard]] const sandbox::Sandbox* sandbox_of(CustomerId id) const;
@@ -103,7 +102,6 @@ class Host final : public node::Member {
   Channels channels_;
   Surroundings surroundings_;
   Replicas replicas_;
-  Reserves reserves_{surroundings_};
   node::Agenda agenda_;
   FramePath path_{replicas_, agenda_};
   Pings pings_;
@@ -152,8 +150,6 @@ void Host::on_peer_message(Time now, runtime::StreamId stream, Bytes bytes) {
     agenda_.wake(id);
   } else if (const auto* fetch = std::get_if<Fetch>(&body)) {
     channels_.send(stream, {id, NoCopy{fetch->request}});
-  } else {
-    reserves_.on_message(now, stream, received->message);
   }
 }
 
@@ -166,7 +162,6 @@ std::optional<node::Rejection> Host::check_peer(runtime::StreamId stream, Incarn
 }
 
 void Host::on_channel_closed(runtime::StreamId stream) {
-  reserves_.on_closed(network().now(), stream);
   for (const CustomerId id : replicas_.ids()) {
     replicas_.find(id)->on_closed(network().now(), stream);
     agenda_.wake(id);
@@ -178,7 +173,6 @@ void Host::on_order(Time now, const proto::FromController& order) {
   if (order.has_assign()) assign(now, order.assign());
   if (order.has_release()) release(now, order.release());
   if (order.has_trials()) try_hosts(order.trials());
-  if (order.has_reserve()) keep_reserve(now, order.reserve());
   if (order.has_query()) routed_queries_.add(now, order.query());
   if (order.has_scrape_counters()) {
     send_to_leader(node::counter_page(
@@ -214,10 +208,7 @@ void Host::assign(Time now, const proto::Assign& order) {
   if (replicas_.find(id) == nullptr) {
     // The leader takes a report of nothing for a sign that it must send the config.
     if (!config) return report_soon(id);
-    Replica& replica = replicas_.add(id, *std::exchange(config, {}));
-    if (order.term().members().owner().incarnation() == raw(settings().self.incarnation))
-      replica.inherit(reserves_.take(now, id));
-    reserves_.drop(id);
+    replicas_.add(id, *std::exchange(config, {}));
   }
   replicas_.find(id)->on_assign(now, order, std::move(config));
   agenda_.wake(id);
@@ -234,21 +225,6 @@ void Host::release(Time now, const proto::Release& order) {
     replicas_.fsm(id).resign(now);
   } else if (replicas_.fsm(id).release(now, Epoch{order.started_epoch()})) {
     forget(id);
-  }
-}
-
-void Host::keep_reserve(Time now, const proto::Reserve& order) {
-  const CustomerId id{order.customer()};
-  const ownership::Process holder = ownership::from_proto(order.holder());
-  if (Replica* replica = replicas_.find(id)) {
-    fabric().vouch(holder.incarnation, holder.endpoint);
-    replica->set_reserve(holder.incarnation);
-  } else if (holder.incarnation == settings().self.incarnation) {
-    reserves_.keep(
-        now, id,
-        {Epoch{order.epoch()}, ownership::from_proto(order.owner()), ownership::from_proto(order.shadow())});
-  } else {
-    reserves_.drop(id);
   }
 }
 
@@ -296,12 +272,9 @@ Time Host::work(Time now, bool liveness_changed) {
   clears_.poll();
   const Time worked_until = network().now();
   if (worked_until - now > ownership::kHeartbeat) surroundings_.slow_until = worked_until + 1s;
-  const Time turn_ends_at = worked_until + quantum_;
-  const Time reserves_at = reserves_.work(now, [&] { return network().now() < turn_ends_at; });
   if (channels_.is_tick_due(now)) channels_.set_partners(replicas_.partners());
   const Time channels_at = channels_.poll(now);
-  return has_long_work() ? now
-                         : std::min({pings_at, channels_at, reserves_at, agenda_.next(), recovery_.due_at()});
+  return has_long_work() ? now : std::min({pings_at, channels_at, agenda_.next(), recovery_.due_at()});
 }
 
 void Host::attend_to_due(Time now) {
@@ -399,7 +372,6 @@ void Host::report(Time now, proto::Report& report, bool all) {
     silence.set_for_ms(static_cast<uint32_t>(std::min<Duration>(length, 24h) / 1ms));
   }
   for (const Incarnation host : channels_.reached()) report.add_hosts_reached(raw(host));
-  reserves_.for_each([&](CustomerId id) { report.add_reserves(raw(id)); });
   session_log_.report(now, report);
   std::set<CustomerId> customers = take_changed();
   if (all) {

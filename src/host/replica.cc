@@ -65,14 +65,7 @@ Replica::Replica(ownership::SignalPort port, ownership::HostFsm& fsm, node::Star
   fsm_.attach(this);
 }
 
-Replica::~Replica() {
-  fsm_.attach(nullptr);
-  scrap_last_copy();
-}
-
-void Replica::scrap_last_copy() {
-  if (last_copy_.sandbox) host_.scrapyard.add(std::move(last_copy_.sandbox));
-}
+Replica::~Replica() { fsm_.attach(nullptr); }
 
 bool Replica::on_head(Time now, node::Link& gate, Epoch epoch, const wire::Head& head,
                       const wire::Frame& start) {
@@ -169,7 +162,6 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   std::vector<Incarnation> targets = learners_;
   std::erase(targets, port_.self);
   feed_.set_targets(std::move(targets));
-  if (may_copy(feed_.reserve())) feed_.set_reserve({});
   // A new leader names no learner until it has planned the move again, and that must not cost the copy.
   if (std::exchange(terms_, span) != span) feed_.keep_only(std::bind_front(&Replica::may_copy, this));
   if (order.has_serving())
@@ -179,12 +171,6 @@ void Replica::on_assign(Time now, const proto::Assign& order, std::optional<conf
   follower_.prefer_source(order.has_copy_from() && !port_.is_self(source) ? std::optional(source)
                                                                           : std::nullopt);
   watch_gates();
-}
-
-void Replica::set_reserve(Incarnation host) {
-  const Incarnation former = feed_.reserve();
-  feed_.set_reserve(may_copy(host) ? Incarnation{} : host);
-  feed_.keep_only([&](Incarnation each) { return each != former || each == host; });
 }
 
 void Replica::watch_gates() {
@@ -209,21 +195,18 @@ bool Replica::is_noticed_learner(Incarnation host, runtime::StreamId stream) con
 
 void Replica::on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message) {
   const auto is_entitled = [&] { return may_copy(from) || is_noticed_learner(from, stream); };
-  const bool is_reserve = from != Incarnation{} && from == feed_.reserve();
   std::visit(Overloaded{
                  [&](const Follow& follow) {
-                   if (is_entitled() || is_reserve) return feed_.on_follow(stream, from, follow);
+                   if (is_entitled()) return feed_.on_follow(stream, from, follow);
                    host_.channels.send(stream, {port_.customer, NotServing{follow.request}});
                  },
                  [&](const Applied& applied) { feed_.on_applied(now, stream, applied.position); },
                  [&](const Cramped& report) { feed_.on_cramped(stream, report.cramped); },
                  [&](const Unfollow&) { feed_.remove(stream); },
                  [&](const Fetch& fetch) {
-                   // A copy may brake an owner's routing, which a reserve is not worth.
-                   const bool may_fetch = is_entitled() || (is_reserve && !fsm_.is_owner());
                    // Only an owner writes the checkpoints that a copy of another build goes on with.
                    const bool could_follow = fsm_.is_owner() || !host_.channels.is_from_other_build(stream);
-                   if (!fetch.first || (may_fetch && could_follow))
+                   if (!fetch.first || (is_entitled() && could_follow))
                      return holding_.on_fetch(now, stream, fetch);
                    host_.channels.send(stream, {port_.customer, NoCopy{fetch.request}});
                  },
@@ -248,7 +231,6 @@ bool Replica::may_go(Time now) const {
 Time Replica::attend(Time now) {
   if (fsm_.gates_version() != watched_version_) watch_gates();
   const Time starvation_at = starvation_.poll(now, bfd_silence_, gates_);
-  if (sandbox() != nullptr) scrap_last_copy();
   Time deadline = kNever;
   if (fsm_.is_owner()) {
     deadline = serve(now);

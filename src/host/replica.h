@@ -14,7 +14,6 @@
 #include "host/hold.h"
 #include "host/outbox.h"
 #include "host/publishing/publication.h"
-#include "host/reserves.h"
 #include "host/restart_orders.h"
 #include "node/rate_meter.h"
 #include "node/starvation_watch.h"
@@ -51,8 +50,6 @@ class Replica final : public ownership::ReplicaControl {
   bool ask_gate(const fib::LookupRequest& request);
 
   void on_assign(Time now, const proto::Assign& order, std::optional<config::Router> config);
-  void set_reserve(Incarnation host);
-  void inherit(LastCopy last) { last_copy_ = std::move(last); }
   void on_message(Time now, runtime::StreamId stream, Incarnation from, const Message& message);
   void on_closed(Time now, runtime::StreamId stream);
 
@@ -156,7 +153,6 @@ class Replica final : public ownership::ReplicaControl {
   bool upload_may_wait(Time now);
   uint32_t run_sandbox(Time now, uint32_t allowance);
   void start_from_config(Time now, const ownership::Serve& serve);
-  void scrap_last_copy();
   void give_copies(Time now);
   void apply_config(Time now);
   Time serve(Time now);
@@ -181,7 +177,6 @@ class Replica final : public ownership::ReplicaControl {
   Feed feed_;
   Brake brake_;
   Follower follower_;
-  LastCopy last_copy_;  // until it has a sandbox
 
   std::pair<Epoch, Epoch> terms_;  // the oldest and the latest that it was assigned
   bool is_shadow_ = false;         // in any of those terms

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kCountersInterval = 5s;
 constexpr Duration kRepeatSessions = 1s;  // a third of the shortest hold time
-constexpr Duration kStalestReserve = 1s;  // or it would forward by routes that were withdrawn
 constexpr Duration kLongDeafness = ownership::kFailOverAfter;
 
 // A peer that sends this much at once may be waiting for the ACK to send more.
@@ -72,12 +71,6 @@ void Replica::take_over(Time now, const ownership::Serve& serve) {
 }
 
 void Replica::start_from_config(Time now, const ownership::Serve& serve) {
-  // A reserve does as a shadow that is behind would, unless it has missed config or had lost touch long
-  // before.
-  if (last_copy_.sandbox && serve.outage &&
-      last_copy_.in_step_at + kStalestReserve >= std::max(now - *serve.outage, restart_orders_.told_at()) &&
-      last_copy_.sandbox->config().outline().revision == holding_.latest_outline().revision)
-    return holding_.replace(std::move(last_copy_.sandbox), {});
   const uint64_t seed = mix(raw(port_.self) ^ mix(uint64_t{raw(port_.customer)} << 32 | raw(serve.epoch)));
   holding_.replace(std::make_unique<sandbox::Sandbox>(now, holding_.latest_config(), seed), {});
   // Nobody is left to say which of the last owner's sessions were up.

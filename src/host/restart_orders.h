@@ -37,7 +37,6 @@ class RestartOrders {
   }
 
   // When a sandbox that was serving had told all peers but those of `but_for`.
-  [[nodiscard]] Time told_at() const { return told_ ? dated_at_ - told_->outage : Time{}; }
 
  private:
   std::optional<bgp::ToldPeers> told_;

@@ -22,13 +22,7 @@ class Room {
 
   bool has_room_for_a_long_journal(Time now) { return !exceeds(now, kLongJournalPercent); }
 
-  // Reserves go before they cost anybody that index.
-  bool has_room_for_reserves(Time now) { return !exceeds(now, kReservePercent); }
-  bool has_room_for_new_reserves(Time now) { return !exceeds(now, kNewReservePercent); }
-
  private:
-  static constexpr uint64_t kReservePercent = 50;
-  static constexpr uint64_t kNewReservePercent = 40;
   static constexpr uint64_t kFullPercent = 90;
   static constexpr uint64_t kLongJournalPercent = 80;
   static constexpr uint64_t kFeedPercent = 54;

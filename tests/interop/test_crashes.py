@@ -134,10 +134,10 @@ def start_watched_customer(backbone):
     return supplier.router, watchers
 
 
-def lose_both_copies(site, watchers, loss, reserve="lost"):
+def lose_both_copies(site, watchers, loss):
     term = eventually(lambda: protected(site, "near"))
     watch = Watch(watchers.values())
-    spares = set(site.names("host")) - {term["owner"], term["shadow"]} if reserve == "lost" else set()
+    spares = set(site.names("host")) - {term["owner"], term["shadow"]}
     site.kill(*spares)
     site.kill(term["owner"], term["shadow"], silently=loss == "silent")
     for name in spares:
@@ -147,12 +147,11 @@ def lose_both_copies(site, watchers, loss, reserve="lost"):
 
 @each_daemon
 @pytest.mark.parametrize("loss", ["killed", "silent"] if FULL else ["silent"])
-@pytest.mark.parametrize("reserve", ["lost", "kept"] if FULL else ["lost"])
-def test_a_replacement_takes_over_before_any_route_is_dropped(world, daemon, loss, reserve, record_property):
+def test_a_replacement_takes_over_before_any_route_is_dropped(world, daemon, loss, record_property):
     with closing(Backbone(world, daemon, hosts=4)) as backbone:
         _, watchers = start_watched_customer(backbone)
         old = {router: router.connections() for router in watchers.values()}
-        watch = lose_both_copies(backbone.site, watchers, loss, reserve)
+        watch = lose_both_copies(backbone.site, watchers, loss)
         back = {}
 
         def all_are_back():
@@ -166,7 +165,7 @@ def test_a_replacement_takes_over_before_any_route_is_dropped(world, daemon, los
         watch.until(lambda: watch.elapsed() > settled)
         for role, router in watchers.items():
             result = f"{'LOST' if watch.first_missing[router] else 'kept'}, back in {back.get(router, math.inf):.0f} s"
-            record_property("cell", f"Owner and shadow lost, all routers alive|{loss}, reserve {reserve}: {role}|{daemon.name}|{result}")
+            record_property("cell", f"Owner and shadow lost, all routers alive|{loss}: {role}|{daemon.name}|{result}")
         assert all_are_back() and not any(watch.first_missing.values())
 
 

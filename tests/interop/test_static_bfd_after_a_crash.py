@@ -24,7 +24,6 @@ def test_a_route_whose_bfd_is_down_stays_unused_when_both_hosts_crash(world):
         router.kill()
         eventually(lambda: "ttl=200" in client.ping(OFFICE_SERVER))
         eventually(lambda: site.customer("acme")["protected_as_site_allows"])
-        time.sleep(15)  # for a reserve
         placed = site.customer("acme")
         site.kill(placed["owner"], placed["shadow"])
         strays = client.run(f"ping -n -i 0.1 -w 12 {OFFICE_SERVER}", check=False).count("ttl=100")

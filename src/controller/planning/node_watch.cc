@@ -3,15 +3,6 @@
 #include "controller/planning/placement.h"
 
 namespace perch::controller {
-namespace {
-
-void unsettle_reserves_on(const Node& host, Cell& cell) {
-  for (const uint32_t id : host.reserves) {
-    if (Customer* customer = cell.find(CustomerId{id})) cell.unsettle(*customer);
-  }
-}
-
-}  // namespace
 
 std::string_view state_of(const Node& node, const Fleet& fleet) {
   if (fleet.fenced().contains(node.process().incarnation)) return "fenced";
@@ -56,7 +47,6 @@ bool NodeWatch::review(const Node& node, Condition& seen) {
   }
   seen = condition;
   for (const CustomerId id : node.customers) cell_.unsettle(cell_.customers.at(id));
-  unsettle_reserves_on(node, cell_);
   return true;
 }
 
@@ -72,13 +62,6 @@ bool NodeWatch::review(const Node& node, Appeal& seen, Time now) {
       .faults = {node.silences.size(), paths.count_lossy_peers(), paths.unproven.addresses().size(),
                  paths.lost.addresses().size(), paths.poor.addresses().size(),
                  paths.unlisted.addresses().size(), paths.narrow.size()}};
-  // A busy node sheds only reserves. To plan all its customers would make a busy site's leader busy too.
-  if (appeal.is_busy && !seen.is_busy) {
-    unsettle_reserves_on(node, cell_);
-    for (const CustomerId id : node.customers) {
-      if (Customer& customer = cell_.customers.at(id); customer.reserve.holder) cell_.unsettle(customer);
-    }
-  }
   return std::exchange(seen, appeal) != appeal;
 }
 

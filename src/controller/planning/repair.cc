@@ -1,7 +1,6 @@
 #include "controller/planning/repair.h"
 
 #include "controller/planning/placement.h"
-#include "controller/site/reserves.h"
 
 namespace perch::controller {
 namespace {
@@ -389,9 +388,6 @@ class Repairer {
 
   [[nodiscard]] Result<Process> fresh_owner(const Process* gate) const {
     Vacancy vacancy{.seat = Seat::owner, .company = {.gate = gate}};
-    if (const Node* holder = reserve_holder(customer_, fleet_);
-        holder && check_fit(customer_, vacancy, *holder, fleet_))
-      return holder->process();
     const Node* preferred = fleet_.find(customer_.config().preferred_host);
     if (preferred && !customer_.record.left_preferred && check_fit(customer_, vacancy, *preferred, fleet_)) {
       return preferred->process();

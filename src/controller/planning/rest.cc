@@ -4,7 +4,6 @@
 
 #include "controller/planning/placement.h"
 #include "controller/planning/standby.h"
-#include "controller/site/reserves.h"
 #include "controller/site/usage.h"
 
 namespace perch::controller {
@@ -88,7 +87,7 @@ void note_rest(Cell& cell, Customer& customer) {
   const bool has_standby = customer.running()->standby.has_value();
   const bool is_spread =
       rack_risk({customer.serving(), customer.standing_shadow(), &customer.running()->gate}, fleet) == 0;
-  const bool is_ideal = is_spread && has_ideal_standby(customer, fleet) && !lacks_reserve(cell, customer);
+  const bool is_ideal = is_spread && has_ideal_standby(customer, fleet);
   customer.rest = is_ideal ? Rest::at_rest : Rest::improvable;
   if (is_spread && has_standby && !has_fault_to_show(customer)) {
     cell.unwell.erase(customer.id);

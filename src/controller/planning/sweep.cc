@@ -19,10 +19,8 @@ void Sweep::tick() {
 }
 
 void Sweep::visit(Customer& customer, Time now) {
-  const Time reserve_at = customer.reserve.rests_until;
   const bool has_cause = customer.rest >= Rest::unsettled ||
-                         (customer.rest == Rest::improvable && customer.swept_at < site_changed_at_) ||
-                         (customer.swept_at < reserve_at && reserve_at <= now);
+                         (customer.rest == Rest::improvable && customer.swept_at < site_changed_at_);
   if (!has_cause && (raw(customer.id) + round_) % rounds_per_resync_ != 0) return;
   if (customer.rest != Rest::improvable) reread_reports(cell_, customer);
   cell_.unsettle(customer);

@@ -5,7 +5,6 @@
 #include "config/shared.h"
 #include "controller/site/leases.h"
 #include "controller/site/outages.h"
-#include "controller/site/reserves.h"
 
 namespace perch::controller {
 namespace {
@@ -264,9 +263,7 @@ void send(Cell& cell, runtime::StreamId stream, const proto::FromController& mes
 
 bool dispatch(Cell& cell, Customer& customer) {
   if (customer.deleted || !customer.committed.term) return true;
-  if (!Dispatcher(cell, customer).run()) return false;
-  dispatch_reserve(cell, customer);
-  return true;
+  return Dispatcher(cell, customer).run();
 }
 
 void send_switches(Cell& cell) {

@@ -300,7 +300,6 @@ void take_report(Cell& cell, Node& node, const proto::Report& report) {
   node.table_bytes = report.table_bytes();
   node.paths.fast_path_fault = printable(report.fast_path_fault());
   node.table_capacity_bytes = report.table_capacity_bytes();
-  node.reserves.assign(report.reserves().begin(), report.reserves().end());
   if (report.complete()) intake.start_afresh();
   if (node.record.role == Role::io) {
     cell.bypasses.on_stray_frames(node, report.stray_frames());
